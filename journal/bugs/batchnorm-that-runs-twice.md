@@ -8,6 +8,6 @@
 **Fix.** A hook counts a layer's calls in a pass, and weighs them as PyTorch's momentum does. The pass reports the count if it is above 1, and the
 step then moves the running statistics as far as that many calls would.
 
-**Test.** `tests/learning/test_own_statistics.py::test_a_layer_that_runs_twice_in_a_pass_has_the_statistics_of_plain_pytorch`.
+**Test.** `tests/learning/test_own_statistics.py::test_a_layer_has_the_statistics_of_plain_pytorch_however_it_is_called`.
 
 **Cost.** None.

@@ -5,10 +5,10 @@ PyTorch.
 
 **Cause.** The parts were compared with the whole model in training only on batches of up to four studies.
 
-**Fix.** They are also compared on a full batch, and on a batch of one at a hospital whose last batch has one study. On
-a full batch only the logits are compared, to save memory.
+**Fix.** They are also compared on a full batch, and at each hospital on a batch of the size of its last one. On
+a batch of more than four studies only the logits are compared, to save memory.
 
 **Test.** `tests/learning/test_same_answers.py`: `test_a_model_that_cannot_be_trained_rightly_is_refused` and
-`test_a_branch_for_one_study_is_refused_where_a_last_batch_has_one`.
+`test_a_branch_for_one_size_is_refused_where_a_last_batch_has_it`.
 
-**Cost.** The check takes two more forward passes of a full batch.
+**Cost.** The check takes two more forward passes of a full batch, and three of a hospital's last batch.

@@ -5,8 +5,9 @@
 
 **Cause.** A command dialled the ports in the folder's node file, whoever listened there.
 
-**Fix.** For a folder of `run`, the orders and `status` first look whether any process holds a lock in that folder. If
-none does, they say that the run is not running. A copy of an alliance's folder is still the operator's kit of the same
+**Fix.** For a folder of `run`, the orders, `status`, `certificate revoke` and the console first look whether any
+process holds a lock in that folder. If none does,
+they say that the run is not running. A copy of an alliance's folder is still the operator's kit of the same
 run, as a backup must be.
 
 **Test.** `tests/cluster/test_stopped_runs.py`: `test_an_order_for_a_copy_does_not_reach_the_original`.

@@ -1,6 +1,7 @@
 """Orders for a folder of `run` in which nothing runs."""
 
 import asyncio
+import json
 import shutil
 import sys
 from collections.abc import Sequence
@@ -10,6 +11,8 @@ import pytest
 
 from splitledger.cluster.launcher import launch
 from splitledger.cluster.processes import node_command
+from splitledger.config.folder import RunFolder
+from splitledger.console.web.store import Store
 from splitledger.errors import BadInputError
 from tests.clusters import Run, splitledger, write_job
 
@@ -49,5 +52,12 @@ def test_an_order_for_a_copy_does_not_reach_the_original(tmp_path: Path) -> None
                 done = await asyncio.to_thread(splitledger, command, copy, status=1)
                 assert "No trunk server of the run in" in done.stderr
             assert not (await cluster.operator.newest()).stopped
+            page = tmp_path / "page.html"
+            await asyncio.to_thread(splitledger, "console", copy, "--html", page)
+            shown = json.loads(Store(RunFolder(copy).console).overview_json() or b"")
+            assert not any(server["vitals"] for server in shown["servers"])
+            revoke = "certificate", "revoke", copy, "hospital-0"
+            done = await asyncio.to_thread(splitledger, *revoke, status=1)
+            assert "no trunk server has stored it" in done.stderr
 
     asyncio.run(run())

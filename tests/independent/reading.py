@@ -53,6 +53,7 @@ class Snapshot:
     rounds: int  # that had closed by its marker
     parties: set[str]
     parts: dict[str, str] = field(default_factory=dict)
+    statistics: dict[str, str] = field(default_factory=dict)  # of the trunk, by hospital
 
 
 def step_id(run: str, step: list) -> str:
@@ -198,12 +199,15 @@ class Reading:
             parties = {"trunk", *self.cursors} - self.retired
             self.snapshots.append(Snapshot(len(self.saved), len(self.rounds), parties))
 
-    def _part(self, number: int, party: str, incarnation: int, content: str, *_: object) -> None:
+    def _part(
+        self, number: int, party: str, incarnation: int, content: str, own: str | None, _: str
+    ) -> None:
         is_current = party == "trunk" or incarnation == self.cursors[party][0]
         if is_current and number < len(self.snapshots):
             snapshot = self.snapshots[number]
             if party in self.awaited(snapshot):
                 snapshot.parts[party] = content
+                snapshot.statistics |= {party: own} if own else {}
 
     def _score(self, hospital: str, epochs: int, digits: int, exponent: int, _: str) -> None:
         """It decides nothing."""

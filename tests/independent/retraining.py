@@ -154,6 +154,22 @@ class Retraining:
             self.parts[steps] = {name: states[max(states)] for name, states in self._states.items()}
             if not self._pending:
                 self.parts[steps]["trunk"] = self._trunk_state
+                self._compare_statistics(steps)
+
+    def _compare_statistics(self, steps: int) -> None:
+        """Each hospital's are those of its last 32 batches, or of an epoch if that is shorter."""
+        served, saved = self._trunk.served(self._trunk_state), self._reading.saved[:steps]
+        for snapshot in (each for each in self._reading.snapshots if each.steps == steps):
+            for name in snapshot.parts.keys() - {"trunk"}:
+                model, so_far = self._models[name], b""
+                trained = sorted(step.batch for step in saved if step.hospital == name)
+                last = trained[-min(32, self._job.batches_of(name)) :]
+                for batch in last if model.has_trunk_statistics else ():
+                    activations = model.begin(self.parts[steps][name], batch).activations
+                    so_far = self._trunk.measure(served, activations, so_far)
+                computed = digest(so_far) if so_far else "none"
+                what = f"measuring {name} at step {steps}"
+                self._compare(what, computed, snapshot.statistics.get(name, "none"))
 
     def _compare(self, what: str, computed: str, logged: str) -> None:
         if computed != logged:

@@ -89,6 +89,9 @@ class Awkward(nn.Module):
         with torch.set_grad_enabled(torch.is_grad_enabled() and habit != "frozen trunk"):
             maps = self.deep(self.gain(skip + (side.detach() if habit == "detaches" else side)))
         match habit:
+            case "drops out for an ignored output":
+                nn.functional.dropout(skip, 0.7, self.training)
+                maps = nn.functional.dropout(maps, 0.2, self.training)
             case "trains only the head":
                 maps, skip = maps.detach(), skip.detach()
             case "draws lists":
@@ -102,6 +105,8 @@ class Awkward(nn.Module):
             case "clips a weight":
                 self.out.bias.data.clamp_(-0.01, 0.01)
             case "large batches" if self.training and len(maps) > 4:
+                maps = -maps
+            case "five studies" if self.training and len(maps) == 5:
                 maps = -maps
             case "lone study" if self.training and len(maps) == 1:
                 maps = -maps

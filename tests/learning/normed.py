@@ -1,4 +1,4 @@
-"""Networks with BatchNorm in the trunk, and with a BatchNorm layer that runs twice in each part."""
+"""Networks with BatchNorm in the trunk, and with unusual ways to run a BatchNorm layer."""
 
 from torch import Tensor, nn
 
@@ -16,8 +16,36 @@ class Twice(nn.Module):
         return self.norm(inputs) + self.norm(2 * inputs + 1).relu()
 
 
-def build(setting: Setting, twice: bool = False) -> SplitNetwork:
-    used = Twice if twice else nn.Sequential
+class Directly(Twice):
+    """Called in this way, a layer runs none of its hooks."""
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        return self.norm.forward(inputs)
+
+
+class Sometimes(Twice):
+    """As with stochastic depth, a pass may leave the layer out."""
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        return inputs if self.training and len(inputs) == 3 else self.norm(inputs)
+
+
+class Frozen(Directly):
+    def train(self, mode: bool = True) -> nn.Module:
+        return super().train(False)
+
+
+USES = {
+    "once": nn.Sequential,
+    "twice": Twice,
+    "directly": Directly,
+    "sometimes": Sometimes,
+    "frozen": Frozen,
+}
+
+
+def build(setting: Setting, use: str = "once") -> SplitNetwork:
+    used = USES[use]
     return SplitNetwork(
         bottom=nn.Sequential(nn.Conv2d(1, 4, 4, 4), used(nn.BatchNorm2d(4)), nn.ReLU()),
         trunk=nn.Sequential(

@@ -17,6 +17,7 @@ from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training
 from splitledger.console.report.scores import final_scores, read_notes
 from splitledger.data.opening import open_hospital
+from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
@@ -43,20 +44,19 @@ held_out = 64
 """
 
 
-def in_plain_pytorch(weights: dict[str, torch.Tensor], twice: bool = False) -> nn.Sequential:
-    whole = nn.ModuleDict(normed.build(Setting(14), twice).parts)
+def in_plain_pytorch(weights: dict[str, torch.Tensor], use: str = "once") -> nn.Sequential:
+    whole = nn.ModuleDict(normed.build(Setting(14), use).parts)
     whole.load_state_dict(weights, strict=False)
     return nn.Sequential(*whole.values()).requires_grad_(False)
 
 
-def test_a_layer_that_runs_twice_in_a_pass_has_the_statistics_of_plain_pytorch() -> None:
-    network = NetworkChoice(
-        build=f"{normed.__name__}:build", options={"twice": True}, cut="float32"
-    )
+@pytest.mark.parametrize("use", ["twice", "directly"])
+def test_a_layer_has_the_statistics_of_plain_pytorch_however_it_is_called(use: str) -> None:
+    network = NetworkChoice(build=f"{normed.__name__}:build", options={"use": use}, cut="float32")
     job = Job(studies=(32,), network=network, training=Training(round_steps=1))
     hospital, trunk = open_hospital(job, EARLY, b"secret"), Trunk(job)
     own, served = hospital.initial_state(), trunk.served(trunk.initial_state())
-    plain = in_plain_pytorch(weights_in(own, served), twice=True)
+    plain = in_plain_pytorch(weights_in(own, served), use)
     plain(scans := network_of(job).images(hospital.read(0).scans))
     own_after = decode(
         hospital.apply(own, models.train_step(hospital, own, 0, trunk, served)[0], 0)
@@ -64,11 +64,39 @@ def test_a_layer_that_runs_twice_in_a_pass_has_the_statistics_of_plain_pytorch()
     for name, norm in ("bottom.1.norm", plain[0][1].norm), ("head.0.norm", plain[2][0].norm):
         torch.testing.assert_close(own_after[f"{name}.running_mean"], norm.running_mean)
         torch.testing.assert_close(own_after[f"{name}.running_var"], norm.running_var)
-    for _ in range(100):
+    for _ in range(200):
         plain(scans)
     measured = decode(models.statistics_of(hospital, own, [0], trunk, served))
     torch.testing.assert_close(measured["trunk.1.norm.running_mean"], plain[1][1].norm.running_mean)
     torch.testing.assert_close(measured["trunk.1.norm.running_var"], plain[1][1].norm.running_var)
+
+
+@pytest.mark.parametrize("batches", [[0, 1, 2], [2, 0, 1], [0, 2, 2, 1]])
+def test_a_pass_that_leaves_a_layer_out_adds_nothing_to_its_statistics(batches: list[int]) -> None:
+    network = NetworkChoice(build=f"{normed.__name__}:build", options={"use": "sometimes"})
+    job = Job(studies=(67,), network=network)  # so batch 2 has three studies
+    hospital, trunk = open_hospital(job, EARLY, b"secret"), Trunk(job)
+    own, served = hospital.initial_state(), trunk.served(trunk.initial_state())
+    found, wanted = (
+        decode(models.statistics_of(hospital, own, each, trunk, served))
+        for each in (batches, [0, 1])
+    )
+    for name in network_of(job).trunk.momenta:
+        torch.testing.assert_close(found[name], wanted[name])
+
+
+def test_a_run_cannot_freeze_statistics_that_the_run_before_it_did_not_keep() -> None:
+    def trained(use: str, start: bytes | None = None) -> bytes:
+        network = NetworkChoice(build=f"{normed.__name__}:build", options={"use": use})
+        job = Job(studies=(32,), network=network, training=Training(round_steps=1))
+        hospital, trunk = open_hospital(job, EARLY, b"secret"), Trunk(job, start)
+        own, shared = hospital.initial_state(), trunk.initial_state()
+        gradient = models.train_step(hospital, own, 0, trunk, trunk.served(shared))[1]
+        return trunk.advance(shared, gradient, RoundFacts(1, 1, 1.0, 0.0, 0.5))
+
+    thawed = trained("twice", trained("twice", trained("frozen", trained("frozen"))))
+    with pytest.raises(BadInputError, match=r"freezes `trunk\.1\.norm`"):
+        trained("frozen", thawed)
 
 
 def assert_own_and_fresh(path: Path, folder: RunFolder, name: str) -> None:

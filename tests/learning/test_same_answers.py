@@ -20,7 +20,7 @@ from splitledger.config.training import Training
 from splitledger.errors import BadInputError
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
-from splitledger.learning.network.check import check_lone_study, check_network
+from splitledger.learning.network.check import check_last_batch, check_network
 from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.studies import Batch, Studies
 from splitledger.learning.trunk import Trunk
@@ -202,10 +202,17 @@ def test_the_usual_optimiser_does_not_decay_a_trunk_that_gets_no_gradient() -> N
     assert moved == {"head"}
 
 
-def test_a_branch_for_one_study_is_refused_where_a_last_batch_has_one() -> None:
-    check_network(job := job_of("lone study"))
-    with pytest.raises(BadInputError, match=r"other logits .* in training on a batch of 1"):
-        check_lone_study(network_of(job), "hospital-0")
+def test_an_ignored_output_may_have_dropout_of_its_own() -> None:
+    check_network(job_of("drops out for an ignored output"))  # as GoogLeNet's auxiliary heads do
+
+
+@pytest.mark.parametrize(("habit", "studies"), [("lone study", 1), ("five studies", 5)])
+def test_a_branch_for_one_size_is_refused_where_a_last_batch_has_it(
+    habit: str, studies: int
+) -> None:
+    check_network(job := job_of(habit))
+    with pytest.raises(BadInputError, match=f"other logits .* in training on a batch of {studies}"):
+        check_last_batch(network_of(job), "hospital-0", studies)
 
 
 @pytest.mark.parametrize("part", ["bottom", "trunk", "head"])

@@ -152,8 +152,11 @@ def revoke(
     from splitledger.identity.credentials import Credentials
     from splitledger.installation import commands
     from splitledger.operations.operator import Operator
+    from splitledger.operations.orders import is_at_rest
 
     async def tell_servers() -> dict[str, bool]:
+        if is_at_rest(folder):
+            return {}
         if folder.queue.exists() and (heard := await commands.revoke(root, authorities.revoked())):
             return heard
         with contextlib.closing(Operator(folder.node(OPERATOR))) as operator:

@@ -128,7 +128,7 @@ def open_own(job: Job, name: str, past: Past | None = None) -> "OwnStudies":
     from splitledger.data.own_studies import OwnStudies
     from splitledger.data.sources import Wanted
     from splitledger.learning.network.building import network_of
-    from splitledger.learning.network.check import check_lone_study, loss_takes
+    from splitledger.learning.network.check import check_last_batch, loss_takes
     from splitledger.learning.network.user_code import code_digest
 
     if job.scans is None:
@@ -151,6 +151,6 @@ def open_own(job: Job, name: str, past: Past | None = None) -> "OwnStudies":
             "studies."
         )
     if has % job.batch_size == 1:
-        check_lone_study(network, name)
+        check_last_batch(network, name, 1)
     own.check_blank_labels(functools.partial(loss_takes, network))
     return own

@@ -22,6 +22,8 @@ from splitledger.hospital.refusals import UntrainableError
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.approval import require_approved
+from splitledger.learning.network.building import network_of
+from splitledger.learning.network.check import check_last_batch
 from splitledger.learning.terms import own_terms
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
 from splitledger.protocol.accounts import Batches
@@ -72,6 +74,8 @@ async def _take_part(config: NodeConfig, metrics_file: Path | None) -> None:
     studies, fingerprint = open_held(job, config.name, secret, credentials.studies)
     job = counted(job, config.name, studies)
     if fingerprint:
+        if job.network.cut_after and (left_over := studies.training_count % job.batch_size) > 1:
+            check_last_batch(network_of(job, len(studies.findings)), config.name, left_over)
         for warning in warnings_of(job, config.name, fingerprint.own):
             log.warning(warning)
     model = BottomAndHead(job, config.name, secret, studies, credentials.starting_weights())

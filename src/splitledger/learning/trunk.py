@@ -26,6 +26,7 @@ import torch
 from blake3 import blake3
 
 from splitledger.config.job import Job
+from splitledger.errors import BadInputError
 from splitledger.learning import hyperparameters, optimisers
 from splitledger.learning.adding import KEPT, Adding, ahead
 from splitledger.learning.network.building import BuiltNetwork, network_of
@@ -43,7 +44,8 @@ from splitledger.protocol.models import Buffer, ModelError, NonFiniteError, Roun
 
 log = logging.getLogger(__name__)
 
-_STUDIES = f"{KEPT}studies"  # on how many a hospital's statistics have been measured
+_STUDIES = f"{KEPT}studies"  # on how many each of a hospital's statistics has been measured
+_STALE = "stale"  # is kept beside each statistic of a state whose weights have moved on without it
 
 
 @contextlib.contextmanager
@@ -71,6 +73,7 @@ class Trunk(Adding):
         self._network = network_of(job)
         self._last_read: tuple[bytes, Tensors] = (b"", {})
         self._centring = 0 if self._network.optimisers else hyperparameters.centring(job)
+        self._frozen = self._network.trunk.frozen_statistics()
         self.cut = self._network.cut
 
     def held_bytes(self, studies: int) -> int:
@@ -80,6 +83,13 @@ class Trunk(Adding):
         return None
 
     def initial_state(self) -> bytes:
+        earlier = decode_unaligned(self._start) if self._start and self._frozen else {}
+        if stale := [name for name in self._frozen if f"{KEPT}{_STALE}.{name}" in earlier]:
+            raise BadInputError(
+                f"This job's network freezes `{min(stale).rpartition('.')[0]}`, but the run that "
+                "`start` names has no common running statistics for that layer, as each hospital "
+                "had its own. Let the layer run in training mode."
+            )
         return optimisers.first_state(self._network.trunk.initial, self._start)
 
     @_users_code()
@@ -90,14 +100,17 @@ class Trunk(Adding):
     @_users_code()
     def measure(self, served: bytes, activations: Buffer, so_far: bytes) -> bytes:
         network, received = self._network, self._network.wire.unpack(activations)
+        weights, names = self._weights(served), sorted(network.trunk.momenta)
         with self._precision(), torch.no_grad():
-            forward = network.trunk.train(self._weights(served), received, _key(network, received))
-        own = {name: forward.statistics[name] for name in network.trunk.momenta}
-        require_finite("the trunk's statistics are", own.values())
-        before = decode(so_far) if so_far else own
-        studies = int(before.get(_STUDIES, 0)) + len(received)
-        means = {name: before[name].lerp(own[name], len(received) / studies) for name in own}
-        return encode(means | {_STUDIES: torch.tensor([studies])})
+            own = network.trunk.train(weights, received, _key(network, received)).statistics
+        require_finite("the trunk's statistics are", [own[name] for name in names])
+        means = decode(so_far) if so_far else {name: weights[name] for name in names}
+        studies = means.setdefault(_STUDIES, torch.zeros(len(names), dtype=torch.int64))
+        for place, name in enumerate(names):
+            if not own[name].equal(weights[name]):  # or the pass has left that layer out
+                studies[place] += len(received)
+                means[name] = means[name].lerp(own[name], len(received) / int(studies[place]))
+        return encode(means)
 
     @_users_code()
     def infer(self, served: bytes, activations: Buffer, statistics: bytes = b"") -> bytes:
@@ -123,6 +136,8 @@ class Trunk(Adding):
         gradients = {name: sums[name] / self._job.round_steps for name in trunk.trained}
         rules = {"trunk": hyperparameters.trunk_rule(self._job, facts, self._network.schedule)}
         optimisers.update(tensors, gradients, [trunk], rules, self._network.optimisers)
+        for name in trunk.momenta.keys() - self._frozen:
+            optimisers.kept(tensors, _STALE, name)
         rounds = hyperparameters.rounds_ahead(self._job, facts)
         for name, old in before.items():
             torch.sub(tensors[name], old, out=optimisers.kept(tensors, "lead", name)).mul_(rounds)

@@ -30,6 +30,7 @@ from splitledger.console.web.overview import Notice, Overview, survey
 from splitledger.console.web.store import Store
 from splitledger.errors import BadInputError, ClosedError, FatalError
 from splitledger.operations.operator import Operator
+from splitledger.operations.orders import is_at_rest
 from splitledger.protocol import messages
 from splitledger.protocol.entries import Closed
 from splitledger.protocol.messages import Examine, FetchLog, LookAround, Surroundings, Vitals
@@ -286,6 +287,8 @@ class Watch:
             await asyncio.sleep(_CERTIFICATES_EVERY_S)
 
     async def _ask(self, server: str, question: messages.Message, answer: type[M]) -> M | None:
+        if is_at_rest(self._folder):
+            return None
         patience_s = 10 * _ANSWER_S if isinstance(question, FetchLog) else _ANSWER_S
         with contextlib.suppress(TimeoutError, ClosedError):
             async with asyncio.timeout(patience_s):

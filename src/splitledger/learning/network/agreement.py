@@ -5,6 +5,7 @@ batch, a draw from `random`. So both are run on the same scans, with the same dr
 are moved before the trials in `eval`, as training moves them, to show up anything that is stale.
 """
 
+import collections
 import random
 from typing import Any
 
@@ -75,12 +76,24 @@ def _results(
 
 
 class DrawsInAnyLayout(KeyedDraws):  # type: ignore[no-untyped-call]
-    """Dropout fills its mask in the order of memory, which a tensor loses as it crosses a cut."""
+    """Gives the parts the draws of the whole model.
+
+    Dropout fills its mask in the order of memory, which a tensor loses as it crosses a cut. And the
+    parts leave out what only an ignored output needs, so each kind of draw is counted by itself.
+    """
+
+    def __init__(self, key: str) -> None:
+        super().__init__(key)
+        self._key, self._counts = key, collections.Counter[str]()
 
     def __torch_dispatch__(
         self, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None
     ) -> Any:
         is_draw = torch.Tag.nondeterministic_seeded in func.tags
+        if is_draw:
+            given = [each.shape if isinstance(each, Tensor) else each for each in args]
+            self._counts[kind := f"{func} {given}"] += 1
+            self.rekey(self._key, kind, self._counts[kind])
         if not (is_draw and args and isinstance(args[0], Tensor)):
             return super().__torch_dispatch__(func, types, args, kwargs)
         drawn = super().__torch_dispatch__(func, types, (args[0].contiguous(), *args[1:]), kwargs)

@@ -57,7 +57,7 @@ def check_network(job: Job, findings: int | None = None, node: str = "") -> None
     inputs = network.made_up_scans(4)
     sites = [node] if node in job.hospitals else job.hospitals
     fewest = min(job.batch_studies(name, job.batches_of(name) - 1) for name in sites)
-    if job.data.findings:  # only a hospital knows how many it has: see `check_lone_study`
+    if job.data.findings:  # only a hospital knows how many it has: see `check_last_batch`
         fewest = min(job.batch_size, len(inputs))
     for part in network.parts:
         _check_short_batch(network, part, inputs[torch.arange(fewest) % len(inputs)])
@@ -75,17 +75,20 @@ def check_network(job: Job, findings: int | None = None, node: str = "") -> None
     _check_scans_stay(network)
 
 
-def check_lone_study(network: BuiltNetwork, hospital: str) -> None:
-    """For a hospital whose own studies leave one over for its last batch."""
-    problem = f"it cannot train on a batch of 1, which is the size of {hospital}'s last batch"
+def check_last_batch(network: BuiltNetwork, hospital: str, studies: int) -> None:
+    """For a hospital whose own studies leave so many over for its last batch."""
+    problem = (
+        f"it cannot train on a batch of {studies}, which is the size of {hospital}'s last batch"
+    )
     fix = "Use GroupNorm instead of BatchNorm, or have that hospital hold out one more study."
-    values = network.made_up_scans(1)
-    with blamed(network.choice, problem, fix):
+    values = network.made_up_scans(studies)
+    with blamed(network.choice, problem, fix), torch.no_grad():
         for part in network.parts:
-            skips = network.made_up_skips(part, 1)
+            skips = network.made_up_skips(part, studies)
             values = as_received(part.train(part.initial, values, skips=skips).output)
         if network.choice.cut_after:
-            require_agreement(build_network(network.choice, network.setting), 1, training=True)
+            whole = build_network(network.choice, network.setting)
+            require_agreement(whole, studies, training=True)
 
 
 def _check_files(choice: NetworkChoice) -> None:

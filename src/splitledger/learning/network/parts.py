@@ -102,6 +102,15 @@ class Part:
             calls = float(measured.get(f"{name.rpartition('.')[0]}.{_CALLS}", 1))
             state[name].lerp_(measured[name], 1 - (1 - momentum) ** calls)
 
+    def frozen_statistics(self) -> set[str]:
+        """Those that no pass measures, as their layer has no momentum or is kept in `eval`."""
+        layers = dict(self.own_module().named_modules(prefix=self.name))
+        return {
+            name
+            for name, momentum in self.momenta.items()
+            if not (momentum and layers[name.rpartition(".")[0]].training)
+        }
+
     def own_module(self) -> nn.Module:
         """The calling thread's hollow copy, for training."""
         if not hasattr(self._threads, "module"):
@@ -191,6 +200,7 @@ def _take_over_statistics(part: str, module: nn.Module) -> dict[str, float]:
             momenta |= {f"{name}.running_mean": momentum, f"{name}.running_var": momentum}
             layer.num_batches_tracked = None
             if momentum:  # or else its statistics are frozen
+                layer.momentum = 1.0  # also for a call of `forward` itself, which runs no hook
                 layer.register_forward_pre_hook(functools.partial(_count_call, name, momentum))
     return momenta
 

@@ -21,8 +21,11 @@ class KeyedDraws(TorchDispatchMode):
 
     def __init__(self, *key: draws.Key) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self._generator = _generator(key)
+        self.rekey(*key)
         self.has_drawn = False
+
+    def rekey(self, *key: draws.Key) -> None:
+        self._generator = _generator(key)
 
     @classmethod
     def _should_skip_dynamo(cls) -> bool:
