@@ -10,6 +10,7 @@ from tests.independent.evidence import Evidence, Note, digest, keyed
 from tests.independent.reading import Reading
 from tests.independent.retraining import Retraining
 
+_STATISTIC = re.compile(r"trunk\..*\.running_(mean|var)|optimiser\.studies")
 TRUNK_FILE = re.compile(
     r"|lock|waiting|(owner|end)(\.draft)?|(damaged-\d+/)?records\.sqlite(-shm|-wal)?"
     r"|(blobs/(gradient|sum|state|statistics)\.[^/]+|snapshots/\d+)\.(safetensors|draft)"
@@ -183,8 +184,11 @@ def trunk_disks(evidence: Evidence, reading: Reading, _):
                     yield f"{server} holds {name}, which is not the end of its log of a closed job"
             elif name.endswith(".safetensors"):
                 for tensor in safetensors.numpy.load_file(path):
-                    count = "optimiser.studies" if "/statistics." in name else "optimiser.updates"
-                    if "trunk." not in tensor and tensor != count:
+                    if name.startswith("blobs/statistics."):
+                        is_allowed = bool(_STATISTIC.fullmatch(tensor))
+                    else:
+                        is_allowed = "trunk." in tensor or tensor == "optimiser.updates"
+                    if not is_allowed:
                         yield f"{server} holds {tensor} in {name}"
 
 

@@ -57,6 +57,21 @@ def test_a_transform_inside_another_is_seeded_too(change: str) -> None:
     check_network(job_of(change=change))
 
 
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_transforms_that_were_seeded_alike_still_draw_alike(is_nested: bool) -> None:
+    """That is how MONAI keeps a mask on its scan without dictionary transforms."""
+    from monai.transforms import Compose, Lambdad, RandFlip
+
+    def flip() -> object:
+        return (Compose([RandFlip(0.5)]) if is_nested else RandFlip(0.5)).set_random_state(7)
+
+    augment = Compose([Lambdad("image", flip()), Lambdad("label", flip())])
+    images = torch.arange(64.0).view(1, 1, 8, 8).expand(32, -1, -1, -1)
+    first, second = (augmented(augment, images, images.numpy().copy(), key) for key in (0, 1))
+    assert np.array_equal(first.scans, first.labels)
+    assert not np.array_equal(first.scans, second.scans)
+
+
 def test_a_generator_that_cannot_be_seeded_is_refused_however_seldom_it_matters() -> None:
     with pytest.raises(BadInputError, match="`augment` is not deterministic"):
         check_network(job_of(change="closure"))

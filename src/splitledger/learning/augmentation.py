@@ -19,6 +19,8 @@ from splitledger.learning.network.definition import Augment
 from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.studies import Batch, Floats
 
+_GENERATORS = np.random.RandomState, np.random.Generator, random.Random, torch.Generator
+
 
 def augmented(augment: Augment, images: Tensor, labels: Floats, *key: draws.Key) -> Batch:
     own = _seeded_copy(augment, key)
@@ -38,20 +40,39 @@ def augmented(augment: Augment, images: Tensor, labels: Floats, *key: draws.Key)
 
 
 def _seeded_copy(augment: Augment, key: tuple[draws.Key, ...]) -> Augment:
-    """`Compose` seeds only the transforms that it knows to be random, and not what those hold."""
+    """`Compose` seeds only the transforms that it knows to be random, and not what those hold.
+
+    Generators that were in the same state get the same seed, as they may keep a mask on its scan.
+    """
     copies: dict[int, Any] = {}
     own = copy.deepcopy(augment, copies)
-    inner = [each for each in copies.values() if _is_seedable(each) and each is not own]
-    for each, seed in zip(inner, draws.words(len(inner), "inner transforms", *key), strict=True):
-        _seed(each, int(seed))
-    if _is_seedable(own):
+    inner = [each for each in copies.values() if _needs_a_seed(each) and each is not own]
+    states = [state_of(each) if isinstance(each, _GENERATORS) else id(each) for each in inner]
+    seeds = draws.words(len(inner), "inner transforms", *key)
+    for each, state in zip(inner, states, strict=True):
+        _seed(each, int(seeds[states.index(state)]))
+    if hasattr(type(own), "set_random_state"):
         _seed(own, int(draws.words(1, "augmentation", *key)[0]))
     return own
 
 
-def _is_seedable(thing: object) -> bool:
-    kinds = np.random.RandomState, np.random.Generator, random.Random, torch.Generator
-    return isinstance(thing, kinds) or hasattr(type(thing), "set_random_state")
+def _needs_a_seed(thing: object) -> bool:
+    """A generator, or a transform that has none of its own and so would draw from a shared one."""
+    if not hasattr(type(thing), "set_random_state"):
+        return isinstance(thing, _GENERATORS)
+    return not any(isinstance(each, _GENERATORS) for each in vars(thing).values())
+
+
+def state_of(generator: Any) -> str:
+    match generator:
+        case np.random.Generator():
+            return repr(generator.bit_generator.state)
+        case np.random.RandomState():
+            # Printing its array would take milliseconds, for each transform and batch.
+            return repr([np.asarray(each).tobytes() for each in generator.get_state()])
+        case torch.Generator():
+            return repr(generator.get_state().numpy().tobytes())
+    return repr(generator.getstate())
 
 
 def _seed(thing: Any, seed: int) -> None:

@@ -12,7 +12,7 @@ from torch import Tensor
 
 from splitledger.config.job import Job
 from splitledger.learning import draws
-from splitledger.learning.augmentation import augmented
+from splitledger.learning.augmentation import augmented, state_of
 from splitledger.learning.network.building import BuiltNetwork, blamed, fault
 from splitledger.learning.network.definition import Augment, Schedule
 from splitledger.learning.studies import Batch
@@ -71,7 +71,7 @@ def _check_augment(network: BuiltNetwork, augment: Augment) -> None:
         keys = range(_AUGMENTED_STUDIES // len(scans))
         batches = (augmented(augment, scans, labels, "check", key) for key in keys)
         digests = [digest(b"".join(each.tobytes() for each in batch)) for batch in batches]
-        states = random.getstate(), repr(np.random.get_state()), [*map(_state_of, generators)]
+        states = random.getstate(), repr(np.random.get_state()), [*map(state_of, generators)]
         return digests, states
 
     fix = (
@@ -86,12 +86,6 @@ def _check_augment(network: BuiltNetwork, augment: Augment) -> None:
             "`augment` is not deterministic, so a run could not be replayed. Give MONAI's "
             "`Compose` itself, or draw from torch's default generator and not from NumPy's.",
         )
-
-
-def _state_of(generator: np.random.RandomState | np.random.Generator) -> str:
-    if isinstance(generator, np.random.RandomState):
-        return repr(generator.get_state())
-    return repr(generator.bit_generator.state)
 
 
 def _check_schedule(network: BuiltNetwork, schedule: Schedule) -> None:
