@@ -6,6 +6,7 @@ import torch
 from torch import nn
 
 from splitledger import Classes, Findings, Regression, Segmentation, SplitNetwork
+from tests.learning import helping
 
 SIDE = 8
 TASKS = {
@@ -40,6 +41,8 @@ class Gain(nn.Module):
                 gains = self.cache.setdefault("gains", gains)
             case "len in a layer":
                 maps = maps.reshape(len(maps), 4, SIDE, SIDE)
+            case "len in another file":
+                maps = helping.rows(maps).view_as(maps)
             case "counts its calls":
                 self.calls += 1
                 gains = gains * (1 if self.calls < 1000 else 2)

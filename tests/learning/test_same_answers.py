@@ -38,7 +38,7 @@ IN_A_LAYER = [
 ]
 HABITS = [
     *("scales in place", "scales in place in eval", "draws lists", "len", "batch norm"),
-    *("frozen bottom", "frozen branch", *IN_A_LAYER),
+    *("frozen bottom", "frozen branch", "len in another file", *IN_A_LAYER),
 ]
 
 

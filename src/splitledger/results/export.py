@@ -15,6 +15,7 @@ import io
 import json
 import logging
 from collections.abc import Callable, Iterator
+from types import FunctionType, ModuleType
 from typing import Any, cast
 
 import msgspec
@@ -23,14 +24,14 @@ import torch
 from torch import Tensor, nn
 
 from splitledger.config.job import Job
-from splitledger.config.network import STAND_IN
+from splitledger.config.network import STAND_IN, NetworkChoice
 from splitledger.errors import BadInputError
 from splitledger.learning.network.agreement import DrawsInAnyLayout
 from splitledger.learning.network.building import BuiltNetwork, blamed, build_network, network_of
 from splitledger.learning.network.cutting import InParts
 from splitledger.learning.network.definition import Setting, SplitNetwork
 from splitledger.learning.network.joined import fill, joined, restored, tensors_of
-from splitledger.learning.network.user_code import load_function
+from splitledger.learning.network.user_code import folder_of, load_function, sources
 from splitledger.learning.tensors import decode
 from splitledger.learning.trunk import Trunk
 from splitledger.results.model import OwnModel
@@ -106,7 +107,7 @@ def _program(whole: nn.Module, job: Job, network: BuiltNetwork, about: dict[str,
     file = io.BytesIO()
     try:
         with _quietly():
-            with _lengths_left_open(whole):
+            with _lengths_left_open(whole, network.choice):
                 program = torch.export.export(
                     whole,
                     (torch.zeros(2, *network.input_shape),),
@@ -150,23 +151,34 @@ def _require_same_logits(copy: nn.Sequential, original: nn.Sequential, scans: Te
 
 
 @contextlib.contextmanager
-def _lengths_left_open(model: nn.Module) -> Iterator[None]:
+def _lengths_left_open(model: nn.Module, choice: NetworkChoice) -> Iterator[None]:
     """Python's `len` must give a plain number, which would fix the size of the program's batch.
 
-    So meanwhile the modules in which the layers are defined get one that asks for the shape.
+    So meanwhile the Python modules of the layers and their helpers get one that asks for the shape.
     """
 
     def length(sized: Any) -> Any:
         return sized.shape[0] if isinstance(sized, Tensor) else len(sized)
 
+    own = {str(path) for _, path in sources(choice)}
+    own |= {str(folder_of(choice) / name) for name in choice.files}
     kinds = {kind for layer in model.modules() for kind in type(layer).__mro__}
+    theirs = (kind for kind in kinds if not kind.__module__.startswith(("torch.", "splitledger.")))
+    waiting = [_globals_of(vars(kind).get("forward")) for kind in theirs]
     with contextlib.ExitStack() as stack:
-        for kind in kinds:
-            names = getattr(vars(kind).get("forward"), "__globals__", {"len": len})
-            if "len" not in names and not kind.__module__.startswith(("torch.", "splitledger.")):
+        while waiting:
+            if (names := waiting.pop()) and "len" not in names:
+                named = map(_globals_of, [*names.values()])
+                waiting += [each for each in named if each.get("__file__") in own]
                 names["len"] = length
                 stack.callback(names.pop, "len")
         yield
+
+
+def _globals_of(thing: object) -> dict[str, Any]:
+    if isinstance(thing, ModuleType):
+        return vars(thing)
+    return thing.__globals__ if isinstance(thing, FunctionType) else {}
 
 
 @contextlib.contextmanager
