@@ -74,7 +74,10 @@ async def _take_part(config: NodeConfig, metrics_file: Path | None) -> None:
     studies, fingerprint = open_held(job, config.name, secret, credentials.studies)
     job = counted(job, config.name, studies)
     if fingerprint:
-        if job.network.cut_after and (left_over := studies.training_count % job.batch_size) > 1:
+        if (
+            job.network.cut_after
+            and (left_over := job.studies_of(config.name) % job.batch_size) > 1
+        ):
             check_last_batch(network_of(job, len(studies.findings)), config.name, left_over)
         for warning in warnings_of(job, config.name, fingerprint.own):
             log.warning(warning)
