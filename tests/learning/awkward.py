@@ -111,6 +111,10 @@ class Awkward(nn.Module):
                 maps = -maps
             case "five studies" if self.training and len(maps) == 5:
                 maps = -maps
+            case "five studies in eval" if not self.training and len(maps) == 5:
+                maps = -maps
+            case "detaches large batches" if len(maps) > 4:
+                maps = maps.detach()
             case "lone study" if self.training and len(maps) == 1:
                 maps = -maps
         logits = self.out(self.norm(torch.cat([maps, skip], 1)))

@@ -215,6 +215,17 @@ def test_a_branch_for_one_size_is_refused_where_a_last_batch_has_it(
         check_last_batch(network_of(job), "hospital-0", studies)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="Only some sizes are compared, and the gradients only of small batches.",
+)
+@pytest.mark.parametrize("habit", ["five studies in eval", "detaches large batches"])
+def test_every_traced_branch_on_the_size_of_the_batch_is_refused(habit: str) -> None:
+    with pytest.raises(BadInputError, match="the three parts give other"):
+        check_network(job_of(habit))
+
+
 @pytest.mark.parametrize("part", ["bottom", "trunk", "head"])
 def test_a_learning_rate_of_0_freezes_a_part_that_has_its_own_optimiser(part: str) -> None:
     job = job_of("none")
