@@ -20,12 +20,36 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.promises import forgeries
+from tests.promises import forgeries, repairs, scenarios
 from tests.promises.judge import judge
 from tests.promises.rig import Launcher, Rig, Stuck, enclosed
-from tests.promises.scenarios import ALONE, SCENARIOS
 
 LONGEST_S = 800  # of one scenario
+
+# Longest first. Those that measure time are played one at a time, after the others.
+SCENARIOS = {
+    play.__name__.replace("_", "-"): play
+    for play in (
+        scenarios.queue,
+        scenarios.faults,
+        scenarios.prune,
+        scenarios.shared,
+        repairs.new_servers,
+        repairs.flipped_bit,
+        scenarios.recover,
+        repairs.full_disks,
+        scenarios.old_queue,
+        scenarios.old_queues,
+        scenarios.launcher,
+        repairs.stale_job,
+        scenarios.prune_by_hand,
+        scenarios.lost_part,
+        scenarios.stall_one_step,
+        scenarios.stall_two_steps,
+        scenarios.stall_several,
+    )
+}
+ALONE = ("stall-one-step", "stall-two-steps", "stall-several")
 
 
 def play_inside(seed, scenario, home):

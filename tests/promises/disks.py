@@ -163,3 +163,24 @@ def scratch(state):
         for piece in weights[:16], weights[64:80]:  # one may straddle two pages
             data = data.replace(piece, bytes([piece[0] ^ 1]) + piece[1:])
         path.write_bytes(data)
+
+
+def fill(filler):
+    """Lets this file take all the room on its disk."""
+    if not filler.parent.is_mount():
+        raise ValueError(f"{filler.parent} is not a small disk")
+    with contextlib.suppress(OSError), filler.open("ab", buffering=0) as file:
+        while True:
+            file.write(bytes(1 << 16))
+
+
+def flip_kind(state, chance):
+    """Turns a late record of Raft's state into an entry, which etcd's checksum does not notice."""
+    path = max(state.glob("etcd-*/member/wal/*.wal"), key=lambda path: path.stat().st_mtime)
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as data:
+        at, kinds_at = 0, []
+        while at + 10 <= len(data) and (word := struct.unpack_from("<Q", data, at)[0]):
+            if data[at + 9] == 3:
+                kinds_at.append(at + 9)
+            at += 8 + word % 2**56 + (word >> 56 & 7)
+        data[chance.choice(kinds_at[-8:])] ^= 1

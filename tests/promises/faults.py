@@ -179,6 +179,25 @@ class Faults:
         yield
         self.rig.start(*names)
 
+    def _fill(self, names, chance, kind):
+        """Only for the `small_disks` of `Rig.launch`. Room that a node frees is taken again."""
+        fillers = [self.rig.state(name).with_name("filler") for name in names]
+        is_over = threading.Event()
+
+        def keep_full():
+            while not is_over.wait(0.05):
+                for filler in fillers:
+                    disks.fill(filler)
+
+        for filler in fillers:
+            disks.fill(filler)
+        (thread := threading.Thread(target=keep_full, daemon=True)).start()
+        yield
+        is_over.set()
+        thread.join()
+        for filler in fillers:
+            filler.unlink()
+
     def _unmirror(self, names, chance, kind):
         """A hospital whose state folder is whole loses its mirror."""
         for name in names:

@@ -183,7 +183,7 @@ def a_link_carries_twice_what_is_recorded(record, job):
 @breaks("L1")
 def a_stalled_hospital_stops_another(record, job):
     stall = record["stalls"][-1]
-    other = next(name for name in job["told"] if name != stall["node"])
+    other = next(name for name in job["told"] if name not in stall["nodes"])
     for line in job["told"][other]:
         line["time"] += 6 * (line["time"] > stall["began"])
 

@@ -627,7 +627,7 @@ def orders(job):
 def liveness(job):
     for stall in job.record["stalls"]:
         for name in job.hospitals if stall["kind"] != "nothing" else ():
-            if name != stall["node"]:
+            if name not in stall["nodes"]:
                 told = [line["time"] for line in job.job["told"][name] if line["event"] == "saved"]
                 times = [
                     stall["began"],
@@ -639,7 +639,7 @@ def liveness(job):
                     "L1",
                     gap_s <= GAP_S,
                     f"{name} waited {gap_s:.1f} s between saved steps, during: "
-                    f"{stall['kind']} of {stall['node']}",
+                    f"{stall['kind']} of {', '.join(stall['nodes'])}",
                 )
     for name, mib in job.record["memory"].items():
         yield (

@@ -232,6 +232,20 @@ class Rig:
         ]
         for number, group in enumerate(groups):
             self.machines |= dict.fromkeys(group, Machine(number))
+        return self._write_kits(mirrors)
+
+    def enrol(self, count):
+        """Adds trunk servers to the alliance, each on a new machine, and starts them."""
+        names = [f"trunk-{len(self.servers) + n}" for n in range(count)]
+        for name in names:
+            self.machines[name] = Machine(len({*self.machines.values()}))
+        self.servers = self.servers + names
+        if (done := self._write_kits())["status"]:
+            raise SetUpError(f"provision: {done['err']}")
+        self.start(*names)
+
+    def _write_kits(self, mirrors=False):
+        core = [*self.servers, *MEMBERS]
         self.record["machines"] = {name: machine.address for name, machine in self.machines.items()}
         hosts = "".join(f'{name} = "{self.machines[name].address}"\n' for name in core)
         (self.home / "alliance.toml").write_text(
@@ -245,10 +259,8 @@ class Rig:
             return done
         for name in self.servers + self.hospitals:
             text = (path := self.kit(name) / "config" / f"{name}.toml").read_text()
-            if (
-                len({self.machines[server] for server in self.servers}) > 1
-            ):  # only the keys are a trial's
-                text = text.replace("trial = true", "trial = false")
+            if len({self.machines[server] for server in self.servers}) > 1:
+                text = text.replace("trial = true", "trial = false")  # only the keys are a trial's
             if mirrors and name in self.hospitals:
                 self.mirror(name).mkdir(parents=True)
                 text = f'mirror = "{self.mirror(name)}"\n{text}'
@@ -256,9 +268,12 @@ class Rig:
         self.record["addresses"] = tomllib.loads(text)["servers"]
         return done
 
-    def launch(self, together=(), mirrors=False, mbit_s=None, verb="start"):
+    def launch(self, together=(), mirrors=False, mbit_s=None, verb="start", small_disks=()):
         if (done := self.provision(together, mirrors))["status"]:
             raise SetUpError(f"provision: {done['err']}")
+        for name in small_disks:  # which can be filled. The namespace takes the mounts with it.
+            (disk := self.state(name).parent).mkdir(exist_ok=True)
+            shell(f"mount -t tmpfs -o size=400m tmpfs '{disk}'")
         self.verb = verb
         self.pace(mbit_s)
         self.start(*self.nodes)

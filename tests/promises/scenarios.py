@@ -537,7 +537,7 @@ def finish_queue(rig):
             parties = [
                 name
                 for name in rig.hospitals + rig.servers
-                if name not in jobs[job].get("absent", ())
+                if name not in {*jobs[job].get("absent", ()), *rig.dismissed}
             ]
             if any(
                 len([*rig.state(name, job).glob("snapshots/*.safetensors")]) < count
@@ -682,13 +682,14 @@ def stall(rig, servers, memory_mib, kinds):
         raise SetUpError(f"the alliance does not start: {rig.waits()} {rig.record['exits']}")
     for kind, for_s in ("nothing", 6), *kinds:
         name = rig.chance.choice(rig.hospitals)
-        with rig.noting("stalls", kind=kind, node=name):
-            rig.pace(10 if kind == "slow link" else None, name)
+        names = sorted({*rig.hospitals} - {name}) if kind == "slow links" else [name]
+        with rig.noting("stalls", kind=kind, nodes=names):
+            rig.pace(10 if kind.startswith("slow") else None, *names)
             rig.signal(signal.SIGSTOP if kind == "pause" else 0, name)
             until(rig.weigh_servers, for_s, 0.5)
             rig.statuses()
         rig.signal(signal.SIGCONT, name)
-        rig.pace(None, name)
+        rig.pace(None, *names)
         trains(rig, rig.hospitals, time.time(), 60)
     rig.insist("stop", rig.dir)
     rig.finish()
@@ -707,22 +708,6 @@ def stall_two_steps(rig):
     stall(rig, 2, 144, [("pause", 30), ("slow link", 15)])
 
 
-# Longest first. Those that measure time are played one at a time, after the others.
-SCENARIOS = {
-    play.__name__.replace("_", "-"): play
-    for play in (
-        queue,
-        faults,
-        prune,
-        shared,
-        recover,
-        old_queue,
-        old_queues,
-        launcher,
-        prune_by_hand,
-        lost_part,
-        stall_one_step,
-        stall_two_steps,
-    )
-}
-ALONE = ("stall-one-step", "stall-two-steps")
+def stall_several(rig):
+    """Two servers with memory for two steps each, and three hospitals of four on 10 Mbit/s."""
+    stall(rig, 2, 144, [("slow links", 40)])
