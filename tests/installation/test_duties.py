@@ -157,6 +157,31 @@ def test_the_last_job_to_finish_is_listed_and_repaired_as_a_closed_job(lonely: L
         assert "--closed-at" in server._arguments(duty)  # so it needs none of the job's code
 
 
+def test_a_closed_job_is_repaired_at_once_if_its_disk_is_replaced_while_the_server_runs(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(duties, "LOOK_S", 0)
+
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        node.contacts.waiting |= dict.fromkeys(SERVERS[1:], "")
+        await node.hears_that_first_has_finished()
+        server = node.as_server()
+        await server._note_whole(duty := server._keeping(node.copy.queue.jobs[0]))
+        await server._scrub()
+        assert not (server._describe_repairs() or server._duties())
+        assert "--whole" in server._arguments(duty)  # as if a caller had it opened just now
+        shutil.rmtree(node.state)
+        make_folder(node.state)
+        await server._scrub()
+        assert "checked and repaired: first" in server._describe_repairs() and server._duties()
+        await server._finish(duty, is_retired=False)  # that process has asked no other server
+        assert server._describe_repairs() and "--whole" not in server._arguments(duty)
+        await server._finish(duty, is_retired=False)
+        assert not server._describe_repairs()
+
+
 @pytest.mark.parametrize("name", ["trunk-0", "ledger-0"])
 @pytest.mark.parametrize("is_its_own", [True, False])
 def test_a_removal_deletes_only_what_is_that_jobs(

@@ -4,12 +4,16 @@ import asyncio
 import contextlib
 from unittest import mock
 
+from msgspec.structs import replace
+
 from splitledger.config.timing import CLOSED_IDLE_S
-from splitledger.protocol.messages import AskSnapshots, FetchLog, Message
+from splitledger.protocol.entries import Retire
+from splitledger.protocol.messages import AskSnapshots, FetchLog, Inspect, Message
 from splitledger.protocol.ports import DeclinedError
 from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
+from splitledger.trunk.log.archive import Archive
 from tests.protocol.scripts import A
-from tests.trunk.lone import T0, T1, T2, Lone, alone, started
+from tests.trunk.lone import T0, T1, T2, TERMS, Lone, alone, started
 
 
 async def kept(server: Lone, closing: Closing, name: str = T0) -> asyncio.Task[None]:
@@ -60,3 +64,16 @@ async def test_a_later_server_that_is_absent_is_made_up_for(server: Lone) -> Non
     server.peers.share_among({T0: "a:1", "trunk-5": "b:1"}, ())
     server.hears_of(T0)
     assert server.peers.is_absent("trunk-5")
+
+
+@alone
+async def test_a_closed_job_that_one_machine_of_several_keeps_is_not_whole(server: Lone) -> None:
+    server.archive = Archive(server.job, "run", server.records)  # which takes any terms
+    server.reads(replace(TERMS, job=server.job.identity()), Retire(T2))
+    await server.writes_the_log()
+    await server.archive.until_durable(2)
+    await kept(server, Closing(0, 0, (), True, servers={T0: "a:1", T2: "b:1"}))
+    [answer] = server.network.serve.call_args.args
+    await answer(channel := mock.AsyncMock(peer="operator"), Inspect(counts=True))
+    [status] = channel.send.call_args.args
+    assert status.shortfall == "two machines are not known to hold the log"

@@ -375,6 +375,33 @@ async def test_a_closed_job_also_keeps_the_share_of_a_server_that_is_absent(serv
 
 
 @alone
+async def test_a_closed_job_takes_what_only_the_ledger_names_from_a_server_that_is_to_leave(
+    server: Lone,
+) -> None:
+    server.reads(*OPENING)
+    server.peers.share_among({name: f"{name}:1" for name in (T0, T1, T2)}, leaving=[T2])
+    server.others[T2].blobs |= dict.fromkeys([SUM, gradient(0)], DATA)
+    await (await repairing(server)).refill_unlogged()
+    assert set(server.blobs.held()) == {SUM, gradient(0)}
+
+
+@alone
+async def test_a_closed_job_is_not_settled_on_the_one_machine_that_its_log_leaves_it(
+    server: Lone,
+) -> None:
+    """The other server has left this job, but the installation still counts on it."""
+    server = Lone(server.process, job=replace(JOB, trunk_servers=3))
+    server.reads(*OPENING, Retire(T2))
+    addresses = {name: f"{name}:1" for name in (T0, T1, T2)}
+    server.peers.share_among(addresses, leaving=[T1])
+    repair = await repairing(server)
+    assert not repair.settled
+    server.peers.share_among(addresses | {T3: "later:1"}, leaving=[T1])
+    await asyncio.sleep(3)
+    assert repair.settled
+
+
+@alone
 async def test_a_server_that_lacks_its_replica_of_a_gradient_is_not_settled(server: Lone) -> None:
     server.reads(*OPENING, sealed(prepared(0)))
     repair = await repairing(server)

@@ -119,6 +119,7 @@ STOPPING_S = 30.0  # a cancelled job has this long to take its final snapshot
 REFILL_AFTER_S = 10.0  # a node lets the running job start before it sees to those that have ended
 ENDED_SCRUB_S = 86_400.0  # and reads all that it keeps of them this often
 REFILL_TURN_S = 30.0  # one that it cannot refill makes way for another, at first after this long
+SHOWN_APART_S = 60.0  # a hospital that may not start yet shows the job that it is there
 STUCK_S = 3.0  # a job that cannot go on fails after this long
 FAILING_APART_S = 30.0  # a job that fails at a node is started there again this often
 HEALTHY_AFTER_S = 30.0  # and stops counting as failing after this long, once a step is saved

@@ -18,11 +18,18 @@ from pathlib import Path
 import msgspec
 
 from splitledger.concurrency import Waits, now_s
-from splitledger.config.node import role_of
-from splitledger.config.timing import ABSENT_S, QUEUE_GOSSIP_S, QUEUE_HOLD_S, QUEUE_LOOK_S, timing
+from splitledger.config.node import NodeConfig, role_of
+from splitledger.config.timing import (
+    ABSENT_S,
+    HANDSHAKE_S,
+    QUEUE_GOSSIP_S,
+    QUEUE_HOLD_S,
+    QUEUE_LOOK_S,
+    timing,
+)
 from splitledger.hospital.boundary import Outlet
 from splitledger.hospital.egress import EgressFile
-from splitledger.identity.credentials import CORE_ROLES
+from splitledger.identity.credentials import CORE_ROLES, Credentials
 from splitledger.installation import code
 from splitledger.installation.copy import Copy
 from splitledger.protocol.machines import Machines
@@ -32,6 +39,8 @@ from splitledger.protocol.messages import (
     CompareBackup,
     Done,
     FetchCode,
+    Follow,
+    News,
     QueueNews,
     Revoked,
     StoreCode,
@@ -49,6 +58,7 @@ from splitledger.protocol.notices import (
 )
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
 from splitledger.protocol.release import QUEUE
+from splitledger.protocol.steps import first_chain_hash
 from splitledger.transport.network import TlsNetwork
 
 _LONGEST_S = 60.0  # of a conversation that carries no code
@@ -171,6 +181,20 @@ class Contacts(contextlib.ExitStack):
     async def revoked(self, server: str) -> Revoked:
         async with self.opened(server, AskRevoked()) as channel:
             return await channel.receive(Revoked)
+
+    async def show_itself(self, config: NodeConfig) -> None:
+        """To a job's servers, which take a hospital that asks for no news for absent."""
+
+        async def ask(server: str) -> None:
+            assert self._egress
+            async with asyncio.timeout(HANDSHAKE_S), network.dial(server) as channel:
+                outlet = Outlet(self._name, channel, self._egress, {})
+                await outlet.send(Follow(0, 0, first_chain_hash(config.run)))
+                await channel.receive(News)
+
+        own = Credentials(Path(config.credentials))
+        with contextlib.closing(TlsNetwork(own, config.servers, proxy=config.proxy)) as network:
+            await self.with_each(ask, network.servers)
 
     async def _compare(self, server: str, may_wait: bool = False) -> None:
         heard, copy = self._heard.setdefault(server, _Heard()), self._copy

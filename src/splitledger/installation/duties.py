@@ -265,6 +265,7 @@ class Party(Node):
         self._turn = "", -math.inf  # whose it is, and until when
         self._with_code: set[str] = set()  # the runs whose code was here at the last look
         self._scrubbed_s: dict[Duty, float] = {}
+        self._states: dict[str, Path] = {}  # by run, as to lay a job out takes time
         self._begun = "", -math.inf  # the last job to run here, and since when
 
     async def run(self, *beside: Work) -> None:
@@ -356,11 +357,20 @@ class Party(Node):
         self._scrubbed_s = {duty: self._scrubbed_s.get(duty, -math.inf) for duty in duties}
         # In a random order, so that a job whose files cannot be read holds up no other.
         for duty, last_s in random.sample([*self._scrubbed_s.items()], len(self._scrubbed_s)):
+            await self._notice_a_new_disk(duty)
             is_busy = any(each.run == duty.run for each in self._children)
             if not is_busy and now_s() > max(
                 last_s + ENDED_SCRUB_S, self._begun[1] + REFILL_AFTER_S
             ):
                 await self._check(duty)
+
+    async def _notice_a_new_disk(self, duty: Duty) -> None:
+        """A disk may be replaced while `serve` runs, and the next check may be a day away."""
+        if self._is_whole(duty):
+            if duty.run not in self._states:
+                self._states[duty.run] = self._state_of(self._job(duty))
+            if not await asyncio.to_thread(keeping.is_noted, self._states[duty.run]):
+                self._lacking.setdefault(duty.run, REFILL_TURN_S)
 
     async def _check(self, duty: Duty) -> None:
         state = self._state_of(self._job(duty))

@@ -29,6 +29,12 @@ def note_whole(state: Path, stamp: object) -> None:
     write_durably(state / _WHOLE, _digest(state, stamp))
 
 
+def is_noted(state: Path) -> bool:
+    with contextlib.suppress(OSError):
+        return (state / _WHOLE).exists()
+    return False
+
+
 def is_whole(state: Path, stamp: object) -> bool:
     with contextlib.suppress(OSError):
         return (state / _WHOLE).read_bytes() == _digest(state, stamp)

@@ -23,6 +23,7 @@ from splitledger.config.timing import (
     FAILING_APART_S,
     LOOK_S,
     REFILL_TURN_S,
+    SHOWN_APART_S,
 )
 from splitledger.errors import BadInputError
 from splitledger.installation import code, consent
@@ -67,6 +68,7 @@ class _Site(Party):
         self._metrics_file = metrics_file
         self._laid_out: object = None
         self._mirror_due_s: dict[str, float] = {}  # by run: when it is next checked
+        self._unseen_s: dict[Duty, float] = {}  # since when, while it waits to start
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         return [*super()._chores(), self._answer, self._note_addresses, self._check_mirrors]
@@ -100,10 +102,22 @@ class _Site(Party):
         """The site's copy of the queue may have lacked its withdrawal, or its other approvals."""
         if not (job := self._job(duty)).is_over:
             if not (self._contacts.has_heard_all and self._takes_part_in(job)):
+                await self._show_itself(duty)
                 silent = ", ".join(self._contacts.silent) or "the trunk servers"
-                return f"{silent}, which may know that this site has declined job {job.name}"
+                return (
+                    f"{silent}, which may know that this site has declined job {job.name}. Check "
+                    "this site's firewall, or have the operator start or retire those servers"
+                )
             consent.require_within_total(self._copy, job, policy_of(self._copy))
         return await super()._prepare(duty)
+
+    async def _show_itself(self, duty: Duty) -> None:
+        """Or the job would retire this site for good, although it is the servers that are away."""
+        apart_s = min(SHOWN_APART_S, (job := self._job(duty)).job.retire_after_s / 4)
+        is_due = now_s() > self._unseen_s.setdefault(duty, now_s()) + apart_s
+        if is_due and self._takes_part_in(job):
+            await self._contacts.show_itself(lay_out(self._copy, job))
+            self._unseen_s[duty] = now_s()
 
     def _arguments(self, duty: Duty) -> list[object]:
         if self._job(duty).is_over:
@@ -185,6 +199,7 @@ class _Server(Party):
         self._desk, self._inboxes = desk, f"@splitledger-{secrets.token_hex(8)}-"
         self._wishes, self._waits = Wishes(), desk.waits
         self._ends: dict[str, LogEnd] = {}  # of this server's log of each closed job
+        self._was_whole: dict[str, bool] = {}  # as each closed job's last process was told
 
     def inbox_of(self, label: str) -> str:
         return f"{self._inboxes}{label}"
@@ -295,7 +310,8 @@ class _Server(Party):
         without = [f"--without={server}" for server in duty.without]
         among = [f"--among={server}={self._copy.enrolled[server]}" for server in duty.servers]
         among += [f"--leaving={server}" for server in duty.leaving]
-        whole = ["--whole"] if duty.is_closed and self._is_whole(duty) else []
+        self._was_whole[duty.run] = duty.is_closed and self._is_whole(duty)
+        whole = ["--whole"] if self._was_whole[duty.run] else []
         return ["--listen", self.inbox_of(job.label), *closing, *among, *without, *whole]
 
     async def _report(self, duty: Duty, error: str) -> None:
@@ -310,7 +326,8 @@ class _Server(Party):
             return
         self._wishes.forget(duty.run)
         end = LogEnd.read(self._state_of(self._job(duty))) or LogEnd()
-        if self._is_whole(duty) and end != self._ends.get(duty.run):  # it has met damage meanwhile
+        has_met_damage = duty.run in self._lacking or end != self._ends.get(duty.run)
+        if self._was_whole[duty.run] and has_met_damage:
             self._lacking[duty.run] = REFILL_TURN_S
             return
         await self._note_whole(duty._replace(reached=max(duty.reached, end[:2])))

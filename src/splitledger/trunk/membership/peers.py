@@ -96,6 +96,14 @@ class Peers:
     def staying(self) -> list[str]:
         return [server for server in self.holders if not self.is_draining(server)]
 
+    @property
+    def at_hand(self) -> list[str]:
+        """Those by which it is judged how many machines a job could be on.
+
+        For a closed job that is the whole installation, though the job's log may have let some go.
+        """
+        return list(dict.fromkeys([*self.staying, *self._hosts]))
+
     def others(self) -> list[str]:
         """All that it has an address for, even if the log has yet to name them, the best first."""
         self._network.learn(self._roster.addresses)

@@ -235,11 +235,11 @@ class Census:
     async def _short(
         self, blobs: Iterable[Blob], parts: int, position: int, answers: Answers
     ) -> _Short:
-        staying = self._peers.staying
+        at_hand = self._peers.at_hand
 
         @functools.cache
         def are_few(*holders: str) -> bool:
-            return not self._peers.machines.are_enough(holders, FEWEST_REPLICAS, staying)
+            return not self._peers.machines.are_enough(holders, FEWEST_REPLICAS, at_hand)
 
         holders_of = collections.defaultdict(list)
         for server, holdings in answers.items():
@@ -291,7 +291,7 @@ class Census:
             *(f"{count:,} {names[kind]}{'s' * (count > 1)}" for kind, count in kinds.items()),
             *(["a part of a snapshot"] if short.parts else []),
         ]
-        has_several = self._peers.machines.count(self._peers.staying) > 1
+        has_several = self._peers.machines.count(self._peers.at_hand) > 1
         places = "machines" if has_several else "disks"
         return f"two {places} are not known to hold {', '.join(things)}"
 

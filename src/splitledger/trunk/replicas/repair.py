@@ -77,9 +77,10 @@ class Repair:
 
         A machine that is left alone has done all that it can, but that settles nothing.
         """
+        peers = self._peers
         return (
             self.is_scrubbed
-            and self._peers.machines.survive_a_loss(self._shared_by.present, self._peers.keepers(0))
+            and peers.machines.survive_a_loss(self._shared_by.present, peers.at_hand)
             and (self._looked_through, self._shared_by) == (self._state.version, self._outlook())
             and all(self._logged.issuperset(each.blobs) for each in self._state.snapshots)
             and not self._lacking()
@@ -102,7 +103,9 @@ class Repair:
             ring = peers.ring(blob.step.sequence if blob.kind == "gradient" else int(blob.label))
             return self._is_chosen([server for server in ring if server in present])
 
-        for peer in (server for server in present if server != peers.name):
+        # Also those that are to leave, which may have the last replica.
+        others = (server for server in peers.ring(0) if server != peers.name)
+        for peer in [server for server in others if not peers.is_absent(server)]:
             while lacking := list(filter(is_lacking, await self._replicas.held_by(peer))):
                 for blob in lacking:
                     await self._refill(blob, (peer,))
