@@ -415,3 +415,24 @@ def test_a_drain_waits_for_an_answer_that_each_server_gives_after_it_was_told(
         node.contacts.compare_with_all = compare_with_all
         await leaving._until_repaired(node.copy, node.contacts, {})
         assert not answers
+
+
+def test_a_drain_waits_for_the_server_to_start_a_job_that_has_just_begun(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(leaving, "LOOK_S", 0)
+    monkeypatch.setattr(leaving, "_until_repaired", mock.AsyncMock())
+    monkeypatch.setattr(leaving.commands, "say", mock.AsyncMock())
+    monkeypatch.setattr(leaving.orders, "until_drained", until_drained := mock.AsyncMock())
+    (status := ready()).roster = Roster({name: Place() for name in SERVERS[:3]}, 3)
+    started = dict.fromkeys(SERVERS[:3], status)
+    surveys = [started | {"trunk-0": None}, started | {"trunk-1": None}, started]
+    monkeypatch.setattr(leaving.Operator, "survey", mock.AsyncMock(side_effect=surveys))
+    monkeypatch.setattr(leaving.Operator, "newest", mock.AsyncMock(return_value=status))
+    monkeypatch.setattr(leaving.Operator, "propose", mock.AsyncMock(return_value=mock.Mock()))
+
+    @played
+    async def _() -> None:
+        node = lonely(SITE)
+        await leaving._hand_over(node.copy, node.contacts, "trunk-0", {}, lambda: None)
+        until_drained.assert_awaited_once()

@@ -11,7 +11,7 @@ import logging
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
-from splitledger.concurrency import race
+from splitledger.concurrency import now_s, race
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.timing import LOOK_S, ORDER_PATIENCE_S
 from splitledger.errors import BadInputError, ClosedError, FatalError
@@ -89,7 +89,7 @@ async def _hand_over(
 ) -> None:
     async def from_the_job(operator: Operator) -> None:
         if (await operator.newest()).roster.counts(server):
-            await orders.drain(operator, server)
+            await _begin_to_drain(operator, server)
             has_begun()
             await orders.until_drained(operator, server, wait_s=None)
 
@@ -101,6 +101,17 @@ async def _hand_over(
         await _until_repaired(copy, contacts, awaited)
         if _running(copy) in (drained_from, None):
             return
+
+
+async def _begin_to_drain(operator: Operator, server: str) -> None:
+    """A job that has only just begun has yet to start at some of its servers."""
+    until_s = now_s() + ORDER_PATIENCE_S
+    while now_s() < until_s:
+        with contextlib.suppress(FatalError):
+            await orders.drain(operator, server)
+            return
+        await asyncio.sleep(2 * LOOK_S)
+    await orders.drain(operator, server)
 
 
 async def _until_repaired(copy: Copy, contacts: Contacts, awaited: dict[str, str]) -> None:
