@@ -76,3 +76,4 @@ def test_a_finished_and_a_failed_job_outlive_all_the_servers_that_they_ran_on(
         splitledger("export", kits.root, "--out", tmp_path / "trunk.safetensors")
         splitledger("replay", kits.folder("long"))
         wait_until(lambda: "the job is whole" in splitledger("status", kits.root).stdout)
+        splitledger("verify", kits.root)

@@ -474,6 +474,7 @@ class Status(Tagged, frozen=True):
     closed: bool = False  # it is `ready` without the ledger, as the job has given that up
     mirrored_by_hospital: dict[str, int] = {}  # snapshots, of those that have a mirror
     may_mark: bool = True  # there is room for another snapshot
+    keepers: list[str] = []  # the servers that may hold replicas. A closed log cannot say.
 
 
 class Examine(Tagged, frozen=True):

@@ -188,6 +188,7 @@ class Keeper:
             ports.waits,
             ports.disk,
             shortfall,
+            lambda: self._peers.holders,
         )
 
     # What a server that computes does differently.

@@ -30,6 +30,7 @@ class Inspection:
     _waits: Waits
     _disk: Callable[[], Disk | None] = lambda: None
     _shortfall: Callable[[], Awaitable[str]] | None = None  # why the job is not whole
+    _keepers: Callable[[], list[str]] = list
 
     def __post_init__(self) -> None:
         self._members: dict[str, tuple[str, float]] = {}  # what each waits for, and when it said so
@@ -98,6 +99,7 @@ class Inspection:
             whole=None if shortfall is None else not shortfall,
             shortfall=shortfall or "",
             closed=self._reader.has_closed_log,
+            keepers=self._keepers(),
             metric=state.metric,
             score_by_hospital={
                 name: account.score.value

@@ -40,10 +40,17 @@ class TrunkServers(contextlib.ExitStack):
     def read_log(self, findings: Findings) -> Log:
         """As far as it is final, with its hash chain made afresh and held to each server's."""
         log = decide(self._job, self._run, self._loop.run(self._read_rows(findings)))
-        names = log.remaining(log.job.servers)
-        self.silent = [name for name in names if name not in self.statuses]
-        is_settled = not self.silent and all(self.statuses[name].settled for name in names)
+        self.silent = [name for name in self._due(log) if name not in self.statuses]
+        answering = (self.statuses[name] for name in log.remaining([*self.statuses]))
+        is_settled = not self.silent and all(status.settled for status in answering)
         return dataclasses.replace(log, is_settled=is_settled)
+
+    def _due(self, log: Log) -> list[str]:
+        """Once a server of a closed job has left the installation, later servers stand in."""
+        own, statuses = log.remaining(log.job.servers), self.statuses.values()
+        keepers = {name for status in statuses for name in status.keepers}
+        is_closed = bool(statuses) and all(status.closed for status in statuses)
+        return log.remaining(sorted(keepers)) if is_closed and not keepers.issuperset(own) else own
 
     def fetch(self, blob: Blob) -> bytes:
         """From a server that has listed it, or else from any that answers."""

@@ -49,7 +49,12 @@ def check_blobs(folder: RunFolder, log: Log, findings: Findings) -> None:
 
 
 def check_replicas(
-    log: Log, pruned: int, holders: dict[Blob, list[str]], servers: list[str], findings: Findings
+    log: Log,
+    pruned: int,
+    holders: dict[Blob, list[str]],
+    servers: list[str],
+    findings: Findings,
+    is_any_silent: bool = False,
 ) -> None:
     """Each sum, checkpoint and snapshot that is kept must have three copies among the `servers`.
 
@@ -66,7 +71,6 @@ def check_replicas(
     needed |= {blob: "a hospital's statistics of round" for blob in kept if blob not in needed}
     machines = log.state.roster.machines
     on_disks, on_machines = min(REPLICAS, len(servers)), min(REPLICAS, machines.count(servers))
-    is_any_silent = len(servers) < len(log.remaining(log.job.servers))
     scarce = collections.defaultdict(list)
     for blob, what in needed.items():
         if not (found := holders.get(blob)) and is_any_silent:

@@ -32,7 +32,9 @@ def verify(folder: RunFolder, is_history_lost: bool = False) -> tuple[Log, Findi
         check_parts(folder, log, node, findings, bool(disk and disk.is_running))
     if servers := source.servers:
         answering = log.remaining([*servers.statuses])
-        check_replicas(log, servers.pruned, servers.holders, answering, findings)
+        check_replicas(
+            log, servers.pruned, servers.holders, answering, findings, bool(servers.silent)
+        )
         if servers.silent:
             findings.unchecked.append(f"{', '.join(servers.silent)}, which did not answer")
     elif not source.is_kit:

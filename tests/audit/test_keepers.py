@@ -1,0 +1,38 @@
+"""Which trunk servers an operator's check of a closed job has to hear from."""
+
+from unittest import mock
+
+import pytest
+
+from splitledger.audit.findings import Findings
+from splitledger.audit.sources import servers
+from splitledger.config.job import Job
+
+T0, T1, T2, T3 = (f"trunk-{number}" for number in range(4))
+
+
+@pytest.mark.parametrize(
+    ("is_closed", "keepers", "silent"),
+    [
+        (True, {T1: [T1, T2], T2: [T1, T2]}, []),
+        (True, {T1: [T1, T2], T2: [T0, T1, T2]}, [T0]),  # one server's word is not enough
+        (True, {T2: [T2, T3]}, [T3]),  # which may have the only replicas
+        (True, {T0: [T0, T1, T2], T1: [T0, T1, T2]}, []),
+        (False, {T1: [T1]}, [T0]),
+    ],
+)
+def test_a_server_that_has_left_the_installation_is_not_missed(
+    monkeypatch: pytest.MonkeyPatch,
+    is_closed: bool,
+    keepers: dict[str, list[str]],
+    silent: list[str],
+) -> None:
+    monkeypatch.setattr(servers, "TlsNetwork", mock.Mock())
+    monkeypatch.setattr(servers.TrunkServers, "_read_rows", mock.AsyncMock(return_value=[]))
+    config = mock.Mock(run="run", credentials="none")
+    config.own_job.return_value = Job(studies=(64,), trunk_servers=2)
+    with servers.TrunkServers(config) as asked:
+        for name, its in keepers.items():
+            asked.statuses[name] = mock.Mock(closed=is_closed, keepers=its, settled=True)
+        log = asked.read_log(Findings())
+    assert asked.silent == silent and log.is_settled == (not silent)
