@@ -154,7 +154,9 @@ def stale_job(rig):
             for _ in range(starts):  # what it writes races with its exit
                 rig.start(name)
                 status = until(rig.running[name].poll, 90)
-                rig.see("R6", status, f"{name}, with another job file, exits {status}")
+                said = rig.log_of(name).rpartition("--- started")[2]
+                is_refused = status and "a different job" in said
+                rig.see("R6", is_refused, f"{name} exits {status} with another job: {said[-200:]}")
                 rig.kill(name)
         rig.wait_for("L4", "training with the right file", trains_again(rig, rig.hospitals))
     rig.finish()
