@@ -193,3 +193,12 @@ def test_a_total_is_in_doubt_until_the_servers_are_heard(total, has_heard_all, d
     assert (
         bool(consent.doubt_about_total(contacts, Policy(max_total_label_epsilon=total))) == doubts
     )
+
+
+def test_an_offers_job_file_never_lies_there_without_the_sites_policy(site: Site) -> None:
+    """A command that is given the job file looks for the policy beside it."""
+    job = site.is_offered(1)
+    site.copy.node_file.write_text("[half edited")
+    with pytest.raises(BadInputError, match="not valid TOML"):
+        lay_out(site.copy, job)
+    assert not folder_of(site.copy, job).job_file.exists()

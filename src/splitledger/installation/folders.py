@@ -69,8 +69,9 @@ def lay_out(copy: Copy, job: Queued) -> NodeConfig:
     if job.plan is None:
         return copy.config
     may_run = role_of(name) != "hospital" or job.is_approved_by(name)
-    _write(folder.job_file, as_toml(_placed_job(job.plan, may_run)))
+    # The policy comes first, as a command would run the code of a job file that lay there alone.
     _write(folder.node_file(name), as_toml(_node_file(copy, job, job.plan, folder)))
+    _write(folder.job_file, as_toml(_placed_job(job.plan, may_run)))
     return load_node(folder.node_file(name))
 
 
