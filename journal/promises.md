@@ -14,3 +14,42 @@ processes to it. Someone who did not write the code runs it, each time with a ne
 | C1, C3 | `prune-by-hand` | [Pruning overtook the mirror](bugs/prune-overtook-the-mirror.md) |
 | L1 | `stall-one-step` | [Slow hospitals hold the memory](bugs/slow-hospitals-hold-the-memory.md) |
 | Q1 | `old-queues` | [An old queue stops the running job](bugs/old-queue-stops-running-job.md) |
+
+## bf2f669, seed 101
+
+The twelve scenarios of e50d3e7 ran unchanged, with 13,771 saved steps and 85 faults. Of the 71 rows that they check,
+68 held, and **L1, R3 and P10 were broken.** All 24 kinds of forged record were caught. The other five rows that e50d3e7
+broke now held. No saved step was lost, and no weight was wrong.
+
+The run took 23 minutes on 8 cores of a machine with 32. Other tests shared those cores, at a load of 30 to 190. No
+scenario ran out of its 800 s, but `faults` and `queue` took 700 s.
+
+| Rows | Scenario | What happened | Bug |
+|---|---|---|---|
+| L1 | `stall-one-step` | Three hospitals waited 10.4 s for the server that a slow one held. The limit is 5 s. | [Open](bugs/slow-hospitals-hold-the-memory.md) |
+| R3 | `prune` | `replay` of the operator's kit and of a hospital's could not check the pruned steps, and exited with 3. | [Open](bugs/pruned-steps-cannot-be-replayed.md) |
+| P10 | `prune` | The row allows only the statuses 0, 1 and 2. | The same |
+
+R3 and P10 seemed to hold at e50d3e7 only because `replay` then [called such a kit
+identical](bugs/pruned-replay-checked-nothing.md). The rows and their checks stay as they were.
+
+## Five new scenarios
+
+Random faults had found almost none of the bugs, so these are shaped like bugs that were found by reading. They also
+check parts of C10 and R6, which makes 73 rows. They have not been run on the code that had those bugs.
+
+| Scenario | Seed and commit | Verdict |
+|---|---|---|
+| `new-servers` | 101 on the source of f417301 | **R1, R3, R4 and P10 were broken.** Nothing was lost, but the checks of an earlier job still expected a drained server. |
+| `new-servers` | 101 on 6d9e05a | **R1 and R4 were broken.** [The operator's `verify` is mended](bugs/verify-missed-a-drained-server.md), and [the checks of gathered kits are not](bugs/gathered-kits-miss-a-drained-server.md). |
+| `full-disks`, `flipped-bit` | 101 on the source of f417301, and 102 on 6d9e05a | Nothing was broken. |
+| `stale-job` | 101 on aec90e4 and on 6d9e05a | Nothing was broken. |
+| `stall-several` | 101 on aec90e4, and 102 on 6d9e05a | **L1 was broken** both times, by [the open bug](bugs/slow-hospitals-hold-the-memory.md). With seed 101 the quick hospital waited 10.1 s. |
+
+With seed 102 the load was between 10 and 40, and `stall-one-step` broke L1 again, with gaps of 10.3 s.
+
+One earlier run of `stale-job` does not count. Its checkout was updated while it ran, so two nodes failed on an import,
+and a hospital then rightly refused the run's numerics. That showed that the scenario took any error for a refusal of
+the job file. It now requires the right message.
+
+Rows C11, L7, P9, V2 and V3 are known to have been broken at e50d3e7, and still have no scenario.
