@@ -16,3 +16,7 @@ answers, and warns if it fails.
 
 **Cost.** A share that hangs delays a hospital's end by 32 to 64 s, where it was 8 s. The whole mirror is read once a
 day.
+
+`serve` at first accepted a mirror whose last checkpoint was made before the hospital's final part was filed. A hospital
+whose studies have changed cannot finish from such a checkpoint, so that mirror is now written again
+(`tests/hospital/test_mirror_guards.py`, `test_a_mirror_has_a_finished_job_only_once_it_knows_its_parts_are_filed`).

@@ -15,3 +15,6 @@ as not checked.
 `tests/boundary/test_outlet.py`, `test_a_reader_takes_lines_beyond_the_anchor_and_passes_over_nothing_after_them`.
 
 **Cost.** The printed seal is up to four times as long. An older, single seal still checks the node's own record.
+
+An empty `--seal`, as from a shell variable that is not set, was looked for nowhere and passed. It is now refused
+(`tests/audit/test_passing_faults.py`, `test_an_empty_seal_is_not_taken_for_one_that_was_found`).

@@ -16,3 +16,8 @@ open](pruned-steps-cannot-be-replayed.md).
 
 **Cost.** `replay` of a pruned kit no longer exits with 0 by default. A hospital's kit holds one more copy of its
 weights, in `replayed/`.
+
+An earlier replay also vouched for a trunk's part, or a hospital's statistics, that were filed only after it had run.
+The kit now notes how much of the log it has compared, and a later replay that begins past such a snapshot names it as
+not checked. `test_an_earlier_replay_vouches_for_no_part_that_was_filed_after_it` in
+`tests/audit/test_passing_faults.py` shows that for the trunk's part.

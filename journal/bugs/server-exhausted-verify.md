@@ -14,3 +14,7 @@ the result is that it could not be checked. The fuzzer now spoils the feeds, log
 
 **Cost.** A true feed with more than 200,000 facts, plus four for each of the hospital's steps, cannot be checked from
 its kit.
+
+An operator's checks copied a log without an end in the same way. They now stop with status 3 once the copy would take
+half of the free memory (`tests/audit/test_passing_faults.py`,
+`test_a_log_without_an_end_cannot_use_all_of_the_operators_memory`).

@@ -9,7 +9,7 @@ from splitledger.concurrency import Signal, Waits
 from splitledger.config.job import Disks, Job
 from splitledger.config.timing import MIRROR_EVERY_S
 from splitledger.errors import StartAgainError
-from splitledger.hospital.mirror import Mirror
+from splitledger.hospital.mirror import Mirror, Seals, has_finished_job
 from splitledger.hospital.store import Store
 from tests.protocol.scripts import A
 from tests.simulation.disk import Harm
@@ -214,3 +214,16 @@ async def test_a_hospital_says_so_if_it_ends_without_its_last_copy(machine: Lone
     with mock.patch("splitledger.hospital.mirror.log") as log:
         await site.mirror.finish()
     assert "may lack the final snapshot" in log.warning.call_args.args[0]
+
+
+@alone
+async def test_a_mirror_has_a_finished_job_only_once_it_knows_its_parts_are_filed(
+    machine: Lone,
+) -> None:
+    site = Site(machine, share := Share())
+    state, seals = site.store.state, Seals("run", A, site.store.digest)
+    state.parts, state.versions, state.final_snapshot = {0: b"digest"}, {0: 7}, 0
+    for state.heard, state.unfiled in (1, [0]), (2, []):
+        await site.store.checkpoint(0)
+        await site.mirror.finish()
+        assert await has_finished_job(share, seals) == (not state.unfiled)

@@ -179,6 +179,8 @@ class Reading:
                     return
                 self.studies[hospital] = studies or self.studies[hospital]
             self._mirrored[hospital] = 0 if has_mirror else None
+            if saved := self._counts[hospital]:
+                self._needs[hospital][0] = max(self._needs[hospital].get(0, 0), saved)
             for step in left_open:
                 self._decide(step, None)
             self.cursors[hospital] = (incarnation, 0)

@@ -101,3 +101,12 @@ def test_a_hospital_that_starts_again_must_vouch_for_its_mirror_again(state, way
     assert not state.pruned
     land(state, way_out, Prune(0))
     assert state.pruned == 3
+
+
+def test_a_waiver_does_not_outlast_the_process_whose_mirror_it_spoke_of(state: State) -> None:
+    """The next process may have another mirror, which is empty."""
+    land(state, Waive(A, 3), Waive(B, 3))
+    version = state.prunable
+    land(state, Join(A, 2, DIGEST, (), has_mirror=True), Prune(None, version))
+    assert not state.pruned
+    assert kinds(state, Waive(A, 3), Prune(None, version)) == ["Rearranged"]

@@ -385,6 +385,8 @@ class Replay:
                     self._world.seen["left open and fenced"] += 1
                     self._decide(step, "refused")
             site.cursor, site.mirrored = (join.incarnation, 0), 0 if join.has_mirror else None
+            if saved := len(site.states) - 1:
+                site.needs[0] = max(site.needs.get(0, 0), saved)
 
     def _close(self, closing: Round) -> None:
         start, before = self.versions[-1]

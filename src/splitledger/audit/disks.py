@@ -19,7 +19,7 @@ from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import blob_path
 from splitledger.storage.files import files_in, is_in_use, part_path
 from splitledger.storage.ownership import OWNER_KEY
-from splitledger.storage.records import RecordReader, records_path
+from splitledger.storage.records import records_path, records_to_check
 
 T = TypeVar("T")
 
@@ -51,11 +51,17 @@ def read_lines(path: Path, kind: type[T]) -> Iterator[T]:
 
 
 def find_blob(folder: RunFolder, servers: list[str], blob: Blob) -> bytes | None:
-    """From the first of these servers that has it whole."""
+    """From the first of these servers that has it whole. Raises if one may, but cannot be read."""
+    failure = None
     for server in servers:
-        with contextlib.suppress(OSError):
-            if digest(data := blob_path(folder.state(server), blob).read_bytes()) == blob.digest:
-                return data
+        try:
+            data = read_file(blob_path(folder.state(server), blob))
+        except OSError as error:
+            data, failure = None, error
+        if data is not None and digest(data) == blob.digest:
+            return data
+    if failure:
+        raise failure
     return None
 
 
@@ -63,7 +69,7 @@ def read_records(state: Path) -> dict[tuple[str, int], bytes]:
     """All of a node's records, by table and key. Raises `DamagedError` if any is damaged."""
     if not records_path(state).exists():
         return {}
-    with contextlib.closing(RecordReader(state)) as records:
+    with records_to_check(state) as records:
         if not records.check_pages():
             return {}
         rows = records.rows()
@@ -83,7 +89,7 @@ def read_hospital_state(state: Path) -> HospitalState | DamagedError | None:
 
 def read_snapshot_checkpoints(state: Path) -> Iterator[HospitalState]:
     """Where a hospital stood at each snapshot, as far as its records can be read."""
-    with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(state)) as records:
+    with contextlib.suppress(DamagedError), records_to_check(state) as records:
         for _, _, stored in records.rows("snapshots"):
             yield msgspec.msgpack.decode(stored, type=HospitalState)
 

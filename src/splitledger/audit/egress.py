@@ -44,6 +44,8 @@ class Summary:
 
 def summarise_all(place: Path, seal: str | None) -> dict[str, Summary]:
     """Of a hospital's kit or node file, or of every hospital in a run's folder."""
+    if seal is not None and not seal.strip(_BETWEEN_SEALS):
+        raise BadInputError("`--seal` is empty. Give the seal that an earlier `egress` printed.")
     files, log = [place], None
     if place.is_dir():
         folder = RunFolder(place)

@@ -23,7 +23,7 @@ from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import first_chain_hash, next_chain_hash
 from splitledger.storage.files import files_in, is_in_use
-from splitledger.storage.records import RecordReader
+from splitledger.storage.records import records_to_check
 from splitledger.trunk.log.archive import Logged
 
 F = TypeVar("F")
@@ -147,7 +147,7 @@ def _server_states(folder: RunFolder) -> list[Path]:
 
 
 def _reaches(state: Path, position: int) -> bool:
-    with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(state)) as records:
+    with contextlib.suppress(DamagedError), records_to_check(state) as records:
         return records.read("log", position) is not None
     return False
 
@@ -158,7 +158,7 @@ def _intact_rows(state: Path, run: str) -> list[Logged]:
     chain_hash = first_chain_hash(run)
     with (
         contextlib.suppress(DamagedError, msgspec.DecodeError),
-        contextlib.closing(RecordReader(state)) as records,
+        records_to_check(state) as records,
     ):
         for _, position, value in records.rows("log"):
             row = decode_logged(value)

@@ -9,6 +9,8 @@ import typer
 from splitledger.concurrency import first_cause
 from splitledger.errors import UNCHECKED_STATUS, FatalError, UncheckedError, is_passing
 
+_NOT_CHECKED = "NOT CHECKED: the check did not reach its end."
+
 
 @contextlib.contextmanager
 def checking() -> Iterator[None]:
@@ -19,12 +21,14 @@ def checking() -> Iterator[None]:
         yield
     except BrokenError:
         raise
+    except KeyboardInterrupt:
+        raise UncheckedError(f"Stopped.\n{_NOT_CHECKED}") from None
     except Exception as error:
         cause = first_cause(error)
         if not (isinstance(cause, FatalError) or is_passing(cause)):
             raise
         why = str(cause) or repr(cause)
-        raise UncheckedError(f"{why}\nNOT CHECKED: the check did not reach its end.") from None
+        raise UncheckedError(f"{why}\n{_NOT_CHECKED}") from None
 
 
 def conclude(is_broken: bool, is_partial: bool) -> NoReturn:

@@ -286,7 +286,8 @@ async def has_finished_job(files: MirrorFiles, seals: Seals) -> bool:
         return None
 
     for _, name in _numbered(_CHECKPOINT, names):
-        if (data := await read(name)) and (state := _decode(data)).final_version is not None:
+        state = _decode(data) if (data := await read(name)) else None
+        if state and state.final_version is not None and not state.unfiled:
             copies = ((f"snapshot-{each}", f"part-{each}") for each in state.parts)
             return all([bool(await read(whole) or await read(part)) for whole, part in copies])
     return False

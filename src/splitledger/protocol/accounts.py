@@ -93,6 +93,12 @@ class Account(msgspec.Struct):
             checkpoint = max(older, default=checkpoint)
         self.needs[checkpoint] = min(self.batches.saved + 1, self.batches.total)
 
+    def note_restart(self, has_mirror: bool) -> None:
+        """It may have another mirror now, so nothing is pruned until it has waived again."""
+        self.mirrored = 0 if has_mirror else None
+        if saved := self.batches.saved:
+            self.needs[0] = max(self.needs.get(0, 0), saved)
+
     def waive(self, steps: int) -> None:
         self.needs = {version: until for version, until in self.needs.items() if until > steps}
 

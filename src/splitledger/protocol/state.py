@@ -217,7 +217,8 @@ class State(msgspec.Struct):
             return []
         if not account.incarnation and not self._count(account, join.studies or account.planned):
             return []
-        account.key, account.mirrored = key, 0 if join.has_mirror else None
+        account.key = key
+        account.note_restart(join.has_mirror)
         own = (step for step in join.left_open if step.id.hospital == join.hospital)
         refused = [fact for step in own for fact in self._refuse(Refuse(step, "fenced"))]
         account.incarnation, account.sequence, account.prepared = join.incarnation, 0, {}

@@ -313,6 +313,18 @@ def is_malformed(state: Path) -> bool:
         return True
 
 
+@contextlib.contextmanager
+def records_to_check(state: Path) -> Iterator[RecordReader]:
+    """A read that fails raises `OSError`, and so is not called damage."""
+    try:
+        with contextlib.closing(RecordReader(state)) as records:
+            yield records
+    except MalformedError:
+        if is_malformed(state):
+            raise
+        raise OSError(errno.EIO, "a read has failed", str(records_path(state))) from None
+
+
 def salvage(state: Path, tables: Sequence[str], memory_per_byte: int = 0) -> Iterator[list[Row]]:
     """What is whole of these tables, in each folder of records that were set aside."""
 

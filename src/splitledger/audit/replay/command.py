@@ -112,6 +112,8 @@ def _recompute(source: Source, workers: int, on_step: OnStep) -> tuple[int, dict
             is_from_seed = not first or earlier.covers(source, first, own)
             if first:
                 _tell_of_pruned(source, first, is_from_seed)
+            if first and is_from_seed:
+                source.findings.unchecked += earlier.left_out(source, digests)
             return done, digests, is_from_seed
     raise FatalError(
         "The history is pruned past every checkpoint that this kit knows of, so replay has nowhere "

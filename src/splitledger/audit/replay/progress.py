@@ -6,13 +6,16 @@ A hospital keeps the weights at that point, sealed with its secret. An operator 
 in the log, which has the digests of the trunk's checkpoints.
 """
 
+from collections.abc import Iterator
+
 import msgspec
 
 from splitledger.audit.disks import read_file
 from splitledger.audit.replay.claims import part_of
+from splitledger.audit.replay.tasks import statistics_in
 from splitledger.audit.sources.source import Source
 from splitledger.hospital.state import HospitalState
-from splitledger.protocol.entries import Closed, encode
+from splitledger.protocol.entries import TRUNK, Closed, Filed, encode
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import make_folder, write_durably
 
@@ -23,6 +26,7 @@ class Progress(msgspec.Struct):
     position: int = 0
     chain_hash: bytes = b""
     own: HospitalState | None = None  # a hospital's
+    compared: int = 0  # how much of the log there was to compare it with
 
     def covers(self, source: Source, first: int, own: HospitalState | None) -> bool:
         """Whether the weights after so many rounds, or a hospital's `own`, were computed."""
@@ -30,6 +34,21 @@ class Progress(msgspec.Struct):
             return own is self.own
         rounds = (item for item in source.log.items if isinstance(item.fact, Closed))
         return sum(item.position <= self.position for item in rounds) >= first
+
+    def left_out(self, source: Source, digests: dict[str, bytes]) -> Iterator[str]:
+        """What was filed after that replay, of weights before those at which this one began."""
+        for item in source.log.items:
+            if item.position <= self.compared or not isinstance(item.fact, Filed):
+                continue
+            number, party = item.fact.part.snapshot, item.fact.part.party
+            if source.servers and party == TRUNK:
+                value = part_of(source.log, number, TRUNK)
+            elif source.feed and item.fact.part.statistics:
+                value = statistics_in(number, party)
+            else:
+                continue
+            if value not in digests:
+                yield f"what {party} filed for snapshot {number}, because history is pruned"
 
 
 def read_progress(source: Source) -> Progress:
@@ -45,11 +64,10 @@ def read_progress(source: Source) -> Progress:
 
 def keep_progress(source: Source, digests: dict[str, bytes]) -> None:
     """For a kit's replay that has found no difference. `digests` are what it has computed."""
-    if (
-        not (progress := _made(source, digests))
-        or progress.position <= read_progress(source).position
-    ):
+    progress, earlier = _made(source, digests), read_progress(source)
+    if not progress or progress.position < earlier.position:
         return
+    progress.compared = source.log.items[-1].position if source.log.items else 0
     content = encode(progress)
     try:
         make_folder(source.folder.replayed.parent).chmod(0o700)

@@ -7,6 +7,7 @@ import dataclasses
 from pathlib import Path
 
 import msgspec
+import psutil
 
 from splitledger.audit.findings import BrokenError, Findings
 from splitledger.audit.log import Log, decide
@@ -21,6 +22,8 @@ from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob, digest, first_chain_hash, next_chain_hash
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.log.archive import Logged
+
+_ROW_BYTES = 200  # of memory, beside its entry
 
 
 class TrunkServers(contextlib.ExitStack):
@@ -106,10 +109,15 @@ class TrunkServers(contextlib.ExitStack):
             self._network.learn(self.statuses[server].roster.addresses)
 
     async def _copy_log(self, server: str, rows: list[Logged], length: int) -> None:
+        """Nothing bounds a true log, so one without an end is stopped by the memory it takes."""
+        room_bytes = psutil.virtual_memory().available // 2
         while len(rows) < length:
             page, _ = await self._ask(server, FetchLog(len(rows)), messages.Log)
             if not page.entries:
                 return
+            room_bytes -= sum(_ROW_BYTES + len(entry) for entry in page.entries)
+            if room_bytes < 0:
+                raise FatalError(f"The log of {server} does not fit in the free memory.")
             for entry in page.entries:
                 chain_hash = rows[-1].chain_hash if rows else first_chain_hash(self._run)
                 rows.append(Logged(next_chain_hash(chain_hash, entry), entry))

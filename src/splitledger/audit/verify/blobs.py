@@ -35,8 +35,7 @@ def check_blobs(folder: RunFolder, log: Log, findings: Findings) -> None:
             elif found is not None and path.exists():  # a live server may have dropped it meanwhile
                 findings.problems.append(f"{path} does not have the digest in its name")
 
-    may_prune = log.job.disks.history_mib and not log.is_settled
-    pruned = (read_facts(folder) if may_prune else log).state.pruned
+    pruned = (log if log.is_settled else read_facts(folder)).state.pruned
     check_replicas(log, pruned, holders, servers, findings)
     if unheld := [saved for saved in log.state.unapplied if not holders.get(saved.save.blob)]:
         applied = read_facts(folder).state.applied  # a live run may have summed them meanwhile
