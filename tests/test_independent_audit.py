@@ -278,7 +278,7 @@ FORGERIES = [
     ("boundary", lambda e: lines(e, "hospital", "sent", "Vote")[0]["message"].append(0.693)),
     ("boundary", lambda e: lines(e, "hospital", "sent", "Activations")[0].update(size=1 << 21)),
     ("payloads", lambda e: change(lines(e, "hospital", "sent"), "digest", lambda d: d[::-1])),
-    ("votes", lambda e: rewrite_saves(e, lambda save: save.__setitem__(13, b"\0" * 64))),
+    ("votes", lambda e: rewrite_saves(e, lambda save: save.__setitem__(12, b"\0" * 64))),
     ("kept", replace_what_was_found),
     ("boundary", lambda e: e.lives_of("hospital")[0].lines.append({"what": "socket.listen"})),
     ("boundary", bind_every_address),
@@ -352,8 +352,10 @@ def test_it_passes_a_true_record_and_fails_each_forgery(tmp_path: Path) -> None:
         assert check in judge(forged, Reading(forged), retraining).broken, doctor
 
     forged = copy.deepcopy(evidence)
-    rewrite_saves(forged, lambda save: save.__setitem__(12, 0.5))  # too small to change a weight
-    assert "activation size" in Retraining(forged, Reading(forged)).differences[0]
+    rewrite_saves(
+        forged, lambda save: save.__setitem__(11, 1.01 * save[11])
+    )  # which changes no weight
+    assert "has norm" in Retraining(forged, Reading(forged)).differences[0]
 
     rewrite_saves(evidence, lambda save: save.__setitem__(4, 0))  # every step read version 0
     reading = Reading(evidence)

@@ -10,3 +10,6 @@
 
 **Cost.** `Score` and `Evaluation` have a new format. An AUROC leaves a hospital with 13 bits where it had 10. The most that a `Score` can carry
 has fallen from 24.3 bits to 21.2.
+
+**Tried and failed.** `status` at first rounded the four digits again, to three decimals. It then printed 0.516 for a score of 0.51655 that
+the hospital printed as 0.517. It now prints the digits as they were shared.

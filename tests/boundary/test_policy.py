@@ -81,7 +81,7 @@ def test_only_a_site_that_chooses_to_shares_its_score(tmp_path: Path) -> None:
     run, status = asyncio.run(finish())
     [shown] = (line for line in status if "AUROC" in line)
     assert shown.startswith("hospital-1")
-    assert f"AUROC {run.report['auroc']['hospitals']['hospital-1']:.3f}" in shown
+    assert shown.endswith(f"AUROC {run.report['auroc']['hospitals']['hospital-1']:.4g}")
     assert "does not protect labels" in run.said_by("hospital-0")
     splitledger("verify", run.folder.root)
     seal = run.folder.egress("hospital-0").read_text().split()[6]

@@ -30,8 +30,8 @@ def test_who_may_open(opening: Message, callers: list[str]) -> None:
     ("order", "callers"),
     [
         (Mark(0), ["operator"]),
-        (Retire("trunk-1"), ["trunk-0", "operator"]),
-        (Add("trunk-2", "host:1"), ["trunk-0", "operator"]),
+        (Retire("trunk-1"), ["operator"]),
+        (Add("trunk-2", "host:1"), ["operator"]),
         (Drain("trunk-1", 0), ["operator"]),
         (Retire("hospital-1"), ["trunk-0", "operator"]),
         (Stop(), ["trunk-0", "operator"]),
@@ -39,3 +39,9 @@ def test_who_may_open(opening: Message, callers: list[str]) -> None:
 )
 def test_who_may_give_an_order(order: Order, callers: list[str]) -> None:
     assert [name for name in CALLERS if may_propose(name, order)] == callers
+
+
+def test_a_servers_own_serve_may_change_the_servers_and_nothing_more() -> None:
+    orders = Retire("trunk-1"), Add("trunk-2", "host:1"), Drain("trunk-1", 0), Mark(0)
+    allowed = [may_propose("trunk-0", order, is_own_serve=True) for order in orders]
+    assert allowed == [True, True, False, False]

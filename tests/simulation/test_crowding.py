@@ -120,7 +120,7 @@ def test_a_rebuild_holds_no_weights_outside_the_budget() -> None:
     log = mock.AsyncMock(state=mock.Mock(retired=(), batch_size=32))
     parts = {field.name: mock.Mock() for field in dataclasses.fields(Passes)}
     own = {"_versions": versions, "_admission": admission, "_log": log, "_shares": Shares(4)}
-    passes = Passes(**parts | own)
+    passes = Passes(**parts | own | {"_statistics": mock.AsyncMock()})
     with pytest.raises(DeclinedError, match="no-room"):
         asyncio.run(passes.recompute(channel, Recompute(0, 32, True)))
     assert not versions.served_at.called

@@ -95,7 +95,9 @@ def test_the_longest_lease_holds_no_memory_against_another_site(passes, hostile,
         world.run(lambda: world.now_s > 60)
         saved_s = [*alliance.oracle.histories[honest.name].saved_s, world.now_s]
         assert not world.failure
-    assert max(b - a for a, b in itertools.pairwise(saved_s)) < USUAL_LEASE_S + 2
+        # A lease runs on the server's clock, and the seed decides whether that is fast or slow.
+        clock_rate = alliance.servers[0].process.clock_rate
+    assert clock_rate * max(b - a for a, b in itertools.pairwise(saved_s)) < USUAL_LEASE_S + 2
 
 
 @pytest.mark.parametrize("seed", range(1, 6))

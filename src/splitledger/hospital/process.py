@@ -119,8 +119,8 @@ async def _take_part(config: NodeConfig, metrics_file: Path | None) -> None:
             hospital = Hospital(
                 config.name, config.run, job, terms, model, secret, voucher, ports, policy
             )
-            saved = hospital.state.batches
             if fingerprint:
+                saved = hospital.state.batches
                 is_as_many = hospital.state.studies == job.studies_of(config.name)  # or `run` says
                 if hospital.state.final_version is not None and is_as_many:
                     fingerprint.require_as_finished(hospital.state.fingerprint)

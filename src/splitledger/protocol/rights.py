@@ -62,8 +62,11 @@ def may_open(name: str, opening: Message) -> bool:
     return role in _OPENINGS and isinstance(opening, (Probe, *_OPENINGS[role]))
 
 
-def may_propose(name: str, entry: Proposal | Order) -> bool:
-    """A hospital speaks only for itself, and only an operator gives orders."""
+def may_propose(name: str, entry: Proposal | Order, is_own_serve: bool = False) -> bool:
+    """A hospital speaks only for itself, and only an operator gives orders.
+
+    A server's own `serve` passes on those that an operator has put in the queue.
+    """
     match entry:
         case Join() | Score() | NoScore() | Evaluation() | Waive():
             return name == entry.hospital
@@ -71,8 +74,10 @@ def may_propose(name: str, entry: Proposal | Order) -> bool:
             return name == entry.step.id.hospital
         case Part():
             return name == entry.party
-        case Retire() | Add() if role_of(name) == "trunk":  # for one that has declined, or has left
+        case Retire() | Add() if is_own_serve:
             return True
+        case Retire() if role_of(name) == "trunk":  # a site that has declined the job
+            return role_of(entry.node) == "hospital"
         case Stop() if role_of(name) == "trunk":  # a job that the operator has cancelled
             return True
         case _:

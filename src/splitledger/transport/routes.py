@@ -109,9 +109,13 @@ def _check_tunnel(answer: bytes, address: str) -> None:
         )
 
 
-def listener_at(address: str) -> socket.socket:
+def is_inbox(address: str) -> bool:
     """An address that begins with @ is an *inbox*, to which `door.py` hands its callers over."""
-    if not address.startswith("@"):
+    return address.startswith("@")
+
+
+def listener_at(address: str) -> socket.socket:
+    if not is_inbox(address):
         return socket.create_server(split_address(address), backlog=1024)
     inbox = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
     inbox.bind(f"\0{address}")
@@ -136,8 +140,8 @@ async def accept(listener: socket.socket) -> tuple[socket.socket, tuple[str, int
     """asyncio's `sock_accept` prints a traceback if it is cancelled just as a caller comes."""
     while True:
         with contextlib.suppress(BlockingIOError, ConnectionAbortedError):
-            is_inbox = listener.family == socket.AF_UNIX
-            connection, caller = _taken_from(listener) if is_inbox else listener.accept()
+            is_handed = listener.family == socket.AF_UNIX
+            connection, caller = _taken_from(listener) if is_handed else listener.accept()
             connection.setblocking(False)
             return connection, caller
         await until_readable(listener)

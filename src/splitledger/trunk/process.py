@@ -30,6 +30,7 @@ from splitledger.storage.ownership import own_records, server_of
 from splitledger.storage.room import Gauge
 from splitledger.storage.stored_note import StoredNote
 from splitledger.transport.network import TlsNetwork
+from splitledger.transport.routes import is_inbox
 from splitledger.transport.upkeep import keep_up, watch
 from splitledger.trunk.forks import FORK_BYTES, ROUNDS_FORK_BYTES, ForkedTrunk
 from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
@@ -135,6 +136,7 @@ async def _live(
                 gauge.read,
                 ROUNDS_FORK_BYTES,
                 can_be_dialled=lambda: not network.trust.certificate_obstacle,
+                is_under_serve=is_inbox(config.listen or ""),
             )
             server = make(ports)
             archive = server.archive

@@ -252,7 +252,8 @@ class TrunkServer(Keeper):
 
     async def _propose_for(self, channel: Channel, request: Propose) -> None:
         entry = request.entry
-        if not may_propose(channel.peer, entry):
+        is_own_serve = self._ports.is_under_serve and channel.peer == self._name
+        if not may_propose(channel.peer, entry, is_own_serve):
             raise DeclinedError("forbidden")
         is_wanted = role_of(channel.peer) != "hospital" or await self._screen(channel.peer, entry)
         if is_wanted and isinstance(entry, Part) and entry.statistics:

@@ -23,8 +23,8 @@ def describe(
         yield f"history is pruned: the oldest version of the trunk is {newest.pruned:,}"
     for name, saved in newest.saved_by_hospital.items():
         retired = ", retired" if name in newest.retired else ""
-        mean = newest.score_by_hospital.get(name)
-        score = "" if mean is None else f", held-out {newest.metric} {mean:.3f}"
+        mean = newest.score_by_hospital.get(name)  # rounded once, which must be enough
+        score = "" if mean is None else f", held-out {newest.metric} {mean:g}"
         yield f"{name}: saved {saved:,} of {newest.steps_by_hospital[name]:,} steps{score}{retired}"
     if newest.score_by_hospital:
         yield "each score covers only that site's own findings and studies, which may be few"
