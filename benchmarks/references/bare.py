@@ -83,7 +83,10 @@ class Hospital:
 
 
 class Server:
-    archive = SimpleNamespace(state=SimpleNamespace(retired=()))  # asked when a call fails
+    # What the server's process asks of a log, which this one does not keep.
+    archive = SimpleNamespace(
+        state=SimpleNamespace(retired=()), note_stored=lambda _: None, once_stored=0
+    )
 
     def __init__(self, *handed: object) -> None:
         self._model, self._ports = _pick(handed, ForkedTrunk), _pick(handed, ServerPorts)
@@ -169,5 +172,6 @@ class Server:
 if __name__ == "__main__":
     hospital_process.Hospital, trunk_process.TrunkServer = Hospital, Server
     hospital_process.keep_up = trunk_process.keep_up = lambda *_: asyncio.Event().wait()
+    trunk_process.take_back = lambda *_: None
     run = trunk_process.run_server if role == "trunk" else hospital_process.run_hospital
     asyncio.run(run(config))
