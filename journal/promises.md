@@ -41,7 +41,8 @@ check parts of C10 and R6, which makes 73 rows. They have not been run on the co
 | Scenario | Seed and commit | Verdict |
 |---|---|---|
 | `new-servers` | 101 on the source of f417301 | **R1, R3, R4 and P10 were broken.** Nothing was lost, but the checks of an earlier job still expected a drained server. |
-| `new-servers` | 101 on 6d9e05a | **R1 and R4 were broken.** [The operator's `verify` is mended](bugs/verify-missed-a-drained-server.md), and [the checks of gathered kits are not](bugs/gathered-kits-miss-a-drained-server.md). |
+| `new-servers` | 101 on 6d9e05a | **R1 and R4 were broken.** [The operator's `verify` is mended](bugs/verify-missed-a-drained-server.md), and [so are the checks of gathered kits](bugs/gathered-kits-miss-a-drained-server.md). |
+| `new-servers` | 103, with both of those fixes | Nothing was broken. |
 | `full-disks`, `flipped-bit` | 101 on the source of f417301, and 102 on 6d9e05a | Nothing was broken. |
 | `stale-job` | 101 on aec90e4 and on 6d9e05a | Nothing was broken. |
 | `stall-several` | 101 on aec90e4, and 102 on 6d9e05a | **L1 was broken** both times, by [the open bug](bugs/slow-hospitals-hold-the-memory.md). With seed 101 the quick hospital waited 10.1 s. |

@@ -3,25 +3,53 @@
 import shutil
 from pathlib import Path
 
-import pytest
+import msgspec
 
+from splitledger.audit.verify.command import verify
+from splitledger.config.folder import RunFolder
+from splitledger.protocol.entries import encode
+from splitledger.protocol.notices import Dismissed, Notice
 from tests.clusters import splitledger, wait_until
 from tests.installation.served import OWN_NETWORK, Served
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="A folder's checks take a closed job's servers from that job's own log.",
-)
-def test_an_earlier_job_passes_its_checks_without_a_drained_servers_disk(tmp_path: Path) -> None:
-    with Served(tmp_path, "studies = [64]", "trunk_servers = 2", OWN_NETWORK) as kits:
+def gather(home: Path) -> Path:
+    """A job has finished on trunk-0 and trunk-1. Then trunk-2 has come, and trunk-1 has left."""
+    with Served(home, "studies = [64]", "trunk_servers = 2", OWN_NETWORK) as kits:
         kits.serve()
         kits.until("first", "finished")
         kits.enrol_servers("trunk-2")
         wait_until(lambda: not splitledger("drain", kits.root, "trunk-1", status=None).returncode)
     for name in "hospital-0", "trunk-0", "trunk-2":
         shutil.copytree(kits.kit(name), kits.root, dirs_exist_ok=True)
-    for command in "verify", "replay":
-        if (done := splitledger(command, kits.root, status=None)).returncode:
-            pytest.fail(done.stdout + done.stderr)
+    return kits.root
+
+
+def test_an_earlier_job_passes_its_checks_without_a_drained_servers_disk(tmp_path: Path) -> None:
+    gathered = gather(tmp_path)
+    assert "trunk-1 has since left the installation" in splitledger("verify", gathered).stdout
+    splitledger("replay", gathered)
+
+    def copy(name: str) -> RunFolder:
+        return RunFolder(shutil.copytree(gathered, tmp_path / name))
+
+    def problems(folder: RunFolder) -> str:
+        return "\n".join(verify(folder)[1].problems)
+
+    for server in "trunk-0", "trunk-2":  # neither has left
+        shutil.rmtree((folder := copy(f"no-disk-{server}")).state(server))
+        assert f"the part of snapshot 0 at {server}, is missing" in problems(folder)
+        shutil.rmtree((folder := copy(f"no-blobs-{server}")).state(server) / "blobs")
+        assert "fewer than 2 disks" in problems(folder)
+
+    folder = copy("forged")
+    shutil.rmtree(folder.state("trunk-2"))
+    for path in folder.queue.glob("*.notice"):
+        notice = msgspec.msgpack.decode(path.read_bytes(), type=Notice)
+        if isinstance(said := notice.statement, Dismissed) and said.has_left:
+            forged = Notice(Dismissed(said.run, "trunk-2", True), notice.certificate, notice.proof)
+            path.with_name("forged.notice").write_bytes(encode(forged))
+            true = path
+    assert "at trunk-2, is missing" in problems(folder)
+    true.unlink()
+    assert "at trunk-1, is missing" in problems(folder)

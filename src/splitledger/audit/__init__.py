@@ -11,9 +11,10 @@ The commands:
 
 What they share:
 
-    sources/      a folder with everything in it, or one party's kit and the live servers
-    findings.py   problems, what could not be checked, and notes
-    disks.py      the nodes' records, read without changing them
-    snapshots.py  a snapshot, loaded only if the log vouches for it
-    models.py     bottom, trunk and head, joined in one process
+    sources/         a folder with everything in it, or one party's kit and the live servers
+    installation.py  which trunk servers there are now, by the queue's signed notices
+    findings.py      problems, what could not be checked, and notes
+    disks.py         the nodes' records, read without changing them
+    snapshots.py     a snapshot, loaded only if the log vouches for it
+    models.py        bottom, trunk and head, joined in one process
 """

@@ -8,16 +8,18 @@ import bisect
 import contextlib
 import functools
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
 
+from splitledger.audit.installation import Installation, read_installation
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
 from splitledger.protocol.entries import TRUNK, Admitted, Marked, Refused, Saved, concerned
+from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Item
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.state import State
@@ -40,6 +42,9 @@ class Log:
     state: State  # after the last row
     # The log has finished, and no trunk server is still at work on what it has to catch up with.
     is_settled: bool
+    # Its servers that have left the installation since, and the addresses of those that stand in.
+    gone: frozenset[str] = frozenset()
+    spares: dict[str, str] = field(default_factory=dict)
 
     def facts(self, kind: type[F]) -> list[F]:
         return [item.fact for item in self.items if isinstance(item.fact, kind)]
@@ -85,11 +90,39 @@ class Log:
         absent = {*self.state.retired, *self.state.roster.at("added")}
         return [node for node in nodes if node not in absent]
 
+    @property
+    def keepers(self) -> list[str]:
+        """The servers that must have the job now."""
+        own = (name for name in self.remaining(self.job.servers) if name not in self.gone)
+        return [*own, *self.spares]
+
+    @property
+    def holders(self) -> list[str]:
+        """The servers that may have some of it."""
+        return list(dict.fromkeys([*self.keepers, *self.job.servers]))
+
+    @property
+    def machines(self) -> Machines:
+        return Machines(Machines.at(self.spares).hosts | self.state.roster.machines.hosts)
+
 
 def read_facts(folder: RunFolder) -> Log:
     job, run = folder.job(), folder.run_id()
     is_at_rest = not any(map(is_in_use, _server_states(folder)))
-    return decide(job, run, longest_copy(folder, run), is_at_rest)
+    log = decide(job, run, longest_copy(folder, run), is_at_rest)
+    return _kept_by(read_installation(folder), log)
+
+
+def _kept_by(installation: Installation, log: Log) -> Log:
+    """Once a server has left that the log still counts on, the later servers stand in."""
+    if not (gone := installation.gone.intersection(log.keepers)):
+        return log
+    spares = {
+        name: address
+        for name, address in sorted(installation.addresses.items())
+        if name not in installation.gone and log.state.roster.stage_of(name) in (None, "added")
+    }
+    return replace(log, gone=frozenset(gone), spares=spares)
 
 
 def decide(job: Job, run: str, rows: list[Logged], is_at_rest: bool = False) -> Log:

@@ -21,7 +21,7 @@ H = TypeVar("H", bound=BottomAndHead)
 def open_trunk(folder: RunFolder, log: Log) -> TrunkModel:
     """With the run's numerics. Raises `FatalError` if this machine would give other bits."""
     # Every server has the weights that the run started from, if those were not the seed's.
-    server = (log.remaining(log.job.servers) or log.job.servers)[0]
+    server = log.holders[0]
     start = Credentials(folder.credentials(server)).starting_weights()
     trunk: TrunkModel
     if log.job.numerics == PORTABLE:

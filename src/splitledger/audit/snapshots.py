@@ -28,7 +28,7 @@ def load_part(folder: RunFolder, log: Log, number: int, party: str) -> bytes:
         raise FatalError(f"The {pending}. Let the run continue, or use an earlier snapshot.")
     if party not in snapshot.parts:
         raise BadInputError(f"Snapshot {number} does not include {party}. Use an earlier snapshot.")
-    holders = log.job.servers if party == TRUNK else [party]
+    holders = log.holders if party == TRUNK else [party]
     for node in holders:
         data = disks.read_file(part_path(folder.state(node), number))
         if data is not None and part_digest(folder, node, data) == snapshot.parts[party]:

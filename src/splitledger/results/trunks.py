@@ -158,7 +158,7 @@ class FromTheDisks:
         part = load_part(self._folder, self._log, chosen.number, TRUNK)
         if not (blob := chosen.snapshot.statistics_of(self._hospital)):
             return part
-        if not (statistics := disks.find_blob(self._folder, self._log.job.servers, blob)):
+        if not (statistics := disks.find_blob(self._folder, self._log.holders, blob)):
             raise FatalError(
                 f"No trunk server's disk under {self._folder.root} has the running statistics of "
                 f"{self._hospital} in snapshot {chosen.number}. Restore the servers' `blobs/`."

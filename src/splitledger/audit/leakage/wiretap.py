@@ -182,7 +182,7 @@ def _versions(
     """Each as it was served, made from the one before or from a checkpoint that is nearer."""
 
     def stored(blob: Blob) -> bytes:
-        if data := disks.find_blob(folder, log.job.servers, blob):
+        if data := disks.find_blob(folder, log.holders, blob):
             return data
         raise BadInputError(
             f"{folder.root}: no trunk server has the {blob.kind} of round {blob.label}. To attack "

@@ -41,7 +41,7 @@ class Source:
         """Empty if no disk in a folder has it whole."""
         if self.servers:
             return self.servers.fetch_history(blob)
-        return find_blob(self.folder, self.log.job.servers, blob) or b""
+        return find_blob(self.folder, self.log.holders, blob) or b""
 
 
 @contextlib.contextmanager
@@ -51,7 +51,7 @@ def open_source(folder: RunFolder) -> Iterator[Source]:
         require_code_in(folder, folder.job())
         early, log, findings = _in_order(folder, hospitals_in(folder), lambda _: read_facts(folder))
         held = {name: early.get(name, HospitalDisk()) for name in log.job.hospitals}
-        yield Source(folder, log, findings, held, log.remaining([*held, *log.job.servers]))
+        yield Source(folder, log, findings, held, [*log.remaining([*held]), *log.keepers])
     elif role_of(owner.name) == "operator":
         with TrunkServers(owner) as servers:
             log = servers.read_log(findings := Findings())

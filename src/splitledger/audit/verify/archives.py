@@ -31,7 +31,7 @@ def check_archives(folder: RunFolder, log: Log, findings: Findings) -> None:
         (item.position for item in log.items if isinstance(item.fact, Marked)), default=0
     )
     checkpoints: dict[Path, bytes] = {}
-    for server in log.remaining(log.job.servers):
+    for server in log.keepers:
         path = records_path(folder.state(server))
         try:
             stored = disks.read_records(folder.state(server))

@@ -21,7 +21,7 @@ _LOST = "is on no trunk server's disk"
 
 def check_blobs(folder: RunFolder, log: Log, findings: Findings) -> None:
     """Every blob is whole, and all that is needed to remake the trunk is on enough machines."""
-    servers = log.remaining(log.job.servers)
+    servers = log.keepers
     paths = {
         path: name
         for name in servers
@@ -68,7 +68,7 @@ def check_replicas(
     needed |= {blob: "the snapshot of round" for blob in parts if blob not in needed}
     kept = (blob for snapshot in log.state.snapshots for blob in snapshot.blobs)
     needed |= {blob: "a hospital's statistics of round" for blob in kept if blob not in needed}
-    machines = log.state.roster.machines
+    machines = log.machines
     on_disks, on_machines = min(REPLICAS, len(servers)), min(REPLICAS, machines.count(servers))
     scarce = collections.defaultdict(list)
     for blob, what in needed.items():

@@ -49,6 +49,7 @@ def _check_whole_log(folder: RunFolder, log: Log, findings: Findings) -> None:
     elif not log.state.finished:
         findings.notes.append(f"the run is unfinished, with {log.state.steps_left} steps to train")
     findings.notes += changes(log)
+    findings.notes += [f"{name} has since left the installation" for name in sorted(log.gone)]
     findings.problems += broken_promises(log, Trunk(log.job).cut)
     check_snapshots(log, findings)
 

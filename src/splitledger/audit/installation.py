@@ -1,0 +1,55 @@
+"""Which trunk servers an installation has now, by the copy of its queue in a folder.
+
+A closed log can neither let a server go nor name a new one. Only a signed notice is believed, so a
+disk that is merely missing never passes for that of a server that has left.
+"""
+
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.identity.certificates import Certificate
+from splitledger.identity.credentials import Credentials
+from splitledger.protocol.notices import Dismissed, Enrolled, Notice, Offer, author_of
+from splitledger.storage.files import files_in
+
+
+class Installation(NamedTuple):
+    addresses: dict[str, str]  # of every server that there has ever been
+    gone: set[str]
+
+
+def read_installation(folder: RunFolder) -> Installation:
+    """Empty if the nodes run one job by themselves, without `serve`."""
+    kit = RunFolder(folder.authorities.parent)  # a later job's folder lies in it
+    notices = list(_notices_in(kit))
+    if not notices or not kit.node_file(OPERATOR).exists():
+        return Installation({}, set())
+    config = kit.node(OPERATOR)
+    own = Credentials(Path(config.credentials))
+    core, edge = map(Certificate.read, (own.core_authority, own.edge_authority))
+    enrolled: dict[str, str] = {}
+    planned: dict[str, str] = {}
+    gone: set[str] = set()
+    for notice in notices:
+        if not (author := author_of(notice, (core.der, edge.der))):
+            continue
+        match notice.statement:
+            case Enrolled(run=config.run, address=address):
+                enrolled[author] = address
+            case Offer(plan=plan) if plan and plan.alliance == config.run:
+                planned |= plan.servers
+            case Dismissed(run=config.run, server=server, has_left=True):
+                gone.add(server)
+    return Installation(enrolled | planned | config.servers, gone)
+
+
+def _notices_in(kit: RunFolder) -> Iterator[Notice]:
+    """A damaged one is merely missing, as it is to a node."""
+    for path in files_in(kit.queue, "*.notice"):
+        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, ValueError):
+            yield msgspec.msgpack.decode(path.read_bytes(), type=Notice)
