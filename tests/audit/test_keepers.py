@@ -1,11 +1,14 @@
 """Which trunk servers an operator's check of a closed job has to hear from."""
 
+import contextlib
 from unittest import mock
 
 import pytest
 
 from splitledger.audit.findings import Findings
 from splitledger.audit.sources import servers
+from splitledger.audit.sources.source import Source
+from splitledger.audit.verify import command
 from splitledger.config.job import Job
 
 T0, T1, T2, T3 = (f"trunk-{number}" for number in range(4))
@@ -36,3 +39,29 @@ def test_a_server_that_has_left_the_installation_is_not_missed(
             asked.statuses[name] = mock.Mock(closed=is_closed, keepers=its, settled=True)
         log = asked.read_log(Findings())
     assert asked.silent == silent and log.is_settled == (not silent)
+
+
+@pytest.mark.parametrize("answering", [[T0, T1, T2], [T0, T1, T2, T3]])
+def test_too_few_replicas_are_a_problem_only_if_every_keeper_has_answered(
+    monkeypatch: pytest.MonkeyPatch, answering: list[str]
+) -> None:
+    """The job ran on two servers, and the third replica belongs on a later one."""
+    monkeypatch.setattr(servers, "TlsNetwork", mock.Mock())
+    monkeypatch.setattr(servers.TrunkServers, "_read_rows", mock.AsyncMock(return_value=[]))
+    config = mock.Mock(run="run", credentials="none")
+    config.own_job.return_value = Job(studies=(64,), trunk_servers=2)
+    with servers.TrunkServers(config) as asked:
+        for name in answering:
+            asked.statuses[name] = mock.Mock(closed=True, keepers=[T0, T1, T2, T3], settled=True)
+        log = asked.read_log(findings := Findings())
+    blob = mock.Mock(label="1")
+    log.state.snapshots.append(mock.Mock(trunk_blob=blob, blobs=[]))
+    asked.holders[blob] = [T0, T1]
+    source = Source(mock.Mock(), log, findings, {}, [], servers=asked)
+    monkeypatch.setattr(command, "open_source", lambda _: contextlib.nullcontext(source))
+    monkeypatch.setattr(command, "_check_whole_log", mock.Mock())
+    command.verify(mock.Mock())
+    said, other = findings.problems, findings.unchecked
+    if T3 not in answering:
+        said, other = other, said
+    assert len(said) == 1 and "fewer than 3 disks" in said[0] and not other

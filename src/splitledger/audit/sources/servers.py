@@ -48,6 +48,13 @@ class TrunkServers(contextlib.ExitStack):
         is_settled = not self.silent and all(status.settled for status in answering)
         return dataclasses.replace(log, is_settled=is_settled)
 
+    @property
+    def is_any_keeper_silent(self) -> bool:
+        """Also a later server of a closed job, which is not due, but may hold replicas."""
+        closed = (status for status in self.statuses.values() if status.closed)
+        keepers = {name for status in closed for name in status.keepers}
+        return bool(self.silent or keepers - self.statuses.keys())
+
     def _due(self, log: Log) -> list[str]:
         """Once a server of a closed job has left the installation, later servers stand in."""
         own, statuses = log.remaining(log.job.servers), self.statuses.values()

@@ -82,7 +82,11 @@ def check_replicas(
             scarce[f"{on_machines} machines"].append(f"{what} {blob.label}")
     for wanted, (example, *more) in scarce.items():
         others = f", and so are {len(more)} more blobs" if more else ""
-        findings.lag(f"{example} is on fewer than {wanted}{others}", log.is_settled)
+        words = f"{example} is on fewer than {wanted}{others}"
+        if log.is_settled and is_any_silent:
+            findings.unchecked.append(f"{words}, but a later server did not answer")
+        else:
+            findings.lag(words, log.is_settled)
 
 
 def _digest_of(path: Path) -> bytes | None:

@@ -33,7 +33,7 @@ def verify(folder: RunFolder, is_history_lost: bool = False) -> tuple[Log, Findi
     if servers := source.servers:
         answering = log.remaining([*servers.statuses])
         check_replicas(
-            log, servers.pruned, servers.holders, answering, findings, bool(servers.silent)
+            log, servers.pruned, servers.holders, answering, findings, servers.is_any_keeper_silent
         )
         if servers.silent:
             findings.unchecked.append(f"{', '.join(servers.silent)}, which did not answer")
