@@ -10,6 +10,6 @@ when the report appeared, and kept its lock, so `run` saved the stale view.
 at a finished `run` it gives up the lock. Whoever saves the page waits for a look of its own, or for a new one by the
 other process.
 
-**Test.** `tests/console/test_following.py`, `test_the_console_follows_a_run_that_is_resumed`.
+**Test.** `tests/console/test_later_jobs_and_resumes.py`, `test_the_console_follows_a_run_that_is_resumed`.
 
 **Cost.** None.

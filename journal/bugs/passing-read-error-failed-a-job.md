@@ -7,7 +7,7 @@ and the job was marked as failed.
 
 **Fix.** An error that passes is raised, from however deep in a chain, so the hospital waits. Its log names the study.
 
-**Test.** `tests/scans/test_passing_errors.py`: `test_a_scan_whose_read_fails_is_not_called_bad`,
+**Test.** `tests/scans/test_failing_reads.py`: `test_a_scan_whose_read_fails_is_not_called_bad`,
 `test_nibabel_does_not_hide_a_passing_error`, `test_an_item_whose_read_fails_is_not_called_bad`.
 
 **Cost.** A hospital waits for a file that never becomes readable, until a person replaces it.
