@@ -2,3 +2,40 @@
 
 This folder has one file for each bug that was found in e50d3e7 or later. Each file says how the bug showed, what caused
 it, how it was fixed, which test shows it, and what the fix cost. [Earlier bugs](../bugs.md) are in one list.
+
+The title or the first line of an open bug's file says that it is open, and [the README](../../README.md#known-issues)
+lists those bugs. [The checks of the promises](../promises.md) have a page of their own.
+
+## What the fixes cost in speed
+
+We timed e50d3e7 and b0d53ac in turn, three times each, on 4,000 steps of the main job, on a machine with 32 cores and no
+other work. The command was `python -m benchmarks splitledger --steps=4000 --repeats=1`. The difference is within the
+noise, which was large in the first pair of runs. The job is too short to show the cost of counting a long run's replicas.
+
+| Commit | Saved steps a second, over the whole job | Processor time of a step |
+|---|---|---|
+| e50d3e7 | 73.9, 99.6 and 95.3 | 289, 260 and 268 ms |
+| b0d53ac | 84.5, 97.6 and 101.1 | 282, 265 and 258 ms |
+
+## Suspected, and not yet reproduced
+
+These come from reading the code. Each needs a reproduction, and then a fix or an argument.
+
+| Where | What may happen |
+|---|---|
+| Pruning | A `Waive` names no incarnation, so one that was delayed may count after the hospital has joined again with another mirror. |
+| Mirrors | A mirror that is added after a hospital has finished is unknown to the log. A mirror's disk that was never mounted cannot be recognised. |
+| Mirrors | A snapshot in the mirror that can never be read keeps a hospital that needs it waiting. |
+| Repair | The scrub reads a server's records through the page cache. The count of replicas asks the servers at slightly different moments. |
+| Repair | What a stand-in kept for a full server of a closed job is not copied until that disk has room. `drain` of a retired server does not wait for the repair. |
+| Retiring | A hospital that is beside the servers counts as a witness while the servers' uplink is down. |
+| The queue | A `retry`, or a job that starts from another, may cross a `remove` in a partition, and leave a deleted job listed. |
+| The checks | An error late in a check gives status 3, and hides the problems that were already found. A hospital's `replay` waits without a word if all servers die. |
+| The checks | While none of a job's own servers has left, gathered kits are not checked for the copies at later servers. |
+| The simulator | For a hospital that has had a twin, any harm to the mirror excuses a lost disk for the rest of the run. |
+| `run` | On a copy of a live run's folder, it may dial the original's added servers. |
+| Consent | A lying server's `Ended` may make a hospital start a job that its total ε forbids, or that it has declined since a backup. |
+| Consent | A lying server may get any number of evaluations from a hospital that shares them. A hospital fetches the code of any number of offers. |
+| Certificates | A stricter release of `cryptography` may judge a `Join` differently. A local user can flood the inbox of a job's process. |
+| Leases | A lease stands still while its server's virtual machine is suspended. |
+| Threads | A trunk server's pool of threads stays broken if a thread once fails to start. One failed read ends the copying of a job's log. |

@@ -17,5 +17,6 @@ tried again.
 `tests/installation/test_duties.py` and `tests/trunk/test_keeper.py`.
 
 **Cost.** Every server stores the log and the snapshots of every closed job. The servers read all their closed jobs
-again when a server comes, and twice when one is drained. `drain` needs all the other servers to answer. A server's own
-`serve` may now ask it to propose `Add` and `Retire` for a server.
+again when a server comes, and twice when one is drained. `drain` needs all the other servers to answer. Under `serve`, a
+caller with a server's own certificate may now ask that server to propose `Add` and `Retire` for a server. Such a caller
+could already write them to the ledger.

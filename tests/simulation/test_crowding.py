@@ -57,6 +57,7 @@ def test_a_hung_pass_does_not_wait_for_a_long_lease(monkeypatch) -> None:
         is_to_hang.append(True)
         hospital.come_up()
         assert finishes(alliance, within_s=FIRST_LEASE_S / 10) and not is_to_hang
+        assert 1 <= outcomes(alliance)["refused"] <= 2  # the restart may have fenced one too
 
 
 def test_steps_are_saved_when_the_ledger_is_what_limits_their_rate(monkeypatch) -> None:

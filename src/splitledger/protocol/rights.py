@@ -65,7 +65,8 @@ def may_open(name: str, opening: Message) -> bool:
 def may_propose(name: str, entry: Proposal | Order, is_own_serve: bool = False) -> bool:
     """A hospital speaks only for itself, and only an operator gives orders.
 
-    A server's own `serve` passes on those that an operator has put in the queue.
+    A server's own `serve` passes on those that an operator has put in the queue. It is known only
+    by the server's certificate, which could also write them to the ledger.
     """
     match entry:
         case Join() | Score() | NoScore() | Evaluation() | Waive():
