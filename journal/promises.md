@@ -54,3 +54,10 @@ and a hospital then rightly refused the run's numerics. That showed that the sce
 the job file. It now requires the right message.
 
 Rows C11, L7, P9, V2 and V3 are known to have been broken at e50d3e7, and still have no scenario.
+
+## aa157fa, seed 202
+
+All 17 scenarios ran, and checked 73 rows. 70 held, and **L1, R3 and P10 were broken,** in the same scenarios and by the
+same open bugs as above. All 24 kinds of forged record were caught. The run had 12 cores to itself for most of the time,
+while the test suite ran on the other 20. A run with seed 201 on 31d34d6 was ended before any scenario had finished,
+because the source had changed again.

@@ -55,7 +55,8 @@ def test_a_damaged_mirror_and_another_hospitals_cost_only_time(tmp_path: Path) -
             await asyncio.to_thread(wait_until, lambda: checkpoints("hospital-1"))
             async with cluster.nodes[SITE].down(), cluster.nodes["hospital-1"].down():
                 shutil.rmtree(folder.state(SITE))
-                for own in checkpoints(SITE):
+                # A quick job has finished by now, and its snapshot is a whole checkpoint too.
+                for own in folder.mirror.glob(f"*.{SITE}/*"):
                     own.write_bytes(own.read_bytes()[:-1])
                 shutil.copy(checkpoints("hospital-1")[0], own.with_name("checkpoint-999"))
             await cluster.finish()
