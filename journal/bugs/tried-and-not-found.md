@@ -1,0 +1,6 @@
+# Suspicions that were tried, and are no bugs
+
+Each of these came from reading the code. Those that turned out to be real have files of their own.
+
+| What was suspected | What we did, and why it is no bug |
+|---|---|
