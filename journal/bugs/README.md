@@ -30,8 +30,6 @@ These come from reading the code. Each needs a reproduction, and then a fix or a
 | Repair | What a stand-in kept for a full server of a closed job is not copied until that disk has room. `drain` of a retired server does not wait for the repair. |
 | Retiring | A hospital that is beside the servers counts as a witness while the servers' uplink is down. |
 | The queue | A `retry`, or a job that starts from another, may cross a `remove` in a partition, and leave a deleted job listed. |
-| The checks | An error late in a check gives status 3, and hides the problems that were already found. A hospital's `replay` waits without a word if all servers die. |
-| The checks | While none of a job's own servers has left, gathered kits are not checked for the copies at later servers. |
 | The simulator | For a hospital that has had a twin, any harm to the mirror excuses a lost disk for the rest of the run. |
 | `run` | On a copy of a live run's folder, it may dial the original's added servers. |
 | Consent | A lying server's `Ended` may make a hospital start a job that its total ε forbids, or that it has declined since a backup. |

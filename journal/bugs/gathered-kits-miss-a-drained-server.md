@@ -10,8 +10,8 @@ left the installation, or that later servers hold its replicas.
 
 **Fix.** The checks read the signed notices in the folder's copy of the queue. If the operator has said that one of the
 job's servers has left, they do without it, and hold the installation's later servers to the job instead. A missing disk,
-a forged notice or a drain that has only begun excuses no server. While all of a job's own servers remain, only those are
-checked, as in the operator's `verify`.
+a forged notice or a drain that has only begun excuses no server. While all of a job's own servers remain, the later ones are
+[only checked for damage](verify-passed-over-later-servers.md).
 
 **Test.** `test_an_earlier_job_passes_its_checks_without_a_drained_servers_disk` in
 `tests/installation/test_gathered_kits.py`, and the scenario `new-servers` of `make promises`.

@@ -10,6 +10,12 @@ Pruning deletes both, and does not wait for any replay. Only all hospitals toget
 **Fix.** None for the whole bug. [A kit now continues from its last replay](pruned-replay-checked-nothing.md), which
 keeps the promise if every kit replays before each pruning.
 
+**Why no fix can keep the history small.** A round's sum depends on the secrets and studies of all the hospitals in that
+round, so no one party can compute it, and nothing shorter than the sum gives its bits. A party that is to replay alone
+must therefore be given every sum, and pruning is the deletion of those sums. To keep them at the hospitals would only
+move the same bytes to more disks. To keep what the trunk answered instead would take 16 MiB for each step of the main
+job. So either the history is kept, or each kit replays before it is pruned, or all hospitals replay together.
+
 **Test.** `tests/audit/test_unchecked.py`, `test_a_kit_can_replay_from_the_seed_after_pruning`, which is expected to
 fail.
 

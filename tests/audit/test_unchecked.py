@@ -2,7 +2,10 @@
 
 import json
 import shutil
+import signal
+import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -91,3 +94,28 @@ def test_a_retired_hospital_cannot_replay_and_is_not_called_wrong(tmp_path: Path
         splitledger("retire", kits.root, SITE)
         kits.processes[SITE].wait(120)
         assert "is retired" in splitledger("replay", kits.kit(SITE), status=3).stderr
+
+
+def test_a_hospitals_replay_says_that_it_waits_for_the_servers(kits: Kits, monkeypatch, caplog):
+    def pause_the_servers(done: int, total: int) -> None:
+        if done == 1:
+            signal_the_servers(signal.SIGSTOP)
+            caplog.clear()
+            is_paused.set()
+
+    def signal_the_servers(number: signal.Signals) -> None:
+        for name in kits.job.servers:
+            kits.processes[name].send_signal(number)
+
+    def wake_them_once_it_has_spoken() -> None:
+        try:
+            wait_until(lambda: is_paused.is_set() and "waits for a trunk server" in caplog.text)
+        finally:
+            signal_the_servers(signal.SIGCONT)
+
+    monkeypatch.setattr("splitledger.audit.replay.command._NOTICE_S", 1.0)
+    is_paused = threading.Event()
+    with ThreadPoolExecutor() as threads:
+        spoken = threads.submit(wake_them_once_it_has_spoken)
+        assert not replay(RunFolder(kits.kit(SITE)), 2, pause_the_servers).differences
+        spoken.result()

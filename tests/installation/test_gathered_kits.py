@@ -9,6 +9,9 @@ from splitledger.audit.verify.command import verify
 from splitledger.config.folder import RunFolder
 from splitledger.protocol.entries import encode
 from splitledger.protocol.notices import Dismissed, Notice
+from splitledger.storage.files import part_path
+from splitledger.storage.records import records_path
+from tests.audit.forger import with_flipped_bit
 from tests.clusters import splitledger, wait_until
 from tests.installation.served import OWN_NETWORK, Served
 
@@ -23,6 +26,30 @@ def gather(home: Path) -> Path:
     for name in "hospital-0", "trunk-0", "trunk-2":
         shutil.copytree(kits.kit(name), kits.root, dirs_exist_ok=True)
     return kits.root
+
+
+def test_a_damaged_copy_at_a_later_server_is_found_and_a_missing_one_is_allowed(tmp_path) -> None:
+    with Served(tmp_path, "studies = [64]", "trunk_servers = 2", OWN_NETWORK) as kits:
+        kits.serve()
+        kits.until("first", "finished")
+        kits.enrol_servers("trunk-2")
+        state = RunFolder(kits.kit("trunk-2")).state("trunk-2")
+        wait_until(lambda: all(each and each["settled"] for each in kits.status().values()))
+        wait_until(lambda: part_path(state, 0).exists() and any(state.glob("blobs/sum.*")))
+    for name in "hospital-0", "trunk-0", "trunk-1", "trunk-2":
+        shutil.copytree(kits.kit(name), kits.root, dirs_exist_ok=True)
+    folder = RunFolder(kits.root)
+    assert not verify(folder)[1].problems
+
+    state = folder.state("trunk-2")
+    for path in part_path(state, 0), min(state.glob("blobs/sum.*.safetensors")):
+        path.write_bytes(with_flipped_bit(path.read_bytes()))
+        assert str(path) in "\n".join(verify(folder)[1].problems)
+        path.unlink()
+        assert not verify(folder)[1].problems
+    for path in state.glob(f"{records_path(state).name}*"):
+        path.write_bytes(b"damaged" * 1000)
+    assert str(records_path(state)) in "\n".join(verify(folder)[1].problems)
 
 
 def test_an_earlier_job_passes_its_checks_without_a_drained_servers_disk(tmp_path: Path) -> None:

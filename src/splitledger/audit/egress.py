@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from splitledger.audit.findings import not_hiding
 from splitledger.audit.log import Log, hospitals_in, read_facts
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.node import NodeConfig, load_node, role_of
@@ -57,16 +58,19 @@ def summarise_all(place: Path, seal: str | None) -> dict[str, Summary]:
         raise BadInputError(
             f"{place} does not belong to exactly one hospital. Name a hospital's kit or node file."
         )
-    summaries = {node.name: summarise(node, log, seal) for node in nodes}
+    summaries = {node.name: Summary() for node in nodes}
+    with not_hiding(lambda: (words for each in summaries.values() for words in each.problems)):
+        for node in nodes:
+            _sum_up(summaries[node.name], node, log, seal)
     for name, account in log.state.accounts.items() if log and not seal else ():
         if account.incarnation and name not in summaries:
             summaries[name] = Summary(unchecked=[f"its record, as {place} does not hold its kit"])
     return summaries
 
 
-def summarise(node: NodeConfig, log: Log | None = None, seal: str | None = None) -> Summary:
+def _sum_up(summary: Summary, node: NodeConfig, log: Log | None, seal: str | None) -> None:
     """The `log`, and a `seal` noted earlier, show if a whole record has been replaced."""
-    summary, secret = Summary(), Credentials(Path(node.credentials)).secret()
+    secret = Credentials(Path(node.credentials)).secret()
     # The node's own, and those of `serve`, of `approve`, and of `verify`, `replay` and `predict`.
     paths = [node.egress_path, node.queue_egress_path]
     paths += [node.answers_egress_path, node.checks_egress_path]
@@ -95,7 +99,6 @@ def summarise(node: NodeConfig, log: Log | None = None, seal: str | None = None)
         _judge_absence(node, log, summary)
     elif log and not log.rows:
         summary.unchecked.append("whether it has every saved step, as no trunk server has a log")
-    return summary
 
 
 def _lines_of(path: Path, secret: bytes, summary: Summary) -> Iterator[Line]:

@@ -1,12 +1,30 @@
 """What a check has to say: that all holds, that something is broken, or that it could not tell."""
 
+import contextlib
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
+from splitledger.concurrency import first_cause
 from splitledger.errors import FatalError
+
+_MOST_SHOWN = 20
 
 
 class BrokenError(FatalError):
     """A problem that also ends the check. Any other error only leaves something unchecked."""
+
+
+@contextlib.contextmanager
+def not_hiding(problems: Callable[[], Iterable[str]]) -> Iterator[None]:
+    """What a check has found stays found, whatever then keeps it from its end."""
+    try:
+        yield
+    except (Exception, KeyboardInterrupt) as error:
+        if not (found := [f"problem: {each}" for each in problems()]):
+            raise
+        why = str(cause := first_cause(error)) or repr(cause)
+        said = ["The check did not reach its end, but it has FAILED.", *found[:_MOST_SHOWN], why]
+        raise BrokenError("\n".join(said)) from error
 
 
 @dataclass

@@ -25,7 +25,7 @@ from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import first_chain_hash, next_chain_hash
 from splitledger.storage.files import files_in, is_in_use
-from splitledger.storage.records import records_to_check
+from splitledger.storage.records import records_path, records_to_check
 from splitledger.trunk.log.archive import Logged
 
 F = TypeVar("F")
@@ -45,6 +45,8 @@ class Log:
     # Its servers that have left the installation since, and the addresses of those that stand in.
     gone: frozenset[str] = frozenset()
     spares: dict[str, str] = field(default_factory=dict)
+    # Later servers whose disks are at hand while none has to stand in. They may have copies.
+    extras: list[str] = field(default_factory=list)
 
     def facts(self, kind: type[F]) -> list[F]:
         return [item.fact for item in self.items if isinstance(item.fact, kind)]
@@ -110,19 +112,21 @@ def read_facts(folder: RunFolder) -> Log:
     job, run = folder.job(), folder.run_id()
     is_at_rest = not any(map(is_in_use, _server_states(folder)))
     log = decide(job, run, longest_copy(folder, run), is_at_rest)
-    return _kept_by(read_installation(folder), log)
+    return _kept_by(read_installation(folder), log, folder)
 
 
-def _kept_by(installation: Installation, log: Log) -> Log:
+def _kept_by(installation: Installation, log: Log, folder: RunFolder) -> Log:
     """Once a server has left that the log still counts on, the later servers stand in."""
-    if not (gone := installation.gone.intersection(log.keepers)):
-        return log
-    spares = {
+    later = {
         name: address
         for name, address in sorted(installation.addresses.items())
         if name not in installation.gone and log.state.roster.stage_of(name) in (None, "added")
     }
-    return replace(log, gone=frozenset(gone), spares=spares)
+    if gone := installation.gone.intersection(log.keepers):
+        return replace(log, gone=frozenset(gone), spares=later)
+    return replace(
+        log, extras=[name for name in later if records_path(folder.state(name)).exists()]
+    )
 
 
 def decide(job: Job, run: str, rows: list[Logged], is_at_rest: bool = False) -> Log:

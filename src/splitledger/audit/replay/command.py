@@ -6,10 +6,12 @@ servers have kept it. A hospital has no trunk, so its steps go through the serve
 
 import asyncio
 import collections
+import logging
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 from splitledger.audit.disks import read_snapshot_checkpoints
+from splitledger.audit.findings import not_hiding
 from splitledger.audit.log import Log
 from splitledger.audit.models import open_hospital, open_trunk
 from splitledger.audit.replay import claims, tasks
@@ -18,6 +20,7 @@ from splitledger.audit.replay.fetching import Fetcher
 from splitledger.audit.replay.progress import Progress, keep_progress, read_progress
 from splitledger.audit.replay.workers import forked, run_tasks
 from splitledger.audit.sources.source import Source, open_source
+from splitledger.concurrency import race
 from splitledger.config.folder import RunFolder
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.home import FencedError, PrunedError
@@ -30,6 +33,7 @@ from splitledger.protocol.models import HospitalModel, TrunkModel
 from splitledger.protocol.rounds import checkpoint_of
 
 OnStep = Callable[[int, int], None]  # is told the steps done, and their total
+_NOTICE_S = 30.0
 
 
 @dataclass
@@ -44,7 +48,7 @@ class Replayed:
 
 def replay(folder: RunFolder, workers: int, on_step: OnStep) -> Replayed:
     """The numerics must have been pinned."""
-    with open_source(folder) as source:
+    with open_source(folder) as source, not_hiding(lambda: source.findings.problems):
         log, notes = source.log, source.findings.notes
         held = {node: list(claims.on_disk(source, node)) for node in source.nodes}
         steps, digests, is_from_seed = _recompute(source, workers, on_step)
@@ -53,7 +57,8 @@ def replay(folder: RunFolder, workers: int, on_step: OnStep) -> Replayed:
     result = Replayed(steps, {}, source.findings.problems, source.findings.unchecked, notes)
     is_partial = source.is_kit or log.state.retired  # so not all that the log claims is computed
     in_log = (claim for claim in claims.in_log(log) if claim.value in digests or not is_partial)
-    result.differences += claims.false_ones(in_log, digests)
+    false = claims.false_ones(in_log, digests)
+    result.differences = list(dict.fromkeys([*result.differences, *false]))
     for party, own in held.items():
         result.differences += claims.false_ones(own, digests)
         result.parties[party] = claims.side_by_side(own, digests, is_from_seed)
@@ -102,13 +107,18 @@ def _recompute(source: Source, workers: int, on_step: OnStep) -> tuple[int, dict
             plan = list(tasks.plan(log, gone, first))
             done, total, digests = 0, sum(map(steps_in, plan)), _parts_in(source, own)
             try:
-                run(run_tasks(plan, ready, Fetcher(source, own).fetch, note_done))
-            except PrunedError:
-                continue
-            except FencedError:
-                raise FatalError(
-                    "This hospital is retired, so the trunk servers compute nothing for it."
-                ) from None
+                work = run_tasks(plan, ready, Fetcher(source, own).fetch, note_done)
+                run(race(work, _tell_of_waits(lambda: done)) if source.feed else work)  # noqa: B023
+            except (Exception, KeyboardInterrupt) as error:
+                computed = (claim for claim in claims.in_log(log) if claim.value in digests)
+                source.findings.problems += claims.false_ones(computed, digests)
+                if isinstance(error, PrunedError):
+                    continue
+                if isinstance(error, FencedError):
+                    raise FatalError(
+                        "This hospital is retired, so the trunk servers compute nothing for it."
+                    ) from None
+                raise
             is_from_seed = not first or earlier.covers(source, first, own)
             if first:
                 _tell_of_pruned(source, first, is_from_seed)
@@ -119,6 +129,21 @@ def _recompute(source: Source, workers: int, on_step: OnStep) -> tuple[int, dict
         "The history is pruned past every checkpoint that this kit knows of, so replay has nowhere "
         "to start. If the run is live, pause it and try again."
     )
+
+
+async def _tell_of_waits(steps_done: Callable[[], int]) -> None:
+    """Like a node, a hospital's replay outlasts any outage of the servers."""
+    said = None
+    while True:
+        before = steps_done()
+        await asyncio.sleep(_NOTICE_S)
+        if steps_done() == before != said:
+            said = before
+            logging.getLogger(__name__).warning(
+                "No step has been computed for %.0f s. The replay waits for a trunk server, and "
+                "continues by itself.",
+                _NOTICE_S,
+            )
 
 
 def _tell_of_pruned(source: Source, first: int, were_replayed: bool) -> None:

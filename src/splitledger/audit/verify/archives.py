@@ -31,7 +31,7 @@ def check_archives(folder: RunFolder, log: Log, findings: Findings) -> None:
         (item.position for item in log.items if isinstance(item.fact, Marked)), default=0
     )
     checkpoints: dict[Path, bytes] = {}
-    for server in log.keepers:
+    for server in *log.keepers, *log.extras:
         path = records_path(folder.state(server))
         try:
             stored = disks.read_records(folder.state(server))
@@ -48,7 +48,7 @@ def check_archives(folder: RunFolder, log: Log, findings: Findings) -> None:
             findings.problems.append(f"{path}: {wrong}")
         elif length < max(last_snapshot, 1):
             words = f"{path} has {length} of the log's {len(log.rows)} entries"
-            findings.lag(words, log.is_settled)
+            findings.lag(words, log.is_settled and server in log.keepers)
     findings.problems += _false_checkpoints(log, checkpoints)
 
 

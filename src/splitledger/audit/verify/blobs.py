@@ -24,14 +24,14 @@ def check_blobs(folder: RunFolder, log: Log, findings: Findings) -> None:
     servers = log.keepers
     paths = {
         path: name
-        for name in servers
+        for name in (*servers, *log.extras)
         for path in files_in(folder.state(name) / "blobs", "*.safetensors")
     }
     holders: dict[Blob, list[str]] = collections.defaultdict(list)
     with ThreadPoolExecutor() as threads:
         for path, found in zip(paths, threads.map(_digest_of, paths), strict=True):
             if (blob := blob_at(path)) and blob.digest == found:
-                holders[blob].append(paths[path])
+                holders[blob] += {paths[path]}.intersection(servers)
             elif found is not None and path.exists():  # a live server may have dropped it meanwhile
                 findings.problems.append(f"{path} does not have the digest in its name")
 

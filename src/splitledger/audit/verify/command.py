@@ -1,6 +1,8 @@
 """`verify` holds every record that its source has at hand to the log."""
 
-from splitledger.audit.findings import Findings
+from dataclasses import replace
+
+from splitledger.audit.findings import Findings, not_hiding
 from splitledger.audit.log import Log
 from splitledger.audit.sources.source import Source, open_source
 from splitledger.audit.verify.archives import check_archives
@@ -16,6 +18,13 @@ from splitledger.learning.trunk import Trunk
 def verify(folder: RunFolder, is_history_lost: bool = False) -> tuple[Log, Findings]:
     with open_source(folder) as source:
         log, findings = source.log, source.findings
+    with not_hiding(lambda: findings.problems):
+        _check(source, is_history_lost)
+    return log, findings
+
+
+def _check(source: Source, is_history_lost: bool) -> None:
+    folder, log, findings = source.folder, source.log, source.findings
     if source.feed:
         findings.problems += broken_in_a_feed(log)
     else:
@@ -40,7 +49,8 @@ def verify(folder: RunFolder, is_history_lost: bool = False) -> tuple[Log, Findi
     elif not source.is_kit:
         check_archives(folder, log, findings)
         check_blobs(folder, log, findings)
-    return log, findings
+        for server in log.extras:  # which need not have a part, but must not have a wrong one
+            check_parts(folder, replace(log, is_settled=False), server, findings, False)
 
 
 def _check_whole_log(folder: RunFolder, log: Log, findings: Findings) -> None:
