@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from splitledger.cluster.launcher import launch
+from splitledger.cluster.preparation import prepared
 from splitledger.cluster.processes import node_command
 from splitledger.config.folder import RunFolder
 from splitledger.console.web.store import Store
@@ -61,3 +62,17 @@ def test_an_order_for_a_copy_does_not_reach_the_original(tmp_path: Path) -> None
             assert "no trunk server has stored it" in done.stderr
 
     asyncio.run(run())
+
+
+def test_a_copy_is_not_run_beside_an_original_that_has_added_a_server(tmp_path: Path) -> None:
+    """The copy's log may have the address of the original's server, which has the same keys."""
+    job, copy = write_job(tmp_path, "studies = [32]", "trunk_servers = 1"), tmp_path / "copy"
+    with prepared(job, original := RunFolder(tmp_path / "run")) as (_, logbook):
+        shutil.copytree(original.root, copy)
+        with prepared(copy / "job.toml", RunFolder(copy)):
+            logbook.added_servers = 1
+            logbook.save(original)
+        with pytest.raises(BadInputError, match="is a copy of"), prepared(job, RunFolder(copy)):
+            pass
+    with prepared(job, RunFolder(copy)):
+        pass

@@ -30,7 +30,7 @@ from splitledger.installation.desk import Desk
 from splitledger.installation.folders import lay_out
 from splitledger.operations.provision import provision
 from splitledger.protocol.accounts import Batches
-from splitledger.protocol.entries import encode
+from splitledger.protocol.entries import Add, encode
 from splitledger.protocol.messages import QueueNews
 from splitledger.protocol.notices import (
     Began,
@@ -85,12 +85,15 @@ class Lonely:
     async def hears_that_first_has_finished(self) -> None:
         await self.hears("trunk-0", Ended(self.first, 0, "", (SITE,), final_position=9))
 
-    async def hears_that_a_job_has_begun(self, servers: int = 2) -> Queued:
+    async def hears_of_an_offer(self, servers: int = 2) -> Queued:
         text, queue = f"studies = [64]\ntrunk_servers = {servers}", self.copy.queue
         addresses = {name: self.copy.config.servers[name] for name in SERVERS[:servers]}
         plan = Plan(self.first, f"job-{queue.next_attempt}", text, "stand-in", {}, addresses)
-        await self.hears(OPERATOR, Offer(plan.run, queue.next_attempt, plan))
-        return await self.hears("trunk-0", Began(plan.run, queue.next_attempt, queue.next_place))
+        return await self.hears(OPERATOR, Offer(plan.run, queue.next_attempt, plan))
+
+    async def hears_that_a_job_has_begun(self, servers: int = 2) -> Queued:
+        job = await self.hears_of_an_offer(servers)
+        return await self.hears("trunk-0", Began(job.run, job.attempt, self.copy.queue.next_place))
 
     def as_server(self) -> serving._Server:
         return serving._Server(self.copy, self.contacts, "text", Desk(self.copy))
@@ -436,3 +439,62 @@ def test_a_drain_waits_for_the_server_to_start_a_job_that_has_just_begun(
         node = lonely(SITE)
         await leaving._hand_over(node.copy, node.contacts, "trunk-0", {}, lambda: None)
         until_drained.assert_awaited_once()
+
+
+@pytest.mark.parametrize("has_begun", [False, True])
+def test_a_job_that_is_left_with_one_machine_while_it_waits_takes_in_the_later_servers(
+    lonely: Lonelies, has_begun: bool
+) -> None:
+    @played
+    async def _() -> None:
+        node, status = lonely("trunk-2"), ready()
+        await node.hears_that_first_has_finished()
+        job = await node.hears_of_an_offer()
+        if has_begun:
+            await node.hears("trunk-0", Began(job.run, job.attempt, 1))
+            await node.hears("trunk-0", Ended(job.run, job.attempt, "broken", (SITE,)))
+            job = await node.hears(OPERATOR, Offer(job.run, job.attempt + 1, job.plan))
+        await node.hears(OPERATOR, Dismissed(node.first, "trunk-0", has_left=True))
+        job = await node.hears("trunk-1", Began(job.run, job.attempt, 2))
+        assert duties.Duty(job.run, job.attempt) in node.as_server()._duties()
+        assert "trunk-2" in lay_out(node.copy, job).servers
+        assert steward._to_add(node.copy, job, status) == Add("trunk-2", mock.ANY)
+        job = await node.hears("trunk-1", Grown(job.run, 3))
+        assert not steward._to_add(node.copy, job, status)
+        assert not node.copy.runs_on(job, "trunk-3")
+        assert node.copy.runs_on(node.copy.queue.jobs[0], "trunk-99")
+        for server in "trunk-1", "trunk-2":
+            await node.hears(OPERATOR, Dismissed(node.first, server, has_left=True))
+            assert node.copy.runs_on(job, "trunk-3")
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "it enlists", "it was retired"])
+def test_a_drain_waits_for_a_running_job_that_the_server_is_not_in(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, meanwhile: str
+) -> None:
+    """The server may have kept that job while it was closed."""
+    shortfalls, status = ["a sum is on one machine"] * 2, ready()
+
+    async def running_repair(_: Copy) -> dict[str, str]:
+        if meanwhile == "it enlists":
+            status.roster.places["trunk-2"] = Place()
+        return {"job first": shortfalls.pop() if shortfalls else ""}
+
+    monkeypatch.setattr(leaving, "LOOK_S", 0)
+    monkeypatch.setattr(leaving, "_until_repaired", repaired := mock.AsyncMock())
+    monkeypatch.setattr(leaving, "_begin_to_drain", drained := mock.AsyncMock())
+    monkeypatch.setattr(leaving.orders, "until_drained", mock.AsyncMock())
+    monkeypatch.setattr(leaving.commands, "say", mock.AsyncMock())
+    monkeypatch.setattr(leaving.commands, "running_repair", running_repair)
+    monkeypatch.setattr(leaving.Operator, "newest", mock.AsyncMock(return_value=status))
+
+    @played
+    async def _() -> None:
+        node = lonely(SITE)
+        node.contacts.waiting |= dict.fromkeys(SERVERS, "")
+        monkeypatch.setattr(commands, "up_to_date", lambda _: contextlib.nullcontext(node.contacts))
+        if meanwhile == "it was retired":
+            await node.hears(OPERATOR, Dismissed(node.first, "trunk-2", has_left=True))
+        await leaving.drain(node.copy, "trunk-2", 600, lambda: None)
+        assert not shortfalls and repaired.called
+        assert drained.called == (meanwhile == "it enlists")

@@ -248,22 +248,16 @@ def test_what_two_servers_say_of_a_jobs_beginning_is_about_one_thing() -> None:
     assert queue_of(*OFFERS, *said).by_run[A.run].place == 2
 
 
-def test_the_queue_says_which_servers_have_come_and_gone_and_which_run_a_job() -> None:
+def test_the_queue_says_which_servers_have_come_and_gone_and_how_far_a_job_has_grown() -> None:
     two = replace(A, job_file=f"{A.job_file}\ntrunk_servers = 2", servers={"trunk-0": "a:1"})
     said: list[Said] = [("operator", Offer(two.run, 1, two)), ("trunk-2", Enrolled(FIRST, "c:1"))]
     said += [("operator", Dismissed(FIRST, f"trunk-{n}", has_left=not n)) for n in (0, 1)]
     queue = queue_of(*said)
     assert (queue.planned, queue.enrolled) == ({"trunk-0": "a:1"}, {"trunk-2": "c:1"})
     assert (queue.gone, queue.leaving) == ({"trunk-0"}, {"trunk-1"})
-
-    def runners(*more: Said) -> list[int]:
-        queue = queue_of(*said, *more)
-        assert queue.runs_on(queue.by_run[FIRST], "trunk-99")
-        return [n for n in range(4) if queue.runs_on(queue.by_run[two.run], f"trunk-{n}")]
-
-    assert runners() == [0, 1]
-    assert runners(("trunk-1", Grown(two.run, 3)), ("trunk-0", Grown(two.run, 2))) == [0, 1, 2]
-    assert runners(("operator", Dismissed(FIRST, "trunk-1", has_left=True))) == [0, 1, 2, 3]
+    assert queue.by_run[two.run].roster == ["trunk-0", "trunk-1"]
+    queue = queue_of(*said, ("trunk-1", Grown(two.run, 3)), ("trunk-0", Grown(two.run, 2)))
+    assert queue.by_run[two.run].roster == ["trunk-0", "trunk-1", "trunk-2"]
 
 
 def test_each_site_that_is_left_out_has_its_own_notice() -> None:

@@ -17,7 +17,13 @@ from splitledger.cluster.from_snapshot import inherited_files
 from splitledger.cluster.links import Links
 from splitledger.cluster.logbook import Logbook, logbook_path
 from splitledger.cluster.machine import HOST, usable_cores
-from splitledger.cluster.resuming import check_npz, follow_scans, other_source, starting_run
+from splitledger.cluster.resuming import (
+    check_npz,
+    follow_scans,
+    other_source,
+    require_own_servers,
+    starting_run,
+)
 from splitledger.cluster.scans import check_scans
 from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
@@ -59,6 +65,7 @@ def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]
                 check_scans(job, folder)
                 _warn(job)
             else:
+                require_own_servers(folder, Logbook.load(folder))
                 check_npz(job, folder)
                 follow_scans(job, folder, Logbook.load(folder))
             if not _is_the_folders(job_file, folder):

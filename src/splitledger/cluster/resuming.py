@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from splitledger.audit.log import read_facts
-from splitledger.cluster.logbook import Logbook
+from splitledger.cluster.logbook import Logbook, logbook_path
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job, difference
@@ -22,6 +22,7 @@ from splitledger.data import sides
 from splitledger.data.opening import open_held, open_studies
 from splitledger.errors import BadInputError, is_passing
 from splitledger.identity.credentials import Credentials
+from splitledger.storage.files import is_in_use
 
 
 def starting_run(job: Job) -> str | None:
@@ -49,6 +50,23 @@ def _settings(scans: Scans | None) -> str:
     kept = {key: value for key, value in given.items() if key not in PATHS and value is not None}
     spelt = {f"scans.{key}": msgspec.json.encode(value).decode() for key, value in kept.items()}
     return msgspec.json.encode(spelt).decode()
+
+
+def require_own_servers(folder: RunFolder, logbook: Logbook) -> None:
+    """A copy that was made while a server was added may have that server in its log alone.
+
+    Its nodes would then dial the address in the log, where the original's server has the same keys.
+    """
+    job = _last_written(folder)
+    original = RunFolder(Path(job.written_in)) if job and job.written_in else folder
+    if logbook_path(original).exists() and original.root.resolve() != folder.root.resolve():
+        theirs = Logbook.load(original) if is_in_use(original.launcher) else logbook
+        if theirs.run == logbook.run and theirs.added_servers > logbook.added_servers:
+            raise BadInputError(
+                f"{folder.root} is a copy of {original.root}, which is running, and has added a "
+                "trunk server that the copy could mistake for its own. Stop that run first, or "
+                "copy its folder again."
+            )
 
 
 def check_npz(job: Job, folder: RunFolder) -> None:

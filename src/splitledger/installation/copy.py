@@ -78,6 +78,16 @@ class Copy:
         staying, enrolled = {*holders}.intersection(self.staying), self.enrolled
         return Machines.at(enrolled).survive_a_loss(staying, among=enrolled)
 
+    def is_deserted(self, job: Queued) -> bool:
+        """So many of its own servers have left that it needs those which have kept it."""
+        remaining, enrolled = {*job.roster} - self.queue.gone, self.enrolled
+        are_enough = Machines.at(enrolled).survive_a_loss(remaining, among=enrolled)
+        return len(remaining) < len(job.roster) and not are_enough
+
+    def runs_on(self, job: Queued, server: str) -> bool:
+        """A server of the first job may be started before it is added."""
+        return job.plan is None or server in job.roster or self.is_deserted(job)
+
     def since(self, count: int) -> list[Notice]:
         return [notice for key, notice in self.held.items() if self._numbers[key] > count]
 

@@ -70,13 +70,17 @@ async def drain(copy: Copy, server: str, wait_s: float, has_begun: Callable[[], 
         awaited: dict[str, str] = {}
         try:
             async with asyncio.timeout(ORDER_PATIENCE_S + wait_s):
-                if not has_left:
+                if has_left:  # if it was retired, its replicas are only now being made again
+                    await _order(copy, contacts, lambda _: _until_whole(copy, awaited), None)
+                    await _until_repaired(copy, contacts, awaited)
+                else:
                     await _hand_over(copy, contacts, server, awaited, has_begun)
         except TimeoutError:
             why = "".join(f" {name} is waiting for {words}." for name, words in awaited.items())
-            raise FatalError(
-                f"{server} is still needed, so keep its machine on.{why} Run this command again."
-            ) from None
+            how = "is still needed, so keep its machine on"
+            if has_left:
+                how = "has left, but not every job is known to be whole without it"
+            raise FatalError(f"{server} {how}.{why} Run this command again.") from None
         await commands.say(copy, contacts, Dismissed(copy.config.run, server, has_left=True))
 
 
@@ -88,6 +92,8 @@ async def _hand_over(
     has_begun: Callable[[], None],
 ) -> None:
     async def from_the_job(operator: Operator) -> None:
+        if not (await operator.newest()).roster.counts(server):
+            await _until_whole(copy, awaited)  # the server may have kept it while it was closed
         if (await operator.newest()).roster.counts(server):
             await _begin_to_drain(operator, server)
             has_begun()
@@ -112,6 +118,14 @@ async def _begin_to_drain(operator: Operator, server: str) -> None:
             return
         await asyncio.sleep(2 * LOOK_S)
     await orders.drain(operator, server)
+
+
+async def _until_whole(copy: Copy, awaited: dict[str, str]) -> None:
+    """Of the running job, which no server lists."""
+    while any((repair := await commands.running_repair(copy)).values()):
+        awaited.update(repair)
+        await asyncio.sleep(2 * LOOK_S)
+    awaited.clear()
 
 
 async def _until_repaired(copy: Copy, contacts: Contacts, awaited: dict[str, str]) -> None:

@@ -227,7 +227,7 @@ class _Server(Party):
         await keep_jobs_going(self._copy, self._contacts, self._desk)
 
     def _is_in(self, job: Queued) -> bool:
-        return self._copy.queue.runs_on(job, self._name) and not self._has_left(job)
+        return self._copy.runs_on(job, self._name) and not self._has_left(job)
 
     def _has_left(self, job: Queued) -> bool:
         return Duty(job.run, job.attempt) in self._given_up or self._name in self._copy.queue.gone

@@ -107,7 +107,7 @@ async def _see_out(copy: Copy, contacts: Contacts, job: Queued, desk: Desk) -> N
 def _to_add(copy: Copy, job: Queued, status: Status) -> Add | None:
     """A deserted job takes in every server, as its replicas may be on any of them."""
     address = copy.enrolled.get(server := status.roster.next_name)
-    return Add(server, address) if address and copy.queue.is_deserted(job) else None
+    return Add(server, address) if address and copy.is_deserted(job) else None
 
 
 def _end_in(status: Status | None) -> LogEnd:

@@ -252,14 +252,6 @@ class Queue:
     def next_place(self) -> int:
         return 1 + self._latest.place
 
-    def is_deserted(self, job: Queued) -> bool:
-        """All its own servers have left, so it can go on only with those that have kept it."""
-        return self.gone.issuperset(job.roster)
-
-    def runs_on(self, job: Queued, server: str) -> bool:
-        """A server of the first job may be started before it is added."""
-        return job.plan is None or server in job.roster or self.is_deserted(job)
-
     def heirs_of(self, job: Queued) -> list[Queued]:
         """The jobs that start from it, and need it to make up for a lost disk."""
         kept = (each for each in self.jobs if not each.is_removed)
