@@ -1,15 +1,19 @@
 """Which trunk servers an operator's check of a closed job has to hear from."""
 
 import contextlib
+from pathlib import Path
 from unittest import mock
 
 import pytest
 
+from splitledger.audit import models
 from splitledger.audit.findings import Findings
 from splitledger.audit.sources import servers
 from splitledger.audit.sources.source import Source
 from splitledger.audit.verify import command
+from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
+from splitledger.identity.credentials import Credentials, write_private
 
 T0, T1, T2, T3 = (f"trunk-{number}" for number in range(4))
 
@@ -65,3 +69,15 @@ def test_too_few_replicas_are_a_problem_only_if_every_keeper_has_answered(
     if T3 not in answering:
         said, other = other, said
     assert len(said) == 1 and "fewer than 3 disks" in said[0] and not other
+
+
+def test_the_starting_weights_are_found_after_all_of_a_jobs_first_servers_have_left(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """An operator's folder has them only under the names of the servers in the job file."""
+    folder, job = RunFolder(tmp_path), Job(studies=(64,), trunk_servers=2)
+    write_private(Credentials(folder.credentials(T0)).start, b"weights")
+    for kind in "Trunk", "ForkedTrunk":
+        monkeypatch.setattr(models, kind, lambda _, start: mock.Mock(initial_state=lambda: start))
+    log = mock.Mock(job=job, holders=[T2, T3, T0, T1], state=mock.Mock(terms=None))
+    assert models.open_trunk(folder, log).initial_state() == b"weights"

@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 from unittest import mock
 
+import pytest
 from msgspec.structs import replace
 
-from splitledger.config.timing import CLOSED_IDLE_S
+from splitledger.config.timing import CLOSED_IDLE_S, OPENING_S
 from splitledger.protocol.entries import Retire
-from splitledger.protocol.messages import AskSnapshots, FetchLog, Inspect, Message
+from splitledger.protocol.messages import AskSnapshots, Fetch, FetchLog, Inspect, Message
 from splitledger.protocol.ports import DeclinedError
+from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
 from splitledger.trunk.log.archive import Archive
 from tests.protocol.scripts import A
@@ -77,3 +79,25 @@ async def test_a_closed_job_that_one_machine_of_several_keeps_is_not_whole(serve
     await answer(channel := mock.AsyncMock(peer="operator"), Inspect(counts=True))
     [status] = channel.send.call_args.args
     assert status.shortfall == "two machines are not known to hold the log"
+
+
+@alone
+async def test_a_full_server_keeps_no_caller_of_a_closed_job_waiting(server: Lone) -> None:
+    server.archive = Archive(server.job, "run", server.records)
+    server.reads(replace(TERMS, job=server.job.identity()))
+    await server.writes_the_log()
+    await server.archive.until_durable(1)
+    await server.blobs.write(blob := Blob("sum", "1", digest(b"sum")), b"sum")
+    server.disk.failing += 1
+    await kept(server, Closing(0, 0, (), is_whole=False))
+    await asyncio.sleep(OPENING_S / 4)
+    assert server.network.serve.called
+    [answer], channel = server.network.serve.call_args.args, mock.AsyncMock(peer=T1)
+    await answer(channel, Fetch(blob))
+    assert channel.send.call_args.args[1] == b"sum"
+    with pytest.raises(DeclinedError):  # as an empty page would mean that the log ends there
+        await answer(channel, FetchLog(0))
+    server.disk.failing -= 1
+    await asyncio.sleep(5)
+    await answer(channel, FetchLog(0))
+    assert len(channel.send.call_args.args[0].entries) == 1

@@ -20,9 +20,10 @@ H = TypeVar("H", bound=BottomAndHead)
 
 def open_trunk(folder: RunFolder, log: Log) -> TrunkModel:
     """With the run's numerics. Raises `FatalError` if this machine would give other bits."""
-    # Every server has the weights that the run started from, if those were not the seed's.
-    server = log.holders[0]
-    start = Credentials(folder.credentials(server)).starting_weights()
+    # Every server has the weights that the run started from, if those were not the seed's. An
+    # operator keeps them under the names of the job's first servers, which may all have left.
+    owners = (Credentials(folder.credentials(name)) for name in log.holders)
+    start = next(filter(None, map(Credentials.starting_weights, owners)), None)
     trunk: TrunkModel
     if log.job.numerics == PORTABLE:
         trunk = Trunk(log.job, start)

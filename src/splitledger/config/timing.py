@@ -110,6 +110,7 @@ DISK_TRIED_S = 5.0  # a trunk server's `serve` tries its disk this often
 BACKUPS_COMPARED_S = 5.0  # a member compares one stopped job's backup with the servers this often
 QUEUE_LOOK_S = 0.25
 OPENING_S = 120.0  # for a server to start a closed job again
+CLOSED_WRITE_S = 20.0  # if its disk takes no write for this long, it turns callers away
 PLACE_S = 30.0  # a closed job that is open makes way after this long, if another is waiting
 WISH_S = 5.0  # and after this long, if the same caller asks for another
 CLOSED_IDLE_S = 60.0  # a closed job's process ends when nobody has asked for it this long

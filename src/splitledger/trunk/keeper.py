@@ -16,7 +16,13 @@ from msgspec.structs import replace
 from splitledger.concurrency import Waits, now_s, race
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
-from splitledger.config.timing import CLOSED_FOR_PEERS_S, CLOSED_IDLE_S, LONGEST_LEASE_S, LOOK_S
+from splitledger.config.timing import (
+    CLOSED_FOR_PEERS_S,
+    CLOSED_IDLE_S,
+    CLOSED_WRITE_S,
+    LONGEST_LEASE_S,
+    LOOK_S,
+)
 from splitledger.protocol import messages
 from splitledger.protocol.budget import Budget
 from splitledger.protocol.entries import Begin
@@ -107,6 +113,7 @@ class Keeper:
     async def run_closed(self, closing: Closing) -> None:
         """Serves a closed job until this server holds all of it, and nobody needs it."""
         needed_until_s, absent, answering = now_s() + CLOSED_FOR_PEERS_S, closing.absent, 0
+        found = self._state.position  # which a new process writes to its disk again
         self._peers.give_up(absent)
         self._peers.share_among(closing.servers, closing.leaving)
 
@@ -115,6 +122,9 @@ class Keeper:
             nonlocal needed_until_s, answering
             if isinstance(opening, _WRITES):
                 raise DeclinedError("closed")
+            # Only entries on its disk are sent, and a peer would take none for the log's end.
+            if self.archive.durable < found and not isinstance(opening, messages.Fetch):
+                raise DeclinedError("not-ready")
             answering += 1
             try:
                 await self._answer(channel, opening)
@@ -146,8 +156,8 @@ class Keeper:
                 await asyncio.sleep(LOOK_S)
 
         async def serve() -> None:
-            """Only entries on its disk are sent, and a peer would take none for the log's end."""
-            await self.archive.until_durable(self._state.position)
+            """Until then callers wait, which they must not do for a disk that is full."""
+            await self.archive.until_durable(found, CLOSED_WRITE_S)
             await self._network.serve(answer)
 
         async def count_on_all() -> None:
