@@ -20,7 +20,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.promises import forgeries, repairs, scenarios
+from tests.promises import consent, forgeries, membership, repairs, results, scenarios
 from tests.promises.judge import judge
 from tests.promises.rig import Launcher, Rig, Stuck, enclosed
 
@@ -35,9 +35,15 @@ SCENARIOS = {
         scenarios.prune,
         scenarios.shared,
         repairs.new_servers,
+        membership.absences,
+        consent.revoked_keys,
+        membership.newcomers,
         repairs.flipped_bit,
         scenarios.recover,
         repairs.full_disks,
+        membership.replaced_member,
+        results.scores,
+        consent.old_consent,
         scenarios.old_queue,
         scenarios.old_queues,
         scenarios.launcher,
@@ -54,7 +60,7 @@ ALONE = ("stall-one-step", "stall-two-steps", "stall-several")
 
 def play_inside(seed, scenario, home):
     os.environ["PATH"] += ":/usr/sbin:/sbin"  # Debian has `tc` there, on root's path alone
-    rig = (Launcher if scenario == "launcher" else Rig)(home, scenario, seed)
+    rig = (Launcher if scenario in ("launcher", "scores") else Rig)(home, scenario, seed)
     with contextlib.suppress(Stuck):
         SCENARIOS[scenario](rig)
     rig.close()

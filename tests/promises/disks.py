@@ -13,6 +13,7 @@ import tempfile
 from pathlib import Path
 
 import msgspec
+import numpy
 from blake3 import blake3
 
 
@@ -27,6 +28,14 @@ def tensors(data):
     header = json.loads(data[8 : 8 + size])
     header.pop("__metadata__", None)
     return {name: data[8 + size :][slice(*about["data_offsets"])] for name, about in header.items()}
+
+
+def weights(path):
+    """A file's weights, as flat arrays. A trunk is served and exported with its look-ahead."""
+    found = {
+        name: numpy.frombuffer(data, "<f4") for name, data in tensors(path.read_bytes()).items()
+    }
+    return {name: each + found.get(f"optimiser.lead.{name}", 0) for name, each in found.items()}
 
 
 def snapshots(state, secret=None):
@@ -114,6 +123,10 @@ def hospital(state):
     }
 
 
+def revocation_lists(kit):
+    return {path: path.read_bytes() for path in kit.glob("credentials/*/*.crl")}
+
+
 def search(paths, planted):
     """Which of the planted byte strings are in these files."""
     found = []
@@ -147,6 +160,15 @@ def damage(folder, chance):
                         file.write(bytes([byte]))
             if how >= 0.9:
                 path.unlink()
+
+
+def restore(kit, backup, spared):
+    """The kit becomes the backup, but for the files in folders with those names."""
+    for path in sorted(kit.rglob("*"), reverse=True):
+        if not {*spared} & {*path.relative_to(kit).parts}:
+            with contextlib.suppress(OSError):  # a folder may have a spared one in it
+                path.rmdir() if path.is_dir() else path.unlink()
+    shutil.copytree(backup, kit, dirs_exist_ok=True)
 
 
 def scratch(state):

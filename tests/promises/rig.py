@@ -132,6 +132,14 @@ class Machine:
                     f"{'pfifo limit 0' if is_cut else paced}"
                 )
 
+    def swap_addresses(self, other):
+        for machine, address in (self, other.address), (other, self.address):
+            machine.address = address
+            shell(
+                f"{machine.inside} sh -c 'ip address flush dev eth0 && ip address add "
+                f"{address}/24 dev eth0'"
+            )
+
     def sockets(self):
         found = set()
         for line in Path(f"/proc/{self.holder.pid}/net/tcp").read_text().splitlines()[1:]:
@@ -183,6 +191,7 @@ class Rig:
         self.told = collections.defaultdict(list)
         self.sockets, self.memory = collections.defaultdict(set), collections.defaultdict(list)
         self.is_paced, self.planted = False, {}
+        self.others, self.admitted = [], {}  # for the alliance file
         self._reading, self._is_over = threading.RLock(), False
         shell(
             "ip link set dev lo up && ip link add name hub type bridge && ip address add "
@@ -237,19 +246,33 @@ class Rig:
     def enrol(self, count):
         """Adds trunk servers to the alliance, each on a new machine, and starts them."""
         names = [f"trunk-{len(self.servers) + n}" for n in range(count)]
-        for name in names:
-            self.machines[name] = Machine(len({*self.machines.values()}))
         self.servers = self.servers + names
+        self._provision_again(names)
+        self.start(*names)
+
+    def enrol_hospital(self, name, studies):
+        """Makes its kit. The first job has yet to admit it."""
+        self.admitted[name] = self.record["jobs"]["first"]["spec"]["studies"][name] = studies
+        self.hospitals = [*self.hospitals, name]
+        self._provision_again([name])
+
+    def new_machine(self):
+        return Machine(len({*self.machines.values()}))
+
+    def _provision_again(self, names):
+        for name in names:
+            self.machines[name] = self.new_machine()
         if (done := self._write_kits())["status"]:
             raise SetUpError(f"provision: {done['err']}")
-        self.start(*names)
 
     def _write_kits(self, mirrors=False):
         core = [*self.servers, *MEMBERS]
         self.record["machines"] = {name: machine.address for name, machine in self.machines.items()}
         hosts = "".join(f'{name} = "{self.machines[name].address}"\n' for name in core)
+        admitted = "".join(f"{name} = {count}\n" for name, count in self.admitted.items())
         (self.home / "alliance.toml").write_text(
-            f'job = "first.toml"\n[threads]\ntrunk = 2\nhospital = 1\n[hosts]\n{hosts}'
+            f'job = "first.toml"\nothers = {self.others}\n[threads]\ntrunk = 2\nhospital = 1\n'
+            f"[admitted]\n{admitted}[hosts]\n{hosts}"
         )
         if (
             done := self.call(
@@ -420,6 +443,12 @@ class Rig:
                 "fingerprint": fingerprint(steps),
             }
         self.record["commands"].append(noted)
+        return done
+
+    def must(self, *words, by="operator"):
+        """For a command that only sets a scenario up."""
+        if (done := self.call(*words, by=by))["status"]:
+            raise SetUpError(f"`{' '.join(done['words'])}` exits {done['status']}: {done['err']}")
         return done
 
     def insist(self, *words, by="operator", chance=None):
