@@ -41,7 +41,8 @@ def etcds(rig, member):
 def move(rig, name):
     """Its kit goes to a new machine, which gets its address. Returns the old one's new name."""
     old, machine = f"old-{name}", rig.new_machine()
-    machine.swap_addresses(rig.machines[name])
+    shell(f"{rig.machines[name].inside} ip address del {rig.machines[name].address}/32 dev eth0")
+    machine.answer_to(rig.machines[name].address)
     rig.machines[old], rig.machines[name] = rig.machines[name], machine
     for each in {*rig.machines.values()}:
         shell(f"{each.inside} ip neighbour flush all")
@@ -70,6 +71,8 @@ def replaced_member(rig):
     rig.write_job("first", [64000, 64000], 2, "lease_s = 10.0")
     rig.launch(mbit_s=4)
     strikes, (name, kept, *down) = Faults(rig), rig.chance.sample(MEMBERS, 4)
+    with strikes.holding("kill", [name], rig.chance):
+        rig.machines[name].answer_to(rig.machines[name].address)
     rig.wait_for("C6", "every member to vote", lambda: all(map(rig.is_voting, MEMBERS)))
     if len(before := etcds(rig, kept)) != len(MEMBERS):
         raise SetUpError(f"{kept} lists the etcds {before}")

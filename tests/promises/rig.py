@@ -132,13 +132,13 @@ class Machine:
                     f"{'pfifo limit 0' if is_cut else paced}"
                 )
 
-    def swap_addresses(self, other):
-        for machine, address in (self, other.address), (other, self.address):
-            machine.address = address
-            shell(
-                f"{machine.inside} sh -c 'ip address flush dev eth0 && ip address add "
-                f"{address}/24 dev eth0'"
-            )
+    def answer_to(self, address):
+        """It is reached there, as by a name that can be moved, but calls from another address."""
+        self.address = address
+        shell(
+            f"{self.inside} sh -c 'ip address flush dev eth0 && ip address add "
+            f"10.77.0.{100 + int(self.port[1:])}/24 dev eth0 && ip address add {address} dev eth0'"
+        )
 
     def sockets(self):
         found = set()
