@@ -30,14 +30,14 @@ LONGEST_S = 800  # of one scenario
 SCENARIOS = {
     play.__name__.replace("_", "-"): play
     for play in (
+        consent.revoked_keys,
         scenarios.queue,
+        repairs.new_servers,
+        membership.newcomers,
         scenarios.faults,
         scenarios.prune,
         scenarios.shared,
-        repairs.new_servers,
         membership.absences,
-        consent.revoked_keys,
-        membership.newcomers,
         repairs.flipped_bit,
         scenarios.recover,
         repairs.full_disks,
@@ -153,7 +153,7 @@ def main():
             flush=True,
         )
 
-    with ThreadPoolExecutor(max(1, min(3, len(os.sched_getaffinity(0)) * 3 // 8))) as pool:
+    with ThreadPoolExecutor(max(1, min(4, len(os.sched_getaffinity(0)) // 2))) as pool:
         list(pool.map(one, [each for each in chosen if each not in ALONE]))
     for scenario in (each for each in chosen if each in ALONE):
         one(scenario)

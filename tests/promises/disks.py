@@ -4,6 +4,7 @@ Only this module knows a format, and it imports nothing of splitledger.
 """
 
 import contextlib
+import itertools
 import json
 import mmap
 import shutil
@@ -196,13 +197,38 @@ def fill(filler):
             file.write(bytes(1 << 16))
 
 
-def flip_kind(state, chance):
-    """Turns a late record of Raft's state into an entry, which etcd's checksum does not notice."""
+def _fields(data):
+    """Those of a protocol buffer that has only numbers and strings of bytes."""
+    found, rest = {}, iter(data)
+
+    def number():
+        value = shift = 0
+        for byte in rest:
+            value, shift = value | (byte & 127) << shift, shift + 7
+            if byte < 128:
+                break
+        return value
+
+    while key := number():
+        found[key >> 3] = bytes(itertools.islice(rest, number())) if key & 7 else number()
+    return found
+
+
+def flip_kind(state, chance, is_early=False):
+    """Turns a record of Raft's state into an entry, which etcd's checksum does not notice.
+
+    It is a late record, or an early one that has a vote and was written before a commit.
+    """
     path = max(state.glob("etcd-*/member/wal/*.wal"), key=lambda path: path.stat().st_mtime)
     with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as data:
-        at, kinds_at = 0, []
+        at, kinds_at, early_at, index = 0, [], [], 0
         while at + 10 <= len(data) and (word := struct.unpack_from("<Q", data, at)[0]):
-            if data[at + 9] == 3:
+            inner = _fields(data[at + 8 : at + 8 + word % 2**56]).get(3, b"")
+            if data[at + 9] == 2:
+                index = _fields(inner).get(3, index)
+            elif data[at + 9] == 3:
                 kinds_at.append(at + 9)
+                if (raft := _fields(inner)).get(2) and 20 < raft.get(3, 0) < index:
+                    early_at.append(at + 9)
             at += 8 + word % 2**56 + (word >> 56 & 7)
-        data[chance.choice(kinds_at[-8:])] ^= 1
+        data[chance.choice((is_early and early_at[:8]) or kinds_at[-8:])] ^= 1

@@ -91,7 +91,7 @@ def replaced_member(rig):
     until(lambda: etcds(rig, kept).keys() - before.keys(), 60, 0.01)
     rig.see("C6", until(has_vote, 150, 0), f"{name} gets a vote on its new machine")
     rig.signal(signal.SIGCONT, old)
-    time.sleep(3)
+    time.sleep(7)  # in which its etcd gives up its broken connections, and dials again
     saves_nothing_on_two(rig, strikes, down, "after the old machine had woken")
     os.kill(new, signal.SIGCONT)
     rig.wait_for("C6", "every member to vote", lambda: all(map(rig.is_voting, MEMBERS)))

@@ -100,14 +100,16 @@ def full_disks(rig):
 
 
 def flipped_bit(rig):
-    """In each of four blackouts, one bit of a member's log flips, and a server loses its disk.
+    """In each of six blackouts, one bit of a member's log flips, and a server loses its disk.
 
     That is the server with the longer log. A sound member returns late, so the bad disk is read.
+    The last two flips are early in a long log.
     """
     rig.write_job("first", [64000, 64000], 2, "lease_s = 10.0")
     rig.launch(mbit_s=8)
-    for _ in range(4):
+    for is_early in [False] * 4 + [True] * 2:
         rig.wait_for("C6", "every member to vote", lambda: all(map(rig.is_voting, MEMBERS)))
+        time.sleep(10 * is_early)
         wait_until_whole(rig)
         flipped, late = rig.chance.sample(MEMBERS, 2)
         with rig.noting("faults", kind="blackout", nodes=rig.nodes):
@@ -117,7 +119,7 @@ def flipped_bit(rig):
         logs = rig.record["autopsies"][-1]["servers"]
         ahead = max(logs, key=lambda name: logs[name]["length"])
         with rig.noting("faults", kind="damage", nodes=[flipped, ahead]):
-            disks.flip_kind(rig.state(flipped), rig.chance)
+            disks.flip_kind(rig.state(flipped), rig.chance, is_early)
             shutil.rmtree(rig.state(ahead))
         rig.start(*(name for name in rig.nodes if name != late))
         until(trains_again(rig, rig.hospitals), 20, 0.3)
