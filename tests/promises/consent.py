@@ -6,7 +6,7 @@ import time
 from tests.promises import disks
 from tests.promises.faults import Faults
 from tests.promises.repairs import wait_until_nothing_is_listed
-from tests.promises.rig import MEMBERS, until
+from tests.promises.rig import MEMBERS, Stuck, until
 from tests.promises.scenarios import BESIDE, answer, finish_queue, offer, states
 
 THIEF = "operator-two"
@@ -63,14 +63,13 @@ def revoked_keys(rig):
         steal(rig, strikes, stolen)
     rig.start(*others)
     steal(rig, strikes, stolen)
+    if not rig.see(
+        "Q7", states(rig).get("b") != "failed", "a revoked operator has cancelled job b"
+    ):
+        raise Stuck
     rig.pace(2)
     answer(rig, "approve", "b", 0, 1)
-    rig.wait_for(
-        "Q7",
-        "job b to train",
-        lambda: rig.saved(job="b") > 20 or states(rig).get("b") == "failed",
-        "b",
-    )
+    rig.wait_for("Q7", "job b to train", lambda: rig.saved(job="b") > 20, "b")
     for name in rig.servers:
         renew(rig, name)
     since = time.time()
