@@ -316,7 +316,7 @@ FORGERIES = [
     ("tapped", lambda e: e.lives.clear()),
     ("tapped", lambda e: [life.lines.clear() for life in e.lives_of("hospital-1")]),
     ("stages", forget_a_server),
-    ("waivers", lambda e: say_in(e, "Propose", 1, ["Waive", "hospital-0", 5, 0, "00" * 64])),
+    ("waivers", lambda e: say_in(e, "Propose", 1, ["Waive", "hospital-0", 5, 0, 1, "00" * 64])),
     ("counts", lambda e: e.studies.update({"hospital-0": 331})),
     ("exactly_once", lambda e: e.studies.update({"hospital-0": 353})),
     ("machines", lambda e: e.hosts.update({"trunk-1": "elsewhere"})),

@@ -23,14 +23,9 @@ These come from reading the code. Each needs a reproduction, and then a fix or a
 
 | Where | What may happen |
 |---|---|
-| Pruning | A `Waive` names no incarnation, so one that was delayed may count after the hospital has joined again with another mirror. |
-| Mirrors | A mirror that is added after a hospital has finished is unknown to the log. A mirror's disk that was never mounted cannot be recognised. |
-| Mirrors | A snapshot in the mirror that can never be read keeps a hospital that needs it waiting. |
 | Repair | The scrub reads a server's records through the page cache. The count of replicas asks the servers at slightly different moments. |
 | Repair | What a stand-in kept for a full server of a closed job is not copied until that disk has room. `drain` of a retired server does not wait for the repair. |
-| Retiring | A hospital that is beside the servers counts as a witness while the servers' uplink is down. |
 | The queue | A `retry`, or a job that starts from another, may cross a `remove` in a partition, and leave a deleted job listed. |
-| The simulator | For a hospital that has had a twin, any harm to the mirror excuses a lost disk for the rest of the run. |
 | `run` | On a copy of a live run's folder, it may dial the original's added servers. |
 | Consent | A lying server's `Ended` may make a hospital start a job that its total ε forbids, or that it has declined since a backup. |
 | Consent | A lying server may get any number of evaluations from a hospital that shares them. A hospital fetches the code of any number of offers. |

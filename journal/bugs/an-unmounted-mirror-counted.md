@@ -7,9 +7,14 @@ copied to the bare folder and let the servers prune. One lost disk then cost all
 
 **Fix.** The hospital notes with its credentials at which mount point it found the mirror, and whether that was another
 device than the state folder's. While either no longer holds, the mirror is unreachable. A disk that has never been
-mounted cannot be known in this way. `preflight` warns if the mirror is on the state folder's disk.
+mounted cannot be known in this way (see below). `preflight` warns if the mirror is on the state folder's disk.
 
 **Test.** `tests/contracts/test_mirror.py`: `test_the_bare_point_of_a_disk_that_is_not_mounted_is_no_mirror`.
 
 **Cost.** A site that moves its mirror to another disk under the same path may have to delete `mirror-disk`. The log
 says so.
+
+A disk that had never been mounted still counted. Now a mirror on the state folder's device is unreachable if
+`/etc/fstab` or a mount unit gives it a mount point that the state folder does not share
+(`test_a_disk_that_was_never_mounted_is_no_mirror`). Without such an entry, nothing on the machine tells that folder from
+a mirror that is meant to be on the same disk, as those of `run` and of a trial are.

@@ -10,7 +10,8 @@ hospital could connect.
 **Fix.** Time counts only while the coordinator's certificate is valid and some hospital is connected. If none is, the
 coordinator says so after `retire_after_s`, and names the command that retires one by hand. There is one exception.
 Hospitals leave once they have filed their final parts, so from the first such part on, time counts without a witness.
-All steps are saved by then, and the other hospitals' models would otherwise wait for ever.
+All steps are saved by then, and the other hospitals' models would otherwise wait for ever. It now takes
+[half of the hospitals](a-hospital-beside-the-servers-retired-the-rest.md) in both cases.
 
 **Test.** The two tests in `tests/simulation/test_retiring.py` whose names begin with `test_nobody_is_retired`.
 

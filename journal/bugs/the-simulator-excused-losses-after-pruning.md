@@ -15,3 +15,8 @@ mirrors do not bound their history.
 `part_is_never_made_again_from_the_mirrors_checkpoint` and `operator_prunes_whatever_the_mirrors_have`.
 
 **Cost.** The seeds with mirrors give other runs than before.
+
+A hospital that had once had a twin was still excused for the rest of the run after any harm to its mirror. Now a twin's
+disk counts only until it is superseded, and only if it lacks what the mirror has lost. Every excuse ends once both copies
+are whole and the hospital has started again (`tests/simulation/test_mirror_losses.py`,
+`test_the_oracle_excuses_a_twin_only_while_it_lacks_what_the_mirror_has_lost`).

@@ -185,6 +185,25 @@ def test_the_bare_point_of_a_disk_that_is_not_mounted_is_no_mirror(tmp_path: Pat
         asyncio.run(files(other).names())
 
 
+@pytest.mark.parametrize(
+    ("table", "text"),
+    [
+        ("fstab", "# a share\nnas:/export {point} nfs noauto 0 0\n"),
+        ("systemd/system/share.mount", "[Mount]\nWhat=nas:/export\nWhere={point}\n"),
+    ],
+)
+def test_a_disk_that_was_never_mounted_is_no_mirror(tmp_path: Path, table: str, text: str) -> None:
+    (root := tmp_path / "mnt/splitledger").mkdir(parents=True)
+    (path := tmp_path / "etc" / table).parent.mkdir(parents=True)
+    files = MirrorFolder(root, "run", SITE, MirrorDisk(tmp_path / "state", tmp_path / "note"))
+    with mock.patch("splitledger.storage.mirror._ETC", tmp_path / "etc", create=True):
+        path.write_text(text.format(point=tmp_path))  # the state folder's own disk, as in a trial
+        asyncio.run(files.names())
+        path.write_text(text.format(point=root.parent))
+        with pytest.raises(OSError, match="is not mounted"):
+            asyncio.run(files.names())
+
+
 def test_a_link_into_the_state_folder_is_no_mirror(tmp_path: Path) -> None:
     (state := tmp_path / "state").mkdir()
     (link := tmp_path / "link").symlink_to(state)

@@ -95,3 +95,10 @@ def test_a_size_that_the_history_cannot_keep_to_is_refused(tmp_path: Path) -> No
     job = write_job(tmp_path, QUICK, "disks.history_mib = 10")
     said = splitledger("run", job, "--dir", tmp_path / "run", status=2).stderr
     assert "`disks.history_mib` is 10" in said and "Raise it to 66" in said
+
+
+def test_a_run_ends_only_after_its_last_pruning(tmp_path: Path) -> None:
+    """Its last steps are waived as the hospital ends, however long the job has taken."""
+    short = "batch_size = 2\nstudies = [200]\ntraining.round_steps = 1"
+    run = train(tmp_path, short, "disks = {history_mib = 66, prune_unmirrored = true}")
+    assert len(sums_in(run.folder)) < 40

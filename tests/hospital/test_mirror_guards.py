@@ -227,3 +227,29 @@ async def test_a_mirror_has_a_finished_job_only_once_it_knows_its_parts_are_file
         await site.store.checkpoint(0)
         await site.mirror.finish()
         assert await has_finished_job(share, seals) == (not state.unfiled)
+
+
+@alone
+async def test_without_a_mirror_the_last_steps_are_waived_however_short_the_job(
+    machine: Lone,
+) -> None:
+    site = Site(machine, None, Disks(history_mib=1, prune_unmirrored=True))
+    await site.saves_a_step()
+    await site.store.checkpoint()
+    await site.mirror.waive_the_rest()
+    assert site.waived == [1]
+
+
+@alone
+async def test_a_file_that_can_never_be_read_is_named_and_holds_up_no_copy(machine: Lone) -> None:
+    """The state disk has lost its checkpoint at that snapshot, and has the only sound part."""
+    _, share = await mirrored(machine)
+    share.unreadable = {"snapshot-0"}
+    machine.disk.records.visible["snapshots", 0] = Harm.GARBLED
+    await machine.parts.write(0, b"part")
+    site = Site(machine, share)
+    consulting = await started(site.mirror.consult(), MIRROR_EVERY_S)
+    assert "part-0" in share.files
+    assert not consulting.done() and "delete the file snapshot-0" in site.waits.describe()
+    del share.files["snapshot-0"]
+    await consulting

@@ -29,7 +29,7 @@ _SAYINGS = re.compile(
     r"|Activations N"
     rf"|FeatureGradient|Vote {_STEP} N N D D S"
     r"|Follow N N D|AskRevoked|AskSnapshots|Failure R"
-    rf"|Propose \[(Refuse {_STEP} R|Part N H N D (None|D)|Waive H N N"
+    rf"|Propose \[(Refuse {_STEP} R|Part N H N D (None|D)|Waive H N (None|N) N"
     rf"|Join H N D {_STEPS} (None|\[K C P D\]) N (True|False)) S\])\]"
 )
 _IPV6_TRIAL = ["::1", 0]  # which urllib3 binds and closes when it is imported, as by pydicom

@@ -264,8 +264,11 @@ class Reading:
             checkpoint = max((each for each in needs if each <= checkpoint), default=checkpoint)
         needs[checkpoint] = min(self._counts[hospital] + 1, self._steps_of(hospital))
 
-    def _waive(self, hospital: str, steps: int, snapshots: int, _: str) -> None:
-        if (mirrored := self._mirrored.get(hospital)) is not None:
+    def _waive(self, hospital: str, steps: int, snapshots: int | None, incarnation: int, _) -> None:
+        if incarnation != self.cursors[hospital][0]:
+            return
+        if snapshots is not None:
+            mirrored = self._mirrored.get(hospital) or 0
             self._mirrored[hospital] = max(mirrored, min(snapshots, len(self.snapshots)))
         needs = self._needs[hospital].items()
         self._waived[hospital] = max(self._waived[hospital], steps)

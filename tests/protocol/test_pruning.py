@@ -85,19 +85,19 @@ def complete_snapshot(state: State, number: int) -> None:
 
 
 def test_an_operator_prunes_only_to_a_snapshot_that_every_mirror_has(state: State) -> None:
-    land(state, Join(A, 2, DIGEST, (), has_mirror=True), Waive(A, 3, snapshots=9))
+    land(state, Join(A, 2, DIGEST, (), has_mirror=True), Waive(A, 3, 9, incarnation=2))
     complete_snapshot(state, 0)
     assert kinds(state, Prune(0), Waive(B, 0, 1), Prune(0)) == []
-    assert could_count(state, A, honest(waive := Waive(A, 0, snapshots=1)))
+    assert could_count(state, A, honest(waive := Waive(A, 0, 1, incarnation=2)))
     assert kinds(state, waive, Prune(0)) == ["Rearranged"]
-    assert not could_count(state, A, honest(Waive(A, 0, snapshots=9)))
+    assert not could_count(state, A, honest(Waive(A, 0, 9, incarnation=2)))
 
 
-@pytest.mark.parametrize("way_out", [Retire(A), Join(A, 4, DIGEST, ()), Waive(A, 3, 1)])
+@pytest.mark.parametrize("way_out", [Retire(A), Join(A, 4, DIGEST, ()), Waive(A, 3, 1, 3)])
 def test_a_hospital_that_starts_again_must_vouch_for_its_mirror_again(state, way_out) -> None:
     land(state, Join(A, 2, DIGEST, (), has_mirror=True))
     complete_snapshot(state, 0)
-    land(state, Waive(A, 3, 1), Join(A, 3, DIGEST, (), has_mirror=True), Prune(0))
+    land(state, Waive(A, 3, 1, 2), Join(A, 3, DIGEST, (), has_mirror=True), Prune(0))
     assert not state.pruned
     land(state, way_out, Prune(0))
     assert state.pruned == 3
@@ -109,4 +109,11 @@ def test_a_waiver_does_not_outlast_the_process_whose_mirror_it_spoke_of(state: S
     version = state.prunable
     land(state, Join(A, 2, DIGEST, (), has_mirror=True), Prune(None, version))
     assert not state.pruned
-    assert kinds(state, Waive(A, 3), Prune(None, version)) == ["Rearranged"]
+    assert kinds(state, Waive(A, 3, incarnation=2), Prune(None, version)) == ["Rearranged"]
+
+
+def test_a_waiver_that_lands_after_the_next_join_counts_for_nothing(state: State) -> None:
+    complete_snapshot(state, 0)
+    land(state, Waive(B, 3), Join(A, 2, DIGEST, (), has_mirror=True), late := Waive(A, 3, 1))
+    assert kinds(state, Prune(None, 1), Prune(0)) == []
+    assert not could_count(state, A, honest(late))

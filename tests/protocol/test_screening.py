@@ -37,7 +37,7 @@ def test_exactly_those_entries_are_passed_on_that_change_something() -> None:
                     Part(number, A, chance.randrange(3), DIGEST),
                     Score(A, 1, number),
                     Evaluation(A, number, ()),
-                    Waive(A, 2 * number),
+                    Waive(A, 2 * number, chance.choice([None, number]), chance.randrange(3)),
                 ]
             )
             before = copy.deepcopy(state)

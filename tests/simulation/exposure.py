@@ -2,7 +2,10 @@
 
 A hospital with a mirror has two copies of its weights and of its parts. A fault that takes
 something from one copy leaves a *debt*, which lasts until that copy holds as much again. Only a
-hospital whose two copies were in debt at the same moment may lose anything.
+hospital whose two copies were in debt at the same moment may lose anything. A twin's disk is an old
+disk, so it is in debt for whatever it lacks of the mirror's debt.
+
+The excuse ends when all debts are paid and the hospital starts again.
 """
 
 from dataclasses import dataclass, field
@@ -57,7 +60,7 @@ class Exposure:
     _run: str
     _hospital: str
     mirror: Disk
-    _disks: list[Disk]
+    disks: list[Disk] = field(default_factory=list)  # of its twins that are not superseded
     has_lost_both: bool = False
     _debts: dict[Disk, Holding] = field(default_factory=dict)
 
@@ -69,10 +72,17 @@ class Exposure:
         self.settle()
 
     def settle(self) -> None:
-        debts = self._debts.items()
+        debts = (each for each in self._debts.items() if each[0] in (self.mirror, *self.disks))
         self._debts = {disk: owed for disk, owed in debts if not self._held_on(disk).covers(owed)}
-        has_old_disk = len(self._debts) > 1 or len(self._disks) > 1  # one of two twins is behind
-        self.has_lost_both |= self.mirror in self._debts and has_old_disk
+        if owed := self._debts.get(self.mirror):
+            twins = self.disks if len(self.disks) > 1 else []
+            is_behind = not all(self._held_on(disk).covers(owed) for disk in twins)
+            self.has_lost_both |= len(self._debts) > 1 or is_behind
+
+    def note_start(self, is_alone: bool) -> None:
+        """A twin that still runs may have given something up before the debts were paid."""
+        self.settle()
+        self.has_lost_both &= bool(self._debts) or not is_alone
 
     def _held_on(self, disk: Disk) -> Holding:
         is_mirror = disk is self.mirror

@@ -108,7 +108,7 @@ class Machine:
         self.passes = lambda process: FakeWorkers(process, self, alliance.shape.compute_s)
         self.disk = Disk(alliance.world, alliance.shape.sync_s)
         self.mirror = Disk(alliance.world, alliance.shape.sync_s)
-        self.has_mirror = name in alliance.shape.mirrors
+        self.has_mirror = False
         self.open_steps = b""  # kept with its history, which is not on that disk
         self.process: Process | None = None
         self.network: FakeNetwork | None = None
@@ -123,13 +123,19 @@ class Machine:
         self._outages = 0
         self._task: asyncio.Task[None] | None = None
         alliance.oracle.disks[name].append(self.disk)
-        if self.has_mirror:
-            own = Exposure(RUN, name, self.mirror, alliance.oracle.disks[name])
-            exposure = alliance.oracle.mirrors.setdefault(name, own)
-            self.mirror = exposure.mirror
-            exposure.settle()
+        if name in alliance.shape.mirrors:
+            self.add_mirror()
+
+    def add_mirror(self) -> None:
+        """A twin shares the one that is there."""
+        exposure = self._oracle.mirrors.setdefault(self.name, Exposure(RUN, self.name, self.mirror))
+        self.has_mirror, self.mirror = True, exposure.mirror
+        exposure.disks.append(self.disk)
 
     def start(self) -> None:
+        if self.has_mirror:
+            twins = (each for each in self._alliance.hospitals if each.name == self.name)
+            self._oracle.mirrors[self.name].note_start(not any(each.process for each in twins))
         self._alliance.wires.dark.discard(self.host)
         rate = self._world.chance.choice([1.0, 1.0, 0.8, 1.25])
         rate = 1.0 if self._alliance.shape.stalled else rate
@@ -236,6 +242,8 @@ class Machine:
         twins = [each for each in self._alliance.hospitals if each.name == self.name]
         if "Another process" in words and sum(not twin.is_superseded for twin in twins) > 1:
             self.is_superseded = True
+            if self.has_mirror:
+                self._oracle.mirrors[self.name].disks.remove(self.disk)
             return "superseded hospital stopped"
         return None
 

@@ -98,6 +98,13 @@ class Nemesis:
         self._strike(self.damage_a_new_part, self._alliance.hospitals[0])
         await asyncio.sleep(self._chance.uniform(1, 4))
 
+    async def spoil_beside_a_twin(self) -> None:
+        """Likewise, as few runs have a twin, a lost mirror and a lost disk in that order."""
+        chance, hospitals = self._chance, self._alliance.hospitals
+        for fault in self.twin, self.spoil_its_mirror, chance.choice([self.wipe, self.damage]):
+            await asyncio.sleep(chance.uniform(0.2, 1.5))
+            self._strike(fault, hospitals[0] if fault == self.twin else hospitals[-1])
+
     async def stall(self, role: Role) -> None:
         """Stops one node in the middle of a step, for longer than others may be kept waiting."""
         alliance = self._alliance
@@ -675,9 +682,11 @@ class Nemesis:
         self._for_a_while(mirror, self._chance.choice(["failing", "hung"]), 1)
 
     def spoil_a_mirror(self, _: Machine) -> None:
+        self.spoil_its_mirror(self._chance.choice(self._alliance.hospitals))
+
+    def spoil_its_mirror(self, hospital: Machine) -> None:
         """It becomes empty, damaged, old or another hospital's."""
         chance = self._chance
-        hospital = chance.choice(self._alliance.hospitals)
         others = [image for image in self._mirror_images if any(image)] or self._mirror_images
         hospital.mirror.parts.sync()  # a write under way will be acknowledged, so it is lost too
         images = [hospital.mirror.damaged_image(), chance.choice(others), [{}, {}, {}]]

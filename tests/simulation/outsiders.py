@@ -139,13 +139,15 @@ class Operator:
         return [name for name in lost if f"`splitledger retire DIR {name}`" in said]
 
     def _gone_with_no_witness(self) -> list[str]:
-        """The hospitals that have vanished, if a server says that none at all connects."""
+        """The hospitals that have vanished, if they are the most and a server says so."""
         alliance = self._alliance
-        if alliance.in_the_run(alliance.hospitals):
+        active = self._replay.sites.keys() - self._replay.retired
+        living = {each.name for each in alliance.in_the_run(alliance.hospitals)}
+        if 2 * len(living) >= len(active):
             return []
         said = " ".join(each.says() for each in alliance.servers if each.process)
-        gone = (each.name for each in alliance.hospitals if each.name not in self._retiring)
-        return list(gone) if "any hospital to connect" in said else []
+        gone = sorted(name for name in active - living if name not in self._retiring)
+        return gone if "half of the hospitals to connect" in said else []
 
     def _is_adding(self) -> bool:
         stages, servers = self._replay.stages, self._alliance.in_the_run(self._alliance.servers)

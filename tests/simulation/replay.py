@@ -174,11 +174,11 @@ class Replay:
                 self.saved_in_pause = None
             case Stop() if not (self.is_closing or self.is_stopped):
                 self._stop()
-            case Waive():
+            case Waive() if entry.incarnation == self.sites[entry.hospital].cursor[0]:
                 site = self.sites[entry.hospital]
                 site.waived = max(site.waived, entry.steps)
-                if site.mirrored is not None:
-                    site.mirrored = max(site.mirrored, entry.snapshots)
+                if entry.snapshots is not None:
+                    site.mirrored = max(site.mirrored or 0, entry.snapshots)
                 site.needs = {each: last for each, last in site.needs.items() if last > entry.steps}
             case Prune(snapshot=None):
                 self._prune_what_is_waived(entry.version)

@@ -25,6 +25,7 @@ DRAINING_SEEDS = range(16, 1 << 62, 100)  # likewise, on shared hosts
 LARGE_SEEDS = range(125, 1 << 62, 250)  # which have 40 hospitals and 16 servers
 MIRRORED_SEEDS = range(10_000_000, 20_000_000)  # whose coordinator prunes by itself
 DAMAGED_PART_SEEDS = MIRRORED_SEEDS[4::10]  # which begin with a fault against a snapshot
+TWIN_SEEDS = MIRRORED_SEEDS[5_000_002::10]  # which begin with a twin, and then harm its copies
 BEST_EPOCH_SEEDS = range(20_000_000, 30_000_000)  # which may stop early. A third have mirrors.
 BOUNDED_SEEDS = range(30_000_000, 40_000_000)  # whose ledger is soon trimmed on two machines
 REPAIR_SEEDS = range(70_000_000, 80_000_000)  # which lose a host whenever the job is called whole
@@ -65,7 +66,7 @@ def simulate(seed: int, tracing: bool = False) -> Result:
     if seed in MIRRORED_SEEDS or seed in BEST_EPOCH_SEEDS[::3] or seed in STATISTICS_SEEDS[::3]:
         shape = shape.mirrored(world.chance)
     is_against_trimming = seed in LATE_TRIM_SEEDS or seed in DRAINING_SEEDS
-    if seed in DAMAGED_PART_SEEDS:
+    if seed in DAMAGED_PART_SEEDS or seed in TWIN_SEEDS:
         shape = shape.pruning_early()
     if is_against_trimming := is_against_trimming and seed not in REPAIR_SEEDS:
         shape = shape.trimming_closely(world.chance)
@@ -78,7 +79,7 @@ def simulate(seed: int, tracing: bool = False) -> Result:
     kind = Credulous if seed in REPAIR_SEEDS else Nemesis
     nemesis = kind(alliance, operator, seed % 10 == AGAINST_THE_LEDGER)
     story = alliance.spawn("operator").create_task(
-        _story(alliance, operator, nemesis, is_against_trimming, seed in DAMAGED_PART_SEEDS)
+        _story(alliance, operator, nemesis, is_against_trimming, seed)
     )
     points.observers.append(nemesis.reached)
     try:
@@ -98,15 +99,17 @@ async def _story(
     operator: Operator,
     nemesis: Nemesis,
     is_against_trimming: bool,
-    is_against_a_part: bool,
+    seed: int,
 ) -> float:
     world, stalled = alliance.world, alliance.shape.stalled
     for machine in alliance.servers + alliance.hospitals:
         machine.start()
     if is_against_trimming:
         await nemesis.mislead_the_trimming()
-    if is_against_a_part:
+    if seed in DAMAGED_PART_SEEDS:
         await nemesis.endanger_a_part()
+    if seed in TWIN_SEEDS:
+        await nemesis.spoil_beside_a_twin()
     await (nemesis.stall(stalled) if stalled else nemesis.rage())
     world.note("NEMESIS", "rests")
     replay, calm_s = alliance.oracle.replay, world.now_s

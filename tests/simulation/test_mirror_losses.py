@@ -145,3 +145,33 @@ def test_a_machine_that_returns_reports_its_open_steps_although_the_mirror_is_pa
         run_for(alliance, 4)
         assert alliance.oracle.replay.sites[SITE].cursor[0] == 3
         assert not steps & set(left_open[SITE])
+
+
+def test_a_mirror_that_a_finished_hospital_adds_holds_pruning_back_until_it_is_written() -> None:
+    with training(BY_HAND, mirrors=()) as (alliance, hospital):
+        order(alliance, Stop(), 3)
+        assert hospital.has_finished
+        hospital.add_mirror()
+        for hospital.mirror.failing in 1, 0:
+            restart(hospital)
+            run_for(alliance, 3)
+            order(alliance, Prune(0))
+            assert bool(alliance.oracle.replay.pruned) != bool(hospital.mirror.failing)
+
+
+def test_the_oracle_excuses_a_twin_only_while_it_lacks_what_the_mirror_has_lost() -> None:
+    with training(BY_ITSELF) as (alliance, hospital):
+        oracle, empty = alliance.oracle, [{}, {}, {}]
+        alliance.hospitals.append(twin := Machine(alliance, SITE, "twin"))
+        twin.start()
+        run_for(alliance, 5)
+        assert hospital.is_superseded
+        oracle.swap(SITE, twin.mirror, empty)
+        assert not oracle.is_exposed(SITE)
+        behind = Machine(alliance, SITE, "behind")
+        oracle.mirrors[SITE].settle()
+        assert oracle.is_exposed(SITE)
+        oracle.mirrors[SITE].disks.remove(behind.disk)
+        run_for(alliance, 3)
+        restart(twin)
+        assert not oracle.is_exposed(SITE)

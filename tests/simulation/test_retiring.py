@@ -57,6 +57,21 @@ def test_nobody_is_retired_while_no_hospital_can_reach_the_servers(hospitals: in
         assert saves_within(alliance, 15)
 
 
+@pytest.mark.parametrize("is_trained_meanwhile", [False, True])
+def test_nobody_is_retired_on_the_word_of_a_hospital_beside_the_servers(
+    is_trained_meanwhile: bool,
+) -> None:
+    """Their uplink is down. That hospital may even store its part of the final snapshot."""
+    with running(3200 if is_trained_meanwhile else 3_200_000, 32, 32) as alliance:
+        (beside, *far), replay = alliance.hospitals, alliance.oracle.replay
+        beside.slowness = 10
+        alliance.world.run(lambda: not any(replay.sites[each.name].untrained for each in far))
+        with cut(alliance, far, alliance.servers):
+            run_for(alliance, 2.5 * RETIRE_AFTER_S)
+            assert not replay.retired and beside.has_finished == is_trained_meanwhile
+            assert "`splitledger retire DIR hospital-1`" in coordinator_of(alliance).says()
+
+
 def test_nobody_is_retired_while_the_servers_take_no_new_connections() -> None:
     """One hospital's connection has outlived the servers' certificates."""
     with running(640, 32, absent=1) as alliance:

@@ -100,11 +100,8 @@ async def prune_finished_run(
     """Starts the servers and the ledger again, for as long as it takes them to delete."""
 
     async def prune_and_wait() -> None:
-        first = checkpoint_of((status := await prune(cluster.operator)).pruned)
-        servers = [name for name in cluster.job.servers if name not in status.retired]
-        living = [name for name in servers if not cluster.nodes[name].is_gone]
-        while any(_has_sums_through(first, folder.state(name)) for name in living):
-            await asyncio.sleep(LOOK_S)
+        status = await prune(cluster.operator)
+        await cluster.until_deleted(status.pruned, status.retired)
 
     with _set_up(folder.job_file, folder, node_command, is_starting=True) as cluster:
         try:
@@ -161,7 +158,24 @@ class Cluster:
     async def finish(self) -> None:
         """Returns when the final snapshot is complete and every node has caught up with it."""
         await self.changed.until(lambda: self.logbook.is_over or self._has_settled())
+        if self.job.disks.history_mib and not self.logbook.is_over:
+            with contextlib.suppress(TimeoutError):  # which costs only room on the disk
+                await asyncio.wait_for(self._until_pruned(), _START_S)
+            await self.changed.until(self._has_settled)
         self.logbook.is_over = True
+
+    async def _until_pruned(self) -> None:
+        """The hospitals have waived their last steps just now, as they ended."""
+        if statuses := list(filter(None, (await self.operator.survey()).values())):
+            newest = max(statuses, key=lambda status: status.position)
+            await self.until_deleted(newest.to_be_pruned, newest.retired)
+
+    async def until_deleted(self, oldest: int, retired: list[str]) -> None:
+        """Until no server that is still in the run has the history before that version."""
+        servers = [name for name in self.job.servers if name not in retired]
+        living = [self.folder.state(name) for name in servers if not self.nodes[name].is_gone]
+        while any(_has_sums_through(checkpoint_of(oldest), state) for state in living):
+            await asyncio.sleep(LOOK_S)
 
     @contextlib.asynccontextmanager
     async def running(self) -> AsyncIterator[None]:

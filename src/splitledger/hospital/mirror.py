@@ -21,6 +21,7 @@ import logging
 import re
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import msgspec
 
@@ -42,6 +43,11 @@ _SEAL_BYTES = 16
 _LAST_COPY_TURNS = 8  # for so many turns a share may be silent, before a hospital ends without it
 
 
+class _Progress(NamedTuple):
+    steps: int
+    snapshots: int
+
+
 @dataclass
 class Mirror:
     _hospital: str
@@ -59,7 +65,8 @@ class Mirror:
         self.has_joined = False  # from then on, only a process that is fenced can be behind
         # The snapshots whose parts cannot be made again, once it has checked all of them.
         self.lost_parts: list[int] | None = None
-        self._mirrored = self._waived = Waive(self._hospital, 0)
+        self._mirrored = self._waived = _Progress(0, 0)
+        self._unreadable = ""  # the file of which a read has last failed
         self._answers = 0  # that the share has given
         self._written: set[str] = set()  # by this process, and so known to be durable
         self._seals = Seals(self._run, self._hospital, self._store.digest)
@@ -79,38 +86,43 @@ class Mirror:
         await asyncio.Event().wait()
 
     async def keep_waiving(self) -> None:
-        """Without a mirror only if the job says so, as the state disk is then the only copy."""
-        disks, store = self._job.disks, self._store
         while True:
             await asyncio.sleep(MIRROR_EVERY_S)
-            if disks.prune_unmirrored and not self._files:
-                self._mirrored = Waive(self._hospital, store.checkpointed_steps)
-                store.is_checkpoint_wanted = True
+            self._store.is_checkpoint_wanted |= self._does_without
             await self._waive()
 
     async def waive_the_rest(self) -> None:
         """After `finish`. The servers may be gone by now, and then keep more than is needed."""
         with contextlib.suppress(TimeoutError, FencedError):
             async with asyncio.timeout(2 * MIRROR_EVERY_S):
-                await self._waive()
+                is_known = self.has_joined or any(self._waived) or not self._files
+                await self._waive(is_due=not is_known)  # as it may have added its mirror just now
 
-    async def _waive(self) -> None:
+    @property
+    def _does_without(self) -> bool:
+        """Only if the job says so, as the state disk is then the only copy."""
+        return self._job.disks.prune_unmirrored and not self._files
+
+    async def _waive(self, is_due: bool = False) -> None:
         """Steps alone are worth an entry only if the job bounds its history."""
-        now, before = self._mirrored, self._waived
+        store, before = self._store, self._waived
+        now = _Progress(store.checkpointed_steps, 0) if self._does_without else self._mirrored
         has_more_steps = self._job.disks.history_mib and now.steps > before.steps
-        if has_more_steps or now.snapshots > before.snapshots:
-            await self._home.waive(self._store.signer.signed(now))
+        if has_more_steps or now.snapshots > before.snapshots or is_due:
+            snapshots = now.snapshots if self._files else None
+            waive = Waive(self._hospital, now.steps, snapshots, store.state.incarnation)
+            await self._home.waive(store.signer.signed(waive))
             self._waived = now
 
     async def consult(self) -> None:
         """For when the servers cannot help. It returns only if the mirror cannot either."""
-        with self._waits.on("its mirror, as the servers have pruned the history that it needs"):
+        with self._waiting("as the servers have pruned the history that it needs"):
             while self._files and not await self._synchronise():
                 await asyncio.sleep(MIRROR_EVERY_S)
 
     async def checkpoint_before(self, snapshot: int) -> HospitalState | None:
         """The mirror's last. Unless the mirror has that snapshot, no later step is waived."""
-        with self._waits.on("its mirror, to make its part of a snapshot again"):
+        with self._waiting("to make its part of a snapshot again"):
             while files := self._files:
                 with contextlib.suppress(OSError):
                     async with self._copying:
@@ -121,6 +133,15 @@ class Mirror:
                     return None
                 await asyncio.sleep(MIRROR_EVERY_S)
         return None
+
+    def _waiting(self, why: str) -> contextlib.AbstractContextManager[None]:
+        """An error in reading may pass, so only a person can give the file up."""
+
+        def words() -> str:
+            way_out = f". If it can never be read again, delete the file {self._unreadable} there"
+            return f"its mirror, {why}{way_out if self._unreadable else ''}"
+
+        return self._waits.on(words)
 
     async def finish(self) -> None:
         """One last copy, so that the mirror has the final snapshot."""
@@ -146,12 +167,15 @@ class Mirror:
         if not (files := self._files):
             return False
         async with self._copying:
-            own = self._records.read("checkpoint", 0)
+            own, errors = self._records.read("checkpoint", 0), list[OSError]()
+            self._unreadable = ""
             try:
                 names = await files.names()
-                lacking = [] if self.has_joined else await self._lacking(files, names, own)
+                lacking = [] if self.has_joined else await self._lacking(files, names, own, errors)
                 if own and not lacking:
                     await self._copy(files, names, own)
+                if errors and not lacking:
+                    raise errors[0]
             except OSError as error:
                 if not self._is_failing:
                     log.warning("cannot use its mirror, and will keep trying: %s", error)
@@ -165,10 +189,11 @@ class Mirror:
                 )
         return True
 
-    async def _lacking(self, files: MirrorFiles, names: list[str], own: bytes | None) -> list[Row]:
+    async def _lacking(
+        self, files: MirrorFiles, names: list[str], own: bytes | None, errors: list[OSError]
+    ) -> list[Row]:
         """The records that the mirror has and the state disk has not. Parts go back at once."""
         rows: list[Row] = []
-        errors: list[OSError] = []
 
         async def read(name: str) -> bytes | None:
             """A file that cannot be read holds up no other."""
@@ -198,8 +223,6 @@ class Mirror:
         if state and state.heard > self._store.most_heard:
             state.forget_scores()  # they were on the state disk too
             rows.append(("checkpoint", 0, encode(state)))
-        if errors and not rows:
-            raise errors[0]
         return rows
 
     async def _copy(self, files: MirrorFiles, names: list[str], own: bytes) -> None:
@@ -231,7 +254,7 @@ class Mirror:
             raise StartAgainError(f"its part of snapshot {min(unreadable)} is damaged")
         if unreadable:  # so an older checkpoint, and the history since, may be the only way to it
             return
-        self._mirrored = Waive(self._hospital, state.applied, max(state.parts, default=-1) + 1)
+        self._mirrored = _Progress(state.applied, max(state.parts, default=-1) + 1)
         for heard, name in _numbered(_CHECKPOINT, names):
             if heard < state.heard:
                 await files.remove(name)
@@ -251,7 +274,11 @@ class Mirror:
         self._answers += 1
 
     async def _read(self, files: MirrorFiles, name: str) -> bytes | None:
-        data = await self._seals.read(files, name)
+        try:
+            data = await self._seals.read(files, name)
+        except OSError:
+            self._unreadable = name
+            raise
         self._answers += 1
         return data
 

@@ -302,7 +302,9 @@ class Waive(Tagged, frozen=True):
 
     hospital: str
     steps: Number
-    snapshots: Number = 0  # its mirror has its parts of so many, and a checkpoint after them
+    # Its mirror, if it has one, has its parts of so many, and a checkpoint after them.
+    snapshots: Number | None = None
+    incarnation: Number = 1  # the next may have another mirror
     signature: Signature = UNSIGNED
 
 

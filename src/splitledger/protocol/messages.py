@@ -475,6 +475,7 @@ class Status(Tagged, frozen=True):
     mirrored_by_hospital: dict[str, int] = {}  # snapshots, of those that have a mirror
     may_mark: bool = True  # there is room for another snapshot
     keepers: list[str] = []  # the servers that may hold replicas. A closed log cannot say.
+    to_be_pruned: int = 0  # the oldest version that the coordinator means to keep, once `finished`
 
 
 class Examine(Tagged, frozen=True):

@@ -41,8 +41,10 @@ def could_count(state: State, hospital: str, entry: Proposal | Order) -> bool:
             is_news = entry.snapshot < len(snapshots) and entry != account.evaluation
         case Waive():
             is_news = any(until <= entry.steps for until in account.needs.values())
-            if account.mirrored is not None:
-                is_news |= account.mirrored < min(entry.snapshots, len(snapshots))
+            if entry.snapshots is not None:
+                mirrored = min(entry.snapshots, len(snapshots))
+                is_news |= account.mirrored is None or account.mirrored < mirrored
+            is_news &= entry.incarnation == account.incarnation
         case _:
             return False
     return is_news and hospital not in state.retired and is_signed_by(key, entry)

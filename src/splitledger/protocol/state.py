@@ -392,11 +392,14 @@ class State(msgspec.Struct):
     # Pruning.
 
     def _waive(self, waive: Waive) -> list[Fact]:
-        if self.is_from(waive.hospital, waive):
-            account = self.accounts[waive.hospital]
+        """It also makes a mirror known, as a hospital that has finished does not join again."""
+        account = self.accounts.get(waive.hospital)
+        is_current = account is not None and waive.incarnation == account.incarnation
+        if account and is_current and self.is_from(waive.hospital, waive):
             account.waive(waive.steps)
-            if account.mirrored is not None:
-                account.mirrored = max(account.mirrored, min(waive.snapshots, len(self.snapshots)))
+            if waive.snapshots is not None:
+                mirrored = min(waive.snapshots, len(self.snapshots))
+                account.mirrored = max(account.mirrored or 0, mirrored)
         return []
 
     def mirrored_by_hospital(self) -> dict[str, int]:

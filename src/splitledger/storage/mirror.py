@@ -3,13 +3,16 @@
 Each call runs on a thread that nothing joins, so a share that hangs cannot keep the process from
 ending. The folder that the node file names is never made here: if it is missing, its disk is
 probably not mounted, and copies would land on the wrong one. The folder may also be the very point
-at which its disk is mounted, so a note says on which mount the mirror was found before.
+at which its disk is mounted, so a note says on which mount the mirror was found before. A disk that
+has never been mounted is known only from the machine's tables of mounts.
 """
 
 import asyncio
+import contextlib
 import os
+import re
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass
 from pathlib import Path
@@ -22,6 +25,11 @@ from splitledger.storage.files import read_line, sync_folder, with_checksum, wri
 T = TypeVar("T")
 
 _ONE_AT_A_TIME = threading.Lock()  # a write that nobody waits for any more may still hold its draft
+_ETC = Path("/etc")
+_POINT_IN = {  # the files that say where a disk is to be mounted
+    "fstab": re.compile(r"^[ \t]*[^#\s]\S*[ \t]+(/\S*)", re.MULTILINE),
+    "systemd/system/*.mount": re.compile(r"^Where *= *(/.*?) *$", re.MULTILINE),
+}
 
 
 class _Mount(msgspec.Struct, frozen=True):
@@ -45,6 +53,11 @@ class MirrorDisk:
         point = next(filter(os.path.ismount, [place, *place.parents]))
         state = next(filter(Path.exists, [self._state, *self._state.parents]))
         now = _Mount(str(root), str(point), device != state.stat().st_dev)
+        for meant in () if now.is_apart else _points_to_mount():
+            if place.is_relative_to(meant) and not self._state.is_relative_to(meant):
+                raise OSError(
+                    f"{root} is on the state folder's disk, as its own is not mounted at {meant}"
+                )
         line = read_line(self._note)
         before = msgspec.json.decode(line, type=_Mount) if line else _Mount("", "/", False)
         is_bare = point in Path(before.point).parents or before.is_apart > now.is_apart
@@ -55,6 +68,14 @@ class MirrorDisk:
             )
         if now != before and (line or now.is_apart or point != point.parent):
             write_durably(self._note, with_checksum(msgspec.json.encode(now)), is_shared=True)
+
+
+def _points_to_mount() -> Iterator[str]:
+    for pattern, point in _POINT_IN.items():
+        for table in _ETC.glob(pattern):
+            with contextlib.suppress(FileNotFoundError, PermissionError):
+                text = table.read_text(errors="replace")
+                yield from (each.replace("\\040", " ") for each in point.findall(text))
 
 
 class MirrorFolder:

@@ -200,9 +200,13 @@ class Keeper:
             ports.disk,
             shortfall,
             lambda: self._peers.holders,
+            self._to_be_pruned,
         )
 
     # What a server that computes does differently.
+
+    def _to_be_pruned(self) -> int:
+        return 0
 
     async def _converse(self, channel: Channel, opening: Message) -> None:
         match opening:

@@ -280,6 +280,9 @@ class TrunkServer(Keeper):
             raise DeclinedError("not-ready")
         return could_count(self._state, hospital, entry)
 
+    def _to_be_pruned(self) -> int:
+        return self._pruning.due()
+
     def _credits_to_offer(self) -> int:
         state, peers = self._state, self._peers
         # A server that has had no coordinator cannot tell, and must not hold up its next one.

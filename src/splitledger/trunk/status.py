@@ -31,6 +31,7 @@ class Inspection:
     _disk: Callable[[], Disk | None] = lambda: None
     _shortfall: Callable[[], Awaitable[str]] | None = None  # why the job is not whole
     _keepers: Callable[[], list[str]] = list
+    _to_be_pruned: Callable[[], int] = lambda: 0
 
     def __post_init__(self) -> None:
         self._members: dict[str, tuple[str, float]] = {}  # what each waits for, and when it said so
@@ -100,6 +101,7 @@ class Inspection:
             shortfall=shortfall or "",
             closed=self._reader.has_closed_log,
             keepers=self._keepers(),
+            to_be_pruned=self._to_be_pruned() if finished else 0,
             metric=state.metric,
             score_by_hospital={
                 name: account.score.value

@@ -48,11 +48,15 @@ class Pruning:
         size_bytes, versions = (self._history_mib or 0) << 20, self._versions
         return max(0, rounds_within(size_bytes, versions.weights_bytes, versions.state_bytes))
 
+    def due(self) -> int:
+        """The version before which all could be pruned now."""
+        state = self._state
+        oldest = min(state.version - self._most_rounds // 2, state.prunable)
+        return checkpoint_of(max(0, oldest)) if self._history_mib else 0
+
     async def _prune(self) -> None:
         await asyncio.sleep(LOOK_S)
-        state = self._state
-        version = checkpoint_of(min(state.version - self._most_rounds // 2, state.prunable))
-        if version > state.pruned:
+        if (version := self.due()) > self._state.pruned:
             await self._reader.propose(Prune(None, version))
 
     def _in_the_way(self) -> list[str]:

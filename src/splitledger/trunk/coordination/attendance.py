@@ -4,7 +4,8 @@ A hospital is *here* at a server where it asks for news or has a pass recomputed
 that, and the coordinator retires one that none has seen for `retire_after_s`.
 
 Retiring is final, so only time in which the hospital would have been seen counts. Only the
-presence of another hospital shows that the servers can be reached.
+presence of other hospitals shows that the servers can be reached. That takes half of them, as a few
+may be on the servers' side of an uplink that is down.
 
 The counts go out with each heartbeat, so that they outlast an election. A server may have missed
 later heartbeats, and so a hospital's return. So a coordinator goes by the least count of all.
@@ -81,15 +82,16 @@ class Attendance:
         waits: Waits,
     ) -> None:
         watched_s = 0.0  # without a break
-        alone_s = 0.0  # with no hospital in sight
-        with waits.on(lambda: self._describe_solitude() if alone_s > absent_s else ""):
+        alone_s = 0.0  # with too few hospitals in sight
+        seen = set[str]()  # at the last look
+        with waits.on(lambda: self._describe_solitude(seen) if alone_s > absent_s else ""):
             while True:
                 before_s, self._seen = now_s(), set()
                 await asyncio.sleep(2 * LOOK_S)
-                took_s = now_s() - before_s
+                took_s, seen = now_s() - before_s, self._seen
                 if took_s > 2 * LOOK_S + HERE_S or self._state.paused or not is_watching():
                     watched_s = 0.0
-                elif not (self._seen or self._others_have_left()):
+                elif not self._are_witnessed(seen):
                     watched_s, alone_s = 0.0, alone_s + took_s
                 else:
                     watched_s, alone_s = watched_s + took_s, 0.0
@@ -121,24 +123,26 @@ class Attendance:
             if name not in self._seen
         }
 
-    def _others_have_left(self) -> bool:
-        """Hospitals leave once they have filed their final parts, and then none can be a witness.
+    def _are_witnessed(self, seen: set[str]) -> bool:
+        """Hospitals leave once they have filed their final parts, so those count as witnesses.
 
         All is trained by then, and their models would wait for ever for one that has vanished.
         """
         filed = self._state.snapshots[-1].parts if self._state.is_trained else {}
-        return any(party in self._state.accounts for party in filed)
+        hospitals = self._state.batches_by_hospital()
+        return 2 * sum(name in seen or name in filed for name in hospitals) >= len(hospitals)
 
     def _end_absences(self, hospitals: list[str]) -> None:
         if before := self.absences:
             self.absences = {name: of for name, of in before.items() if name not in hospitals}
 
-    def _describe_solitude(self) -> str:
-        if self._seen or not (awaited := self._state.awaited_hospitals()):
+    def _describe_solitude(self, seen: set[str]) -> str:
+        absent = [name for name in self._state.awaited_hospitals() if name not in seen]
+        if not absent or self._are_witnessed(seen):
             return ""
-        likewise = ", and retires the others likewise" if awaited[1:] else ""
+        likewise = ", and retires the others likewise" if absent[1:] else ""
         return (
-            "any hospital to connect. None is retired meanwhile, as it may be the servers that "
-            f"cannot be reached. If {awaited[0]} will never return, the operator runs "
-            f"`splitledger retire DIR {awaited[0]}`{likewise}"
+            "half of the hospitals to connect. None is retired meanwhile, as it may be the servers "
+            f"that cannot be reached. If {absent[0]} will never return, the operator runs "
+            f"`splitledger retire DIR {absent[0]}`{likewise}"
         )
