@@ -20,3 +20,6 @@ any other change, the first two seeds took the part from the checkpoint, and the
 
 **Cost.** A hospital with such damage does not train until its mirror answers, if the history from its earlier snapshot
 is pruned.
+
+Those three seeds give other runs now, and the first two of these tests take their place. One of them fails if the part is
+not taken from the checkpoint, if it is not computed from the mirror's checkpoint, or if the mirror passes over it.

@@ -3,10 +3,14 @@
 import asyncio
 import shutil
 from pathlib import Path
+from unittest import mock
 
-from splitledger.cluster.launcher import launch
+from splitledger.cluster.launcher import Cluster, launch
 from splitledger.config.folder import RunFolder
+from splitledger.config.job import Disks, Job
 from splitledger.protocol.rounds import checkpoint_of
+from splitledger.protocol.steps import Blob
+from splitledger.storage.blobs import blob_path
 from tests.clusters import Run, splitledger, train, wait_until, write_job
 
 SITE = "hospital-0"
@@ -98,7 +102,20 @@ def test_a_size_that_the_history_cannot_keep_to_is_refused(tmp_path: Path) -> No
 
 
 def test_a_run_ends_only_after_its_last_pruning(tmp_path: Path) -> None:
-    """Its last steps are waived as the hospital ends, however long the job has taken."""
-    short = "batch_size = 2\nstudies = [200]\ntraining.round_steps = 1"
-    run = train(tmp_path, short, "disks = {history_mib = 66, prune_unmirrored = true}")
-    assert len(sums_in(run.folder)) < 40
+    """Every server has settled, but the coordinator has yet to act on the last waiver."""
+    job, folder = Job(studies=(640,), disks=Disks(history_mib=80)), RunFolder(tmp_path)
+    old_sum = blob_path(folder.state("trunk-0"), Blob("sum", "1", bytes(16)))
+    old_sum.parent.mkdir(parents=True)
+    old_sum.touch()
+    statuses = {"trunk-0": mock.Mock(position=9, to_be_pruned=16, retired=[])}
+    operator = mock.Mock(survey=mock.AsyncMock(return_value=statuses))
+
+    async def finish() -> None:
+        logbook = mock.MagicMock(is_over=False)
+        cluster = Cluster(job, folder, logbook, mock.Mock(), operator, mock.Mock())
+        asyncio.get_running_loop().call_later(0.1, old_sum.unlink)
+        with mock.patch.object(cluster, "_has_settled"):
+            await cluster.finish()
+
+    asyncio.run(finish())
+    assert not old_sum.exists()

@@ -61,6 +61,11 @@ class Shelf:
         self.all_lost += self.durable.items()
         self.visible, self.durable, self._unsynced = dict(contents), dict(contents), []
 
+    def rot(self, key: Hashable) -> None:
+        """Under a process that runs on."""
+        self.lost[key] = self.durable[key]
+        self.visible[key] = self.durable[key] = Harm.GARBLED
+
     def kept(self, key: Hashable) -> bool:
         return key in self.durable or key in self.lost
 

@@ -84,6 +84,10 @@ class Exposure:
         self.settle()
         self.has_lost_both &= bool(self._debts) or not is_alone
 
+    def forget_losses(self) -> None:
+        """The hospital has had its chance to repair them."""
+        self._debts, self.has_lost_both = {}, False
+
     def _held_on(self, disk: Disk) -> Holding:
         is_mirror = disk is self.mirror
         return in_mirror(disk, self._run, self._hospital) if is_mirror else on_state_disk(disk)

@@ -22,7 +22,7 @@ from splitledger.protocol.entries import Begin
 from splitledger.protocol.models import Scores
 from splitledger.protocol.ports import Args, DamagedError, Departure, HistoryLine, R
 from splitledger.storage.blobs import BlobStore
-from splitledger.trunk.keeper import ServerPorts
+from splitledger.trunk.keeper import Closing, ServerPorts
 from splitledger.trunk.server import TrunkServer
 from tests.signing import AUTHORITY, secret_of, voucher_of
 from tests.simulation.disk import Disk, FakeBlobFiles, FakeMirror, FakeParts, FakeRecords
@@ -117,6 +117,7 @@ class Machine:
         self.slowed_until_s = 0.0  # when the last work that began while they were slow will end
         self.is_gone = self.is_superseded = False
         self.has_a_valid_certificate = True
+        self.closing: Closing | None = None  # what a server is told, once its job is closed
         self.free_bytes = 1 << 40  # as its gauge reads
         self._alliance, self._world, self._oracle = alliance, alliance.world, alliance.oracle
         self._applied = 0  # how many times a hospital's weights have changed
@@ -170,7 +171,7 @@ class Machine:
     @property
     def is_excused(self) -> bool:
         replay = self._oracle.replay
-        if self.slowed_until_s > self._world.now_s:
+        if self.slowed_until_s > self._world.now_s or self.closing:
             return True
         if self.is_server or self.name in replay.retired or replay.is_closing:
             return False
@@ -272,7 +273,8 @@ class Machine:
         model = TrunkHashes(alliance.overflows)
         hosts = {server: shape.host_of(server) for server in shape.job.servers}
         terms = replace(_TERMS, hosts=hosts, fewest_machines=1 if shape.is_trial else 2)
-        await TrunkServer(self.name, RUN, shape.job, terms, model, self.credits, ports).run()
+        server = TrunkServer(self.name, RUN, shape.job, terms, model, self.credits, ports)
+        await (server.run_closed(self.closing) if self.closing else server.run())
 
     async def _train(self, process: Process) -> None:
         alliance, job = self._alliance, self._oracle.replay.job

@@ -105,6 +105,16 @@ class Nemesis:
             await asyncio.sleep(chance.uniform(0.2, 1.5))
             self._strike(fault, hospitals[0] if fault == self.twin else hospitals[-1])
 
+    async def rot_a_hospitals_part(self) -> None:
+        """Its file alone, while the hospital runs, and so with nothing to make it look."""
+        await asyncio.sleep(self._chance.uniform(0.2, 1))
+        self._operator.snapshot()
+        await asyncio.sleep(self._chance.uniform(0.2, 0.6))
+        hospital = self._chance.choice(self._alliance.hospitals)
+        if hospital.disk.parts.whole(0) and not self._replay.is_closing:
+            self._world.seen["part rotted at a hospital that runs"] += 1
+            hospital.disk.parts.rot(0)
+
     async def stall(self, role: Role) -> None:
         """Stops one node in the middle of a step, for longer than others may be kept waiting."""
         alliance = self._alliance

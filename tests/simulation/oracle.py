@@ -307,7 +307,7 @@ class Oracle:
             if key.startswith("checkpoint") and isinstance(data, bytes)
         )
         kept = {key.partition("-")[2] for key, _ in files if not key.startswith("checkpoint")}
-        markers = enumerate(self.replay.markers[: waive.snapshots])
+        markers = enumerate(self.replay.markers[: waive.snapshots or 0])
         lacked = [at for at, marker in markers if name in marker.states and str(at) not in kept]
         self._require(
             not lacked or self.is_exposed(name),

@@ -173,6 +173,10 @@ class Operator:
         self._world.seen["job said not to be whole"] += bool(status and not status.whole)
         return bool(status and status.whole)
 
+    async def is_told_it_is_ready(self, server: str) -> bool:
+        status = await self._ask(server, Inspect(), Status)
+        return bool(status and status.ready)
+
     def _is_settled(self, status: Status | None) -> bool:
         """A server that has yet to hear of a change does not know what it should hold."""
         if status is None or not status.settled:

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from splitledger.protocol import points
 from tests.signing import signing_by_hashes
+from tests.simulation.aftermath import Aftermath
 from tests.simulation.credulous import Credulous
 from tests.simulation.machines import Alliance
 from tests.simulation.nemesis import Nemesis
@@ -30,6 +31,8 @@ BEST_EPOCH_SEEDS = range(20_000_000, 30_000_000)  # which may stop early. A thir
 BOUNDED_SEEDS = range(30_000_000, 40_000_000)  # whose ledger is soon trimmed on two machines
 REPAIR_SEEDS = range(70_000_000, 80_000_000)  # which lose a host whenever the job is called whole
 STATISTICS_SEEDS = range(130_000_000, 140_000_000)  # whose trunk has running statistics
+CLOSED_SEEDS = range(140_000_000, 150_000_000)  # whose faults go on after the job is closed
+FAILED_SEEDS = CLOSED_SEEDS[3::4]  # before it has finished
 STALL_COST_S = {"hospital": 2.0, "trunk": 5.0}
 RESUME_S = 15.0  # from the end of the last fault to the next saved step
 FINISH_S = 90.0  # and to the end of the job
@@ -47,7 +50,7 @@ class Result:
 
 
 def stalled_in(seed: int) -> Role | None:
-    if seed in REPAIR_SEEDS:
+    if seed in REPAIR_SEEDS or seed in CLOSED_SEEDS:
         return None
     return "trunk" if seed in STALLED_HOST_SEEDS else STALLED.get(seed % 10)
 
@@ -57,6 +60,8 @@ def simulate(seed: int, tracing: bool = False) -> Result:
     shape = Shape.draw(world.chance, stalled_in(seed), seed in LARGE_SEEDS)
     if seed in REPAIR_SEEDS:
         shape = shape.outlasting_repairs(world.chance)
+    elif seed in CLOSED_SEEDS:
+        shape = shape.to_be_closed(world.chance)
     elif seed % 10 == ON_SHARED_HOSTS:
         shape = shape.crowded(world.chance)
     if seed in STATISTICS_SEEDS:
@@ -65,10 +70,11 @@ def simulate(seed: int, tracing: bool = False) -> Result:
         shape = shape.keeping_its_best(world.chance)
     if seed in MIRRORED_SEEDS or seed in BEST_EPOCH_SEEDS[::3] or seed in STATISTICS_SEEDS[::3]:
         shape = shape.mirrored(world.chance)
+    is_about_repair = seed in REPAIR_SEEDS or seed in CLOSED_SEEDS
     is_against_trimming = seed in LATE_TRIM_SEEDS or seed in DRAINING_SEEDS
     if seed in DAMAGED_PART_SEEDS or seed in TWIN_SEEDS:
         shape = shape.pruning_early()
-    if is_against_trimming := is_against_trimming and seed not in REPAIR_SEEDS:
+    if is_against_trimming := is_against_trimming and not is_about_repair:
         shape = shape.trimming_closely(world.chance)
     if seed in BOUNDED_SEEDS:
         shape = shape.bounding_the_ledger(world.chance)
@@ -110,10 +116,15 @@ async def _story(
         await nemesis.endanger_a_part()
     if seed in TWIN_SEEDS:
         await nemesis.spoil_beside_a_twin()
+    if seed in CLOSED_SEEDS:
+        await nemesis.rot_a_hospitals_part()
     await (nemesis.stall(stalled) if stalled else nemesis.rage())
     world.note("NEMESIS", "rests")
     replay, calm_s = alliance.oracle.replay, world.now_s
     saved = len(replay.steps)
+    if seed in FAILED_SEEDS:
+        await Aftermath(alliance, operator).follow(has_finished=False)
+        return 0.0
     while awaited := await _awaited(alliance, operator):
         if operator.holds:
             calm_s = world.now_s
@@ -129,6 +140,8 @@ async def _story(
         [machine.name for machine in alliance.in_the_run(alliance.servers)],
         [machine.name for machine in alliance.in_the_run(alliance.hospitals)],
     )
+    if seed in CLOSED_SEEDS:
+        await Aftermath(alliance, operator).follow(has_finished=True)
     return _check_gaps(alliance, nemesis, stalled) if stalled else 0.0
 
 

@@ -118,6 +118,18 @@ class Shape:
         )
         return dataclasses.replace(self, job=job, hosts=tuple(hosts), is_trial=False)
 
+    def to_be_closed(self, chance: random.Random) -> "Shape":
+        """With few faults before that, and with any of the features that a finished job keeps."""
+        shape = self.outlasting_repairs(chance)
+        shape = shape.keeping_its_best(chance) if chance.random() < 0.4 else shape
+        shape = shape.mirrored(chance) if chance.random() < 0.8 else shape
+        return dataclasses.replace(
+            shape,
+            faults=chance.choice([0, 0, 3]),
+            has_statistics=chance.random() < 0.4,
+            constants=shape.constants | {"trunk.replicas.repair.SCRUB_S": 5.0},
+        )
+
     def mirrored(self, chance: random.Random) -> "Shape":
         """Most jobs bound their history. Most hospitals have a mirror, later ones too."""
         disks = Disks(history_mib=1, prune_unmirrored=chance.random() < 0.3)

@@ -5,6 +5,7 @@ breaks. Seeds are tried from 0 up, and most bugs fall to one of the first few.
 """
 
 import asyncio
+import contextlib
 import copy
 import dataclasses
 import functools
@@ -19,7 +20,7 @@ from splitledger.hospital.history import History
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.mirror import Mirror
 from splitledger.hospital.node import Hospital
-from splitledger.hospital.snapshots import OwnParts
+from splitledger.hospital.snapshots import LostPartError, OwnParts
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import Store
 from splitledger.ledger.gateway import Gateway
@@ -27,13 +28,14 @@ from splitledger.ledger.member import member_ids, rules
 from splitledger.ledger.member.disk import Disk
 from splitledger.protocol.accounts import Account
 from splitledger.protocol.budget import Budget
-from splitledger.protocol.entries import Join, Refuse, Refused, Saved
+from splitledger.protocol.entries import Join, Refuse, Refused, Saved, Waive
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.rounds import by_first_of_shard
 from splitledger.protocol.state import State
 from splitledger.storage.blobs import BlobStore
 from splitledger.trunk.aggregation import sums
+from splitledger.trunk.aggregation.snapshots import Snapshots
 from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.log.feeds import Feeds
 from splitledger.trunk.log.reader import LogReader
@@ -46,8 +48,10 @@ from tests.simulation.disk import Shelf
 from tests.simulation.run import (
     AGAINST_THE_LEDGER,
     BOUNDED_SEEDS,
+    CLOSED_SEEDS,
     DAMAGED_PART_SEEDS,
     DRAINING_SEEDS,
+    FAILED_SEEDS,
     LATE_TRIM_SEEDS,
     MIRRORED_SEEDS,
     ON_SHARED_HOSTS,
@@ -191,6 +195,54 @@ def unreadable_blob_taken_for_damaged(patch: Patch) -> None:
         if self.doubts(blob) and self._medium._shelf.whole(blob):
             await self.drop([blob])
         return data
+
+
+# Closed jobs.
+
+
+@breaks("repair", "whole", seeds=CLOSED_SEEDS[:100])
+def later_servers_keep_nothing_of_a_closed_job(patch: Patch) -> None:
+    @around(patch, Peers, "_with_spares")
+    def _(true, self, ring, start):
+        own = self._roster.places
+        return [server for server in true(ring, start) if server in own or server == self.name]
+
+    @around(patch, Repair, "_is_chosen")
+    def _(true, self, servers):
+        return self._peers.name in self._state.roster.places and true(servers)
+
+
+@breaks("repair", "whole", seeds=CLOSED_SEEDS[:100])
+def closed_job_is_never_repaired(patch: Patch) -> None:
+    @around(patch, Repair, "_refill")
+    async def _(true, self, *arguments):
+        if not self._peers._hosts:  # which only a closed job has
+            await true(*arguments)
+
+
+@breaks("whole", seeds=FAILED_SEEDS[:100])
+def empty_server_answers_for_a_failed_job(patch: Patch) -> None:
+    @around(patch, LogReader, "run_closed")
+    async def _(true, self, end, reached, *rest):
+        await true(end, 0, *rest)
+
+
+@breaks("repair", seeds=CLOSED_SEEDS[:100])
+def parts_left_out_of_the_scrub(patch: Patch) -> None:
+    patch.setattr(Snapshots, "scrub", lambda self: asyncio.sleep(0))
+
+
+@breaks("snapshots", seeds=CLOSED_SEEDS[:100])
+def hospital_ends_without_reading_its_parts_again(patch: Patch) -> None:
+    @around(patch, OwnParts, "restore")
+    async def _(true, self, snapshot):
+        is_ending = self._store.state.scored and self._store.checkpointed_steps
+        return is_ending or await true(snapshot)
+
+
+@breaks("crash", "snapshots", seeds=CLOSED_SEEDS[:100])
+def finished_jobs_mirror_is_never_written_again(patch: Patch) -> None:
+    patch.setattr("tests.simulation.aftermath.has_finished_job", lambda *_: asyncio.sleep(0, True))
 
 
 # Machines.
@@ -449,10 +501,21 @@ def part_is_never_made_again_from_the_mirrors_checkpoint(patch: Patch) -> None:
     patch.setattr(Mirror, "checkpoint_before", lambda self, snapshot: asyncio.sleep(0))
 
 
+@breaks("snapshots", seeds=CLOSED_SEEDS[:200])
+def hospital_that_has_lost_a_part_ends_as_if_all_were_well(patch: Patch) -> None:
+    @around(patch, Hospital, "run")
+    async def _(true, self):
+        with contextlib.suppress(LostPartError):
+            await true()
+
+
 @breaks("crash", seeds=MIRRORED_SEEDS[:1000])
 def operator_prunes_whatever_the_mirrors_have(patch: Patch) -> None:
     """The log then takes every hospital for one that has no mirror."""
     patch.setattr("splitledger.hospital.node.Join", lambda *fields: Join(*fields[:6]))
+    patch.setattr(
+        "splitledger.hospital.mirror.Waive", lambda name, steps, _, at: Waive(name, steps, None, at)
+    )
 
 
 # The boundary, memory and progress.

@@ -14,10 +14,12 @@ from tests.simulation.nemesis import POINTS
 from tests.simulation.run import (
     BEST_EPOCH_SEEDS,
     BOUNDED_SEEDS,
+    CLOSED_SEEDS,
     LARGE_SEEDS,
     MIRRORED_SEEDS,
     REPAIR_SEEDS,
     STATISTICS_SEEDS,
+    TWIN_SEEDS,
     simulate,
 )
 
@@ -126,6 +128,16 @@ def test_seeds_that_lose_a_host_as_soon_as_the_job_is_said_to_be_whole_keep_the_
     results = list(map(simulate, REPAIR_SEEDS[:40]))
     assert {result.seed: result.failure for result in results if result.failure} == {}
     assert any("job said not to be whole" in result.seen for result in results)
+
+
+def test_seeds_that_harm_a_twins_mirror_and_disk_keep_the_promises() -> None:
+    results = list(map(simulate, TWIN_SEEDS[:15]))
+    assert {result.seed: result.failure for result in results if result.failure} == {}
+
+
+def test_seeds_that_strike_a_closed_job_keep_the_promises() -> None:
+    results = list(map(simulate, CLOSED_SEEDS[:30]))
+    assert {result.seed: result.failure for result in results if result.failure} == {}
 
 
 def test_some_seeds_are_as_large_as_the_main_job() -> None:
