@@ -9,5 +9,8 @@ then let both the coordinator and the operator prune what that mirror lacked.
 
 **Test.** `tests/protocol/test_pruning.py`, `test_a_waiver_that_lands_after_the_next_join_counts_for_nothing`.
 
-**Cost.** `Waive` has one more field. A finished hospital does not join again, so it cannot waive once a second process
-has joined in its place. If that process is gone too, pruning waits until the hospital starts on an empty state folder.
+**Cost.** `Waive` has one more field. A finished hospital that is started again asks for news once before it waives.
+
+**Tried and failed.** A finished hospital at first named the last incarnation that it had heard of. If it had missed a
+`Join`, it could never waive again, and `prune` was refused for good (`tests/simulation/test_mirror_losses.py`,
+`test_a_finished_hospital_can_waive_although_it_never_heard_of_the_last_join`).

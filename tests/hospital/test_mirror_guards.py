@@ -172,7 +172,7 @@ async def test_a_snapshot_is_waived_also_in_a_job_that_does_not_bound_its_histor
     await site.store.checkpoint(2)
     for _ in range(2):
         await site.mirror.finish()
-        await site.mirror.waive_the_rest()
+        await site.mirror.waive_the_rest(mock.AsyncMock(return_value=1))
     assert [call.args[0].snapshots for call in site.home.waive.await_args_list] == [3]
 
 
@@ -236,7 +236,7 @@ async def test_without_a_mirror_the_last_steps_are_waived_however_short_the_job(
     site = Site(machine, None, Disks(history_mib=1, prune_unmirrored=True))
     await site.saves_a_step()
     await site.store.checkpoint()
-    await site.mirror.waive_the_rest()
+    await site.mirror.waive_the_rest(mock.AsyncMock(return_value=1))
     assert site.waived == [1]
 
 

@@ -175,3 +175,20 @@ def test_the_oracle_excuses_a_twin_only_while_it_lacks_what_the_mirror_has_lost(
         run_for(alliance, 3)
         restart(twin)
         assert not oracle.is_exposed(SITE)
+
+
+def test_a_finished_hospital_can_waive_although_it_never_heard_of_the_last_join() -> None:
+    """That may be another process's, or its own that landed as it ended."""
+    with training(BY_HAND) as (alliance, hospital):
+        replay = alliance.oracle.replay
+        order(alliance, Stop(), 3)
+        hospital.mirror.failing += 1
+        alliance.hospitals.append(spare := Machine(alliance, SITE, "spare"))
+        spare.start()
+        alliance.world.run(lambda: replay.sites[SITE].cursor[0] == 2)
+        spare.go_down(power=False)
+        hospital.mirror.failing -= 1
+        restart(hospital)
+        run_for(alliance, 5)
+        order(alliance, Prune(0))
+        assert replay.pruned

@@ -19,7 +19,7 @@ import contextlib
 import itertools
 import logging
 import re
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -28,8 +28,8 @@ import msgspec
 from splitledger.concurrency import Signal, Waits, race
 from splitledger.config.job import Job
 from splitledger.config.timing import MIRROR_EVERY_S, NO_NEWS_S
-from splitledger.errors import StartAgainError
-from splitledger.hospital.home import FencedError, HomeServer
+from splitledger.errors import FatalError, StartAgainError
+from splitledger.hospital.home import HomeServer
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Waive, encode
@@ -89,28 +89,31 @@ class Mirror:
         while True:
             await asyncio.sleep(MIRROR_EVERY_S)
             self._store.is_checkpoint_wanted |= self._does_without
-            await self._waive()
+            await self._waive(self._store.state.incarnation)
 
-    async def waive_the_rest(self) -> None:
+    async def waive_the_rest(self, ask_incarnation: Callable[[], Awaitable[int]]) -> None:
         """After `finish`. The servers may be gone by now, and then keep more than is needed."""
-        with contextlib.suppress(TimeoutError, FencedError):
+        with contextlib.suppress(TimeoutError, FatalError):
             async with asyncio.timeout(2 * MIRROR_EVERY_S):
-                is_known = self.has_joined or any(self._waived) or not self._files
-                await self._waive(is_due=not is_known)  # as it may have added its mirror just now
+                if self.has_joined:
+                    await self._waive(self._store.state.incarnation)
+                elif self._files or self._does_without:  # the log may not know of its mirror
+                    is_due = bool(self._files) and not any(self._waived)
+                    await self._waive(await ask_incarnation(), is_due)
 
     @property
     def _does_without(self) -> bool:
         """Only if the job says so, as the state disk is then the only copy."""
         return self._job.disks.prune_unmirrored and not self._files
 
-    async def _waive(self, is_due: bool = False) -> None:
+    async def _waive(self, incarnation: int, is_due: bool = False) -> None:
         """Steps alone are worth an entry only if the job bounds its history."""
         store, before = self._store, self._waived
         now = _Progress(store.checkpointed_steps, 0) if self._does_without else self._mirrored
         has_more_steps = self._job.disks.history_mib and now.steps > before.steps
         if has_more_steps or now.snapshots > before.snapshots or is_due:
             snapshots = now.snapshots if self._files else None
-            waive = Waive(self._hospital, now.steps, snapshots, store.state.incarnation)
+            waive = Waive(self._hospital, now.steps, snapshots, incarnation)
             await self._home.waive(store.signer.signed(waive))
             self._waived = now
 

@@ -167,7 +167,7 @@ class Hospital:
         await self._history.resume(self.state.next_step(self._name))  # even if it has finished
         await race(self._train_or_report(), self._history.keep_writing(), self._mirror.run())
         await self._mirror.finish()
-        await self._mirror.waive_the_rest()
+        await self._mirror.waive_the_rest(self._ask_incarnation)
         if lost := self._mirror.lost_parts:
             raise LostPartError(
                 f"This hospital has finished, but has lost its part of these snapshots: "
@@ -235,6 +235,18 @@ class Hospital:
         self.state.batches.recount(self._job.steps_of(self._name))
         self.state.incarnation, self.state.sequence = joined.incarnation, 0
         self._has_joined = self._mirror.has_joined = joined.nonce == self._nonce
+
+    async def _ask_incarnation(self) -> int:
+        """Once it has finished it hears no more facts, so it may have missed a `Join`."""
+        follow, incarnation, more = self.state.follow, self.state.incarnation, True
+        while more:
+            news = await self._home.news(self._history.vouched(follow))
+            for item in news.items:
+                incarnation += isinstance(item.fact, Joined)
+                follow = Follow(follow.heard + 1, item.position, item.chain_hash)
+            more = news.more
+            await asyncio.sleep(FOLLOW_APART_S)
+        return incarnation
 
     def _require_own_key(self, logged: bytes) -> None:
         """The log would ignore everything that this hospital signs with a different key."""

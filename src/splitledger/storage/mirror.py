@@ -54,7 +54,7 @@ class MirrorDisk:
         state = next(filter(Path.exists, [self._state, *self._state.parents]))
         now = _Mount(str(root), str(point), device != state.stat().st_dev)
         for meant in () if now.is_apart else _points_to_mount():
-            if place.is_relative_to(meant) and not self._state.is_relative_to(meant):
+            if place.is_relative_to(meant) and not state.resolve().is_relative_to(meant):
                 raise OSError(
                     f"{root} is on the state folder's disk, as its own is not mounted at {meant}"
                 )
