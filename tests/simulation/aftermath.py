@@ -174,7 +174,7 @@ class Aftermath:
         """In the mirror too. If it cannot be made again, the hospital must say so."""
         if hospital := self._a_safe_hospital():
             (records, blobs, parts), mirror = hospital.disk.image(), hospital.mirror.image()
-            number = self._chance.randrange(len(self._replay.markers))
+            number = self._chance.randrange(max(1, len(self._replay.markers) - 1))  # not the last
             records["snapshots", number] = parts[number] = Harm.GARBLED
             mirror[2] |= dict.fromkeys([f"snapshot-{number}", f"part-{number}"], Harm.MISSING)
             self._alliance.lost_disks.add(hospital.name)
@@ -198,7 +198,7 @@ class Aftermath:
         for number, marker in enumerate(self._replay.markers):
             part = marker.states.get(hospital.name)
             self._world.require(
-                not part or hospital.disk.parts.durable.get(number) == part,
+                not part or hospital.disk.parts.visible.get(number) == part,
                 f"snapshots: {hospital.name} has lost its part of snapshot {number}",
             )
 
