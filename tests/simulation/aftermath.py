@@ -208,5 +208,7 @@ class Aftermath:
         return await has_finished_job(files, Seals(RUN, hospital.name, digest))
 
     async def _run(self, hospital: Machine) -> None:
+        present = (server.name for server in self._servers)
+        hospital.file = list(dict.fromkeys([*hospital.file, *present]))  # as `serve` lays it out
         hospital.start()
         await self._until(lambda: hospital.has_finished, f"{hospital.name} to restore its model")
