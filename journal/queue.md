@@ -168,3 +168,8 @@ It attacked the backups, and lost saved steps in two ways. Both were mistakes in
 | A server with a full disk held up the others' repairs, and `jobs` named the wrong server. | `jobs` says whose disk is full. |
 
 The audit of dd252ae then saw a running job stopped for another, probably because a server came back alone with an old queue and began that other job. A server now begins no job until it has heard from a second machine.
+
+## Stolen keys
+
+A notice used to count for ever, so one from a stolen key could end the queue. [That bug's file](bugs/revoked-notices-still-count.md)
+says what now becomes of a revoked key's notices, and which other designs we rejected.

@@ -10,8 +10,8 @@ notice that a server hands on.
 for their lists, and checks the caller again. It takes none until it has had the lists of a server on another machine or
 of two members. Servers and members now bring their own lists when they ask (`SwapRevoked`), so that a lone server is
 told too. They also ask before they first compare queues. `certificate revoke` updates the kits in `kits/`. If every
-node that knows of the revocation is away, the thief still gets through: see [the open
-bug](revoked-notices-still-count.md).
+node that knows of the revocation is away, the thief still gets through to a server. So a removal
+[now needs the authority's key](revoked-notices-still-count.md).
 
 **Test.** `tests/alliance/test_revoking.py`: `test_a_server_that_missed_a_revocation_takes_no_order_from_the_thief`,
 `test_a_lone_server_takes_orders_once_it_has_had_the_members_lists` and

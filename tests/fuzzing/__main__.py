@@ -24,6 +24,7 @@ import psutil
 
 from tests.fuzzing import checks, records
 from tests.fuzzing.frames import Storm
+from tests.fuzzing.queues import Thefts
 
 BATCH_CASES = 20_000
 SHARES = {
@@ -34,6 +35,7 @@ SHARES = {
 }
 FRAMES_SHARE = 0.1  # each costs a handshake or two
 CHECKS_SHARE = 0.1  # for each kind
+NOTICES_SHARE = 0.1
 ENTRIES_SHARE = 0.5  # a new kind of case comes on top, and takes nothing from the others
 
 
@@ -63,6 +65,8 @@ async def _try_all(folder: Path, seed: int, cases: int) -> collections.Counter[s
     for kind, check in ("checked feeds", checks.feeds), ("checked logs", checks.logs):
         counts[kind] = round(CHECKS_SHARE * cases)
         check(storm.ledger.entries, random.Random(seed), counts[kind])
+    counts["notices"] = round(NOTICES_SHARE * cases)
+    await Thefts(folder / "notices", random.Random(seed)).play(counts["notices"])
     return counts
 
 

@@ -20,6 +20,7 @@ from splitledger.config.job import MEMBERS
 from splitledger.console.terminal import jobs as shown
 from splitledger.hospital.mirror import Seals
 from splitledger.hospital.state import HospitalState
+from splitledger.identity.authorities import Authorities
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
 from splitledger.installation import commands, duties, leaving, serving, steward
@@ -43,6 +44,7 @@ from splitledger.protocol.notices import (
     Reached,
     Removed,
     Statement,
+    Warranted,
     signed,
 )
 from splitledger.protocol.ports import DeclinedError
@@ -78,6 +80,8 @@ class Lonely:
     async def hears(self, author: str, statement: Statement) -> Queued:
         kit = self._alliance if author == OPERATOR else self._alliance.kit(author)
         who = Credentials(kit.credentials(author))
+        if isinstance(statement, Warranted):
+            statement = Authorities(self._alliance.authorities).warrant(statement)
         notice = signed(statement, Certificate.read(who.certificate).der, read_key(who.key))
         await self.copy.take([notice])
         return self.copy.queue.by_run[statement.run]
@@ -204,6 +208,7 @@ def test_a_removal_deletes_only_what_is_that_jobs(
             path.touch()
         await node.hears_that_first_has_finished()
         await node.hears(OPERATOR, Removed(node.first, 0))
+        await node.hears("trunk-1", Removed(node.first, 0, is_final=True))
         await duties.Node(node.copy, node.contacts, "text")._see_to_duties()
         assert all(map(Path.exists, strangers)) and model.exists() != is_its_own
 
@@ -480,6 +485,7 @@ def test_a_drain_waits_for_a_running_job_that_the_server_is_not_in(
             status.roster.places["trunk-2"] = Place()
         return {"job first": shortfalls.pop() if shortfalls else ""}
 
+    monkeypatch.setattr(leaving.commands, "authorities_of", mock.Mock())
     monkeypatch.setattr(leaving, "LOOK_S", 0)
     monkeypatch.setattr(leaving, "_until_repaired", repaired := mock.AsyncMock())
     monkeypatch.setattr(leaving, "_begin_to_drain", drained := mock.AsyncMock())

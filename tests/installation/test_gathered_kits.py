@@ -4,6 +4,7 @@ import shutil
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from splitledger.audit.verify.command import verify
 from splitledger.config.folder import RunFolder
@@ -74,7 +75,7 @@ def test_an_earlier_job_passes_its_checks_without_a_drained_servers_disk(tmp_pat
     for path in folder.queue.glob("*.notice"):
         notice = msgspec.msgpack.decode(path.read_bytes(), type=Notice)
         if isinstance(said := notice.statement, Dismissed) and said.has_left:
-            forged = Notice(Dismissed(said.run, "trunk-2", True), notice.certificate, notice.proof)
+            forged = Notice(replace(said, server="trunk-2"), notice.certificate, notice.proof)
             path.with_name("forged.notice").write_bytes(encode(forged))
             true = path
     assert "at trunk-2, is missing" in problems(folder)

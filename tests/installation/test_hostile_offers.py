@@ -104,14 +104,12 @@ def revoke(site: Site, alliance: RunFolder, home: Path, name: str) -> None:
     site.copy = Copy(site.copy.node_file)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a revoked key's notices still count")
 def test_the_queue_goes_on_whatever_a_revoked_server_has_signed(site: Site, alliance, tmp_path):
     site.hears("trunk-0", Began(site.copy.config.run, 0, place=2**31 - 1))
     revoke(site, alliance, tmp_path, "trunk-0")
-    assert site.copy.queue.next_place < 2**31  # or no node can decode the next job's `Began`
+    assert site.copy.queue.next_place < 2**31
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a revoked key's notices still count")
 def test_a_revoked_operators_removal_does_not_count(site: Site, alliance, tmp_path) -> None:
     """A server that had missed the revocation hands it on."""
     revoke(site, alliance, tmp_path, OPERATOR)

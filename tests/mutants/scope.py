@@ -21,7 +21,7 @@ HOSPITAL = [
     SEEDS,
 ]
 MIRROR = ["tests/contracts/test_mirror.py"]
-QUEUE = ["tests/protocol/test_queue.py"]
+QUEUE = ["tests/protocol/test_queue.py", "tests/protocol/test_doubted_notices.py"]
 CUT = [
     "tests/learning/test_wire.py",
     "tests/learning/test_sparse.py::test_a_false_bitmap_does_not_leave_a_hospital",
@@ -35,12 +35,13 @@ class Scope(NamedTuple):
 
 SCOPES = {
     "protocol/accounts.py": Scope(RULES),
+    "protocol/belief.py": Scope(QUEUE),
     "protocol/generations.py": Scope(["tests/protocol", "tests/ledger/test_rules.py", *SERVER]),
     "protocol/lease.py": Scope(RULES),
     "protocol/machines.py": Scope(["tests/protocol", "tests/ledger/test_rules.py", *SERVER]),
     "protocol/models.py": Scope(CUT, only=("bitmap_bytes", "gradient_bytes", "may_weigh", "split")),
     "protocol/notices.py": Scope(
-        QUEUE, only=("signed", "author_of", "holder_of", "key_of", "rank_of")
+        QUEUE, only=("signed", "warranted", "author_of", "holder_of", "key_of", "rank_of")
     ),
     "protocol/occupancy.py": Scope(RULES),
     "protocol/queue.py": Scope(QUEUE),

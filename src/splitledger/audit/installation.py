@@ -14,7 +14,9 @@ import msgspec
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials
-from splitledger.protocol.notices import Dismissed, Enrolled, Notice, Offer, author_of
+from splitledger.identity.revocations import lists_of
+from splitledger.protocol.belief import Signed, belief_in
+from splitledger.protocol.notices import Dismissed, Enrolled, Notice, Offer, author_of, holder_of
 from splitledger.storage.files import files_in
 
 
@@ -35,12 +37,17 @@ def read_installation(folder: RunFolder) -> Installation:
     enrolled: dict[str, str] = {}
     planned: dict[str, str] = {}
     gone: set[str] = set()
-    for notice in notices:
-        if not (author := author_of(notice, (core.der, edge.der))):
-            continue
-        match notice.statement:
+    signed = (
+        Signed(author, holder_of(notice.certificate).serial, notice.statement)
+        for notice in notices
+        if (author := author_of(notice, (core.der, edge.der)))
+    )
+    sure, doubted = belief_in(signed, *(each.serials for each in lists_of(own)))
+    fallbacks = [each for each in doubted if isinstance(each[1], Enrolled)]
+    for (_, _, about), statement in [*fallbacks, *sure.items()]:
+        match statement:
             case Enrolled(run=config.run, address=address):
-                enrolled[author] = address
+                enrolled[about] = address
             case Offer(plan=plan) if plan and plan.alliance == config.run:
                 planned |= plan.servers
             case Dismissed(run=config.run, server=server, has_left=True):

@@ -176,8 +176,8 @@ def remove(
     asyncio.run(commands.remove(commands.open_copy(root, "operator", "remove a job"), name, yes))
     if yes:
         print(
-            f"Job {name} is removed. A server or member that is offline deletes the job when it "
-            "returns."
+            f"Job {name} is removed. Its files are deleted as soon as every trunk server has "
+            "heard of that."
         )
     else:
         print(

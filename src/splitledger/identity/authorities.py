@@ -37,6 +37,7 @@ from splitledger.identity.credentials import (
 from splitledger.identity.revocations import SignedGeneration, sign_generation
 from splitledger.protocol.generations import Generation
 from splitledger.protocol.messages import Revoked
+from splitledger.protocol.notices import Warranted, warranted
 
 VALID_DAYS = 825
 _AUTHORITY_DAYS = 7300
@@ -113,6 +114,9 @@ class Authorities:
             new = [x509.RevokedCertificateBuilder(serial, utc_now()).build() for serial in serials]
             longer = _revoked_list(self._certificate(kind), key, [*entries.values(), *new])
             write_private(path, longer)
+
+    def warrant(self, statement: Warranted) -> Warranted:
+        return warranted(statement, read_key(self._folder / "edge-key.pem"))
 
     def revoked(self) -> Revoked:
         core, edge = ((self._folder / f"{kind}.crl").read_bytes() for kind in ("core", "edge"))

@@ -54,7 +54,7 @@ class RevokedList:
         self._authority = Certificate.read(authority)
         self.path = path
         self.content = b""
-        self.serials: set[int] = set()
+        self.serials: dict[int, int] = {}  # with the number of those that were revoked before
         if not (path.is_file() and self.take(path.read_bytes())):
             raise BadInputError(
                 f"{path} is missing, or is not a revocation list that {authority.name} has signed. "
@@ -71,10 +71,24 @@ class RevokedList:
                 return False
         except (ValueError, x509.InvalidVersion):
             return False
-        serials = {each.serial_number for each in signed}
-        if is_news := (not self.content or serials > self.serials):
+        serials = {each.serial_number: before for before, each in enumerate(signed)}
+        if is_news := (not self.content or serials.keys() > self.serials.keys()):
             self.content, self.serials = content, serials
         return is_news
+
+    def read_again(self) -> bool:
+        """Returns whether another process of this node has had news."""
+        with contextlib.suppress(OSError):
+            return self.take(self.path.read_bytes())
+        return False
+
+
+def lists_of(credentials: Credentials) -> tuple[RevokedList, RevokedList]:
+    """The core authority's and the edge authority's."""
+    return (
+        RevokedList(credentials.core_authority, credentials.core_revoked),
+        RevokedList(credentials.edge_authority, credentials.edge_revoked),
+    )
 
 
 class SignedGeneration:
@@ -112,8 +126,7 @@ class Revocations:
     """Both authorities' lists. `on_news` is called whenever one has grown."""
 
     def __init__(self, credentials: Credentials, job: str, on_news: Callable[[], None]) -> None:
-        self.core = RevokedList(credentials.core_authority, credentials.core_revoked)
-        self.edge = RevokedList(credentials.edge_authority, credentials.edge_revoked)
+        self.core, self.edge = lists_of(credentials)
         self._signed = SignedGeneration(credentials.core_authority, credentials.generation, job)
         self._on_news = on_news
         self._saved = Signal()
@@ -164,9 +177,8 @@ class Revocations:
     def read_again(self) -> None:
         """Another process of this node may have had news."""
         for own in self.core, self.edge:
-            with contextlib.suppress(OSError):
-                if own.take(own.path.read_bytes()):
-                    self._on_news()
+            if own.read_again():
+                self._on_news()
 
     async def answer(self, channel: Channel, opening: AskRevoked | SwapRevoked | Revoked) -> None:
         """Anyone may ask a trunk server for its lists. An operator is answered once they are

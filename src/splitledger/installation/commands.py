@@ -14,6 +14,7 @@ from splitledger.config.folder import node_file_in
 from splitledger.config.node import role_of
 from splitledger.config.timing import LOOK_S, ORDER_PATIENCE_S, STOPPING_S
 from splitledger.errors import BadInputError, FatalError
+from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials, write_private
 from splitledger.installation import code, consent, offers
 from splitledger.installation.contacts import Contacts
@@ -21,7 +22,7 @@ from splitledger.installation.copy import Copy
 from splitledger.installation.folders import fetch_trunk, folder_of, lay_out, policy_of
 from splitledger.operations.operator import Operator
 from splitledger.protocol.messages import Revoked
-from splitledger.protocol.notices import Cancelled, LeftOut, Offer, Removed, Statement
+from splitledger.protocol.notices import Cancelled, LeftOut, Offer, Removed, Statement, Warranted
 from splitledger.protocol.queue import NO_START, Queued
 from splitledger.protocol.release import QUEUE
 from splitledger.storage.files import make_folder
@@ -40,6 +41,16 @@ def open_copy(place: Path, role: str | None = None, doing: str = "") -> Copy:
             f"Name {_RIGHTS[role]}'s kit."
         )
     return copy
+
+
+def authorities_of(copy: Copy) -> Authorities:
+    """For what cannot be undone, and so must be beyond an operator's stolen key."""
+    if not (copy.kit.authorities / "edge-key.pem").exists():
+        raise BadInputError(
+            f"{copy.kit.root} lacks the keys in authorities/, which are needed to remove a job or "
+            "a trunk server for good. Name the folder that was given to `provision` as `--dir`."
+        )
+    return Authorities(copy.kit.authorities)
 
 
 @contextlib.contextmanager
@@ -163,7 +174,8 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
                 f"This site has {how} job {name}, which is final. Ask the operator for a new job."
             )
         if job.plan and not job.is_approved_by(own):
-            if job.is_over:
+            # A thief's answer may have replaced its own, which it needs to rebuild its model.
+            if job.is_over and not (job.has_final_snapshot and own in job.hospitals):
                 raise BadInputError(f"Job {name} has failed, because {job.failure}.")
             if digest not in (None, job.plan.code):
                 raise BadInputError(
@@ -249,6 +261,7 @@ async def retry(copy: Copy, name: str) -> Queued:
 
 
 async def remove(copy: Copy, name: str, is_confirmed: bool) -> None:
+    authorities_of(copy)
     async with up_to_date(copy) as contacts:
         if not (job := job_named(copy, name)).is_over:
             raise BadInputError(
@@ -266,6 +279,12 @@ async def remove(copy: Copy, name: str, is_confirmed: bool) -> None:
             )
         if is_confirmed:
             await say(copy, contacts, Removed(job.run, job.attempt))
+            await contacts.compare_with_all()
+            if not copy.queue.by_run[job.run].is_removed:
+                raise FatalError(
+                    f"Job {name} is kept for now, as it or a job that starts from it has just "
+                    "begun. See `splitledger jobs DIR`."
+                )
 
 
 async def revoke(place: Path, lists: Revoked) -> dict[str, bool] | None:
@@ -280,6 +299,8 @@ async def revoke(place: Path, lists: Revoked) -> dict[str, bool] | None:
 
 
 async def say(copy: Copy, contacts: Contacts, statement: Statement) -> None:
+    if isinstance(statement, Warranted):
+        statement = authorities_of(copy).warrant(statement)
     _require_kept(copy, holders := await contacts.say(statement))
     _warn_of_silence(copy, holders, "continues as before until this command reaches it")
 

@@ -10,6 +10,7 @@ A hospital hands on only its own notices, and all that it sends goes through its
 import asyncio
 import contextlib
 import itertools
+import operator
 import random
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field
@@ -31,7 +32,7 @@ from splitledger.hospital.boundary import Outlet
 from splitledger.hospital.egress import EgressFile
 from splitledger.identity.credentials import CORE_ROLES, Credentials
 from splitledger.installation import code
-from splitledger.installation.copy import Copy
+from splitledger.installation.copy import Copy, Slot, readable
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import (
     AskQueue,
@@ -47,14 +48,14 @@ from splitledger.protocol.messages import (
 )
 from splitledger.protocol.notices import (
     Answer,
-    Key,
     Notice,
     Offer,
     Plan,
+    Removed,
     SiteNotice,
     SiteReport,
     Statement,
-    holder_of,
+    key_of,
 )
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
 from splitledger.protocol.release import QUEUE
@@ -71,7 +72,8 @@ class _Heard:
 
     process: bytes = b""
     count: int = 0
-    shared: dict[Key, Statement] = field(default_factory=dict)  # that it has, and we have too
+    has_more: bool = False
+    shared: dict[Slot, Statement] = field(default_factory=dict)  # that it has, and we have too
 
 
 class Contacts(contextlib.ExitStack):
@@ -96,7 +98,7 @@ class Contacts(contextlib.ExitStack):
 
     @property
     def servers(self) -> list[str]:
-        self.network.learn(known := self._copy.servers)
+        self.network.move(known := self._copy.servers)
         return [each for each in self.network.servers if each in known and each != self._name]
 
     @property
@@ -120,9 +122,22 @@ class Contacts(contextlib.ExitStack):
         machines = Machines.at(servers := self._copy.servers)
         return machines.count(self.silent) <= min(1, max(0, machines.count(servers) - 2))
 
-    async def say(self, statement: Statement) -> list[str]:
+    def unaware_of(self, removal: Removed) -> list[str]:
+        """The servers that may yet begin a job that needs the removed one, or have done so."""
+        key = key_of(removal, "")
+        slots = [slot for slot in self._copy.held if slot[0] == key]
+
+        def has_it(heard: _Heard) -> bool:
+            return removal in map(heard.shared.get, slots) and not heard.has_more
+
+        return [server for server in self.servers if not has_it(self._heard.get(server, _Heard()))]
+
+    async def say(
+        self, statement: Statement, is_due: Callable[[], bool] = lambda: True
+    ) -> list[str]:
         """Returns the servers that have it on their disks."""
-        notice = await self._copy.say(statement)
+        if not (notice := await self._copy.say(statement, is_due)):
+            return []
         return await self.with_each(lambda server: self._hand(server, notice))
 
     async def compare_with_all(self) -> list[str]:
@@ -197,6 +212,23 @@ class Contacts(contextlib.ExitStack):
             await self.with_each(ask, network.servers)
 
     async def _compare(self, server: str, may_wait: bool = False) -> None:
+        news, until_s = await self._hear(server, may_wait), now_s() + _LONGEST_S
+        while news.has_more:
+            if now_s() > until_s:
+                raise LinkError(f"{server} has yet more to tell of the queue")
+            news = await self._hear(server, may_wait=False)
+        self.waiting[server] = news.waiting
+        for run in news.saved.keys() & self._copy.queue.by_run.keys():
+            self.saved[run] = max(news.saved[run], self.saved.get(run, 0))
+        for notice in self._lacking_in(self._heard[server].shared):
+            try:
+                await self._hand(server, notice)
+            except DeclinedError as declined:
+                if declined.reason != "not-found":  # it has yet to hear of that notice's job
+                    raise
+
+    async def _hear(self, server: str, may_wait: bool) -> QueueNews:
+        """Takes one page of notices, and first the revocations that bear on them."""
         heard, copy = self._heard.setdefault(server, _Heard()), self._copy
         longest_s = QUEUE_HOLD_S + timing().silence_s if may_wait else _LONGEST_S
         asked = AskQueue(heard.process, heard.count, may_wait)
@@ -204,32 +236,26 @@ class Contacts(contextlib.ExitStack):
             news = await channel.receive(QueueNews)
             payload = await channel.receive_payload(news.size_bytes)
         try:
-            decoded = msgspec.msgpack.decode(payload, type=list[Notice])
-            told = {copy.key_of(notice): notice for notice in decoded}
-        except (msgspec.DecodeError, ValueError) as error:
+            page = readable(msgspec.msgpack.decode(payload, type=list[msgspec.Raw]))
+        except (msgspec.DecodeError, ValueError, RecursionError) as error:
             raise LinkError(f"{server} has sent a queue that cannot be read: {error}") from None
-        await copy.take([notice for key, notice in told.items() if notice != copy.held.get(key)])
+        if any(map(operator.gt, news.revoked, copy.revoked)):
+            copy.take_lists(lists := await self.revoked(server))
+            await self.network.trust.revocations.take(lists)
+        told = {copy.slot_of(notice): notice for notice in page}
+        await copy.take([notice for slot, notice in told.items() if notice != copy.held.get(slot)])
         shared = heard.shared if news.process == heard.process else {}
-        for key in told.keys() & copy.held.keys():
-            if told[key].statement == (ours := copy.held[key].statement):
-                shared[key] = ours
-        self._heard[server] = _Heard(news.process, news.heard, shared)
-        self.waiting[server] = news.waiting
-        for run in news.saved.keys() & copy.queue.by_run.keys():
-            self.saved[run] = max(news.saved[run], self.saved.get(run, 0))
-        for notice in self._lacking_in(shared):
-            try:
-                await self._hand(server, notice)
-            except DeclinedError as declined:
-                if declined.reason != "not-found":  # it has yet to hear of that notice's job
-                    raise
+        for slot in told.keys() & copy.held.keys():
+            if told[slot].statement == (ours := copy.held[slot].statement):
+                shared[slot] = ours
+        self._heard[server] = _Heard(news.process, news.heard, news.has_more, shared)
+        return news
 
-    def _lacking_in(self, shared: dict[Key, Statement]) -> list[Notice]:
+    def _lacking_in(self, shared: dict[Slot, Statement]) -> list[Notice]:
         lacking = [
             notice
-            for key, notice in self._copy.held.items()
-            if shared.get(key) != notice.statement
-            and may_hand_on(self._name, holder_of(notice.certificate)[0])
+            for slot, notice in self._copy.held.items()
+            if shared.get(slot) != notice.statement and may_hand_on(self._name, slot[1])
         ]
         return sorted(lacking, key=lambda notice: not isinstance(notice.statement, Offer))
 

@@ -9,7 +9,7 @@ import contextlib
 import itertools
 import logging
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 
 import msgspec
@@ -21,10 +21,22 @@ from splitledger.config.node import load_node
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
+from splitledger.identity.revocations import lists_of
 from splitledger.protocol import notices
+from splitledger.protocol.belief import Signed, belief_in
 from splitledger.protocol.entries import encode
 from splitledger.protocol.machines import Machines
-from splitledger.protocol.notices import Answer, Key, Notice, Offer, Statement, key_of, rank_of
+from splitledger.protocol.messages import Revoked
+from splitledger.protocol.notices import (
+    Answer,
+    Key,
+    LeftOut,
+    Notice,
+    Offer,
+    Statement,
+    key_of,
+    rank_of,
+)
 from splitledger.protocol.queue import Queue, Queued
 from splitledger.protocol.steps import digest, private_digest
 from splitledger.storage.files import files_in, make_folder, write_durably
@@ -32,6 +44,9 @@ from splitledger.storage.files import files_in, make_folder, write_durably
 log = logging.getLogger(__name__)
 
 _COARSE_S = 3.0
+_MOST_NOTICE_BYTES = 1 << 19  # so that every notice fits in a message, and can be handed on
+
+Slot = tuple[Key, str, int]  # with the signer's name and serial number. Each holds one notice.
 
 
 class Copy:
@@ -44,9 +59,9 @@ class Copy:
                 f"{self.kit.root} is one job's folder. Name the kit that contains this folder."
             )
         self.changed = Signal()
-        self.held: dict[Key, Notice] = {}  # in the order in which they came
+        self.held: dict[Slot, Notice] = {}  # in the order in which they came
         self.count = 0  # of those that have come, the replaced among them
-        self._numbers: dict[Key, int] = {}
+        self._numbers: dict[Slot, int] = {}
         self._files: set[str] = set()  # that have been looked at
         self._read_at_s: float | None = None  # the folder's time, when it was last read
         self._taking = asyncio.Lock()
@@ -54,6 +69,7 @@ class Copy:
         self._folder = make_folder(self.kit.queue)
         core, edge = map(Certificate.read, (own.core_authority, own.edge_authority))
         self._authorities = core.der, edge.der
+        self._lists = lists_of(own)
         self.queue = self._read_queue()
         self.read_again()
 
@@ -86,37 +102,61 @@ class Copy:
 
     def runs_on(self, job: Queued, server: str) -> bool:
         """A server of the first job may be started before it is added."""
-        return job.plan is None or server in job.roster or self.is_deserted(job)
+        is_open = job.plan is None or job.may_have_grown or self.is_deserted(job)
+        return is_open or server in job.roster
 
-    def since(self, count: int) -> list[Notice]:
-        return [notice for key, notice in self.held.items() if self._numbers[key] > count]
+    @property
+    def revoked(self) -> tuple[int, int]:
+        """How many certificates of each authority it knows to be revoked."""
+        return len(self._lists[0].serials), len(self._lists[1].serials)
+
+    def since(self, count: int) -> list[tuple[int, Notice]]:
+        """Each with the count at its coming."""
+        numbered = ((self._numbers[slot], notice) for slot, notice in self.held.items())
+        return [each for each in numbered if each[0] > count]
 
     def author_of(self, notice: Notice) -> str | None:
         return notices.author_of(notice, self._authorities)
 
-    def key_of(self, notice: Notice) -> Key:
+    def slot_of(self, notice: Notice) -> Slot:
         """It does not check the signature."""
-        return key_of(notice.statement, notices.holder_of(notice.certificate)[0])
+        author, _, serial = notices.holder_of(notice.certificate)
+        return key_of(notice.statement, author), author, serial
 
     def seal(self, job: Queued, says: str) -> bytes:
         """Of this hospital's answer."""
         answered = job.plan.digest if job.plan else job.run
         return private_digest(self.credentials.secret(), encode(("answer", answered, says)))
 
-    async def say(self, statement: Statement) -> Notice:
-        """Signs it, and keeps it. Others have yet to be told."""
+    async def say(
+        self, statement: Statement, is_due: Callable[[], bool] = lambda: True
+    ) -> Notice | None:
+        """Signs it and keeps it, if it `is_due` at that moment. Others have yet to be told."""
         own = Certificate.read(self.credentials.certificate)
         notice = notices.signed(statement, own.der, read_key(self.credentials.key_of(own)))
-        await self.take([notice])
+        if not readable([content := encode(notice)]) or len(content) > _MOST_NOTICE_BYTES:
+            raise BadInputError(f"No node could read this notice: {statement!r:.200}")
+        async with self._taking:
+            if not is_due():
+                return None
+            await self._take([notice])
         return notice
 
     async def take(self, told: list[Notice]) -> None:
         """A notice is on the disk before this node acts on it, or tells of it."""
         async with self._taking:  # or what every server tells would be written for each
-            for alike in _offers_first(told):
-                if news := list(filter(self._is_news, alike)):
-                    await asyncio.to_thread(self._write, news)
-                    self._adopt(news)
+            await self._take(told)
+
+    async def _take(self, told: list[Notice]) -> None:
+        for alike in _offers_first(told):
+            if news := list(filter(self._is_news, alike)):
+                await asyncio.to_thread(self._write, news)
+                self._adopt(news)
+
+    def take_lists(self, lists: Revoked) -> None:
+        """It goes by them at once, whether or not they can be written."""
+        if self._lists[0].take(lists.core) | self._lists[1].take(lists.edge):
+            self._read_anew()
 
     async def until_taken(self) -> None:
         """While notices are being taken, the queue may show an offer without its answers."""
@@ -124,7 +164,9 @@ class Copy:
             pass
 
     def read_again(self) -> None:
-        """Takes up what another process has put in the folder."""
+        """Takes up what another process has put in the folder, or in the revocation lists."""
+        if self._lists[0].read_again() | self._lists[1].read_again():
+            self._read_anew()
         found, looked_at = [], []
         # A folder's time is coarse, so it proves nothing while it is recent.
         changed_s = make_folder(self._folder).stat().st_mtime
@@ -133,8 +175,8 @@ class Copy:
         is_settled = abs(time.time() - changed_s) > _COARSE_S
         for path in files_in(self._folder, "*.notice"):
             if path.name not in self._files:
-                with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, ValueError):
-                    found.append(msgspec.msgpack.decode(path.read_bytes(), type=Notice))
+                with contextlib.suppress(FileNotFoundError):
+                    found += readable([path.read_bytes()])
                 looked_at.append(path.name)
         for alike in _offers_first(found):
             self._adopt(list(filter(self._is_news, alike)))
@@ -145,8 +187,10 @@ class Copy:
         statement = notice.statement
         if not (author := self.author_of(notice)):
             return False
-        held = self.held.get(key_of(statement, author))
+        held = self.held.get(self.slot_of(notice))
         if held and rank_of(held.statement) >= rank_of(statement):
+            return False
+        if len(encode(notice)) > _MOST_NOTICE_BYTES:
             return False
         job = self.queue.by_run.get(statement.run)
         if isinstance(statement, Offer):
@@ -155,6 +199,8 @@ class Copy:
             if not (is_sealed := statement.seal == self.seal(job, statement.says)):
                 log.warning("ignores an answer in its name to %s, which it never gave", job.name)
             return is_sealed
+        if job and isinstance(statement, LeftOut):
+            return statement.site in job.job.hospitals
         return job is not None
 
     def _is_sound(self, offer: Offer) -> bool:
@@ -173,26 +219,52 @@ class Copy:
 
     def _adopt(self, news: list[Notice]) -> None:
         for notice in news:
-            pair = [notice, *filter(None, [self.held.get(key := self.key_of(notice))])]
+            pair = [notice, *filter(None, [self.held.get(slot := self.slot_of(notice))])]
             later, *earlier = sorted(pair, key=lambda each: rank_of(each.statement), reverse=True)
-            self.held.pop(key, None)
-            self.count += 1
-            self.held[key], self._numbers[key] = later, self.count
+            self._put_last(slot, later)
+            if earlier and isinstance(later.statement, Offer):
+                self._put_behind(later.statement)
             self._files.add(self._path(notice).name)
             for replaced in itertools.filterfalse(later.__eq__, earlier):
                 self._files.discard(self._path(replaced).name)
                 with contextlib.suppress(OSError):
                     self._path(replaced).unlink()
         if news:
-            self.queue = self._read_queue()
-            self.changed.notify()
+            self._read_anew()
+
+    def _put_last(self, slot: Slot, notice: Notice) -> None:
+        self.held.pop(slot, None)
+        self.count += 1
+        self.held[slot], self._numbers[slot] = notice, self.count
+
+    def _put_behind(self, offer: Offer) -> None:
+        """A node that is told the queue page by page must hear of a job before all else of it."""
+        for slot, notice in [*self.held.items()]:
+            if notice.statement.run == offer.run and not isinstance(notice.statement, Offer):
+                self._put_last(slot, notice)
+
+    def _read_anew(self) -> None:
+        self.queue = self._read_queue()
+        self.changed.notify()
 
     def _read_queue(self) -> Queue:
-        said = {key: notice.statement for key, notice in self.held.items()}
-        return Queue(self.config.run, self._first_job, said)
+        said = (Signed(*slot[1:], notice.statement) for slot, notice in self.held.items())
+        belief = belief_in(said, *(each.serials for each in self._lists))
+        return Queue(self.config.run, self._first_job, *belief)
 
     def _path(self, notice: Notice) -> Path:
         return self._folder / f"{digest(encode(notice)).hex()}.notice"
+
+
+def readable(encoded: Iterable[bytes | msgspec.Raw]) -> list[Notice]:
+    """One that cannot be read is merely missing, and hides no other."""
+    found = []
+    for content in encoded:
+        with contextlib.suppress(msgspec.DecodeError, ValueError, RecursionError):
+            notice = msgspec.msgpack.decode(content, type=Notice)
+            notices.holder_of(notice.certificate)
+            found.append(notice)
+    return found
 
 
 def _offers_first(told: list[Notice]) -> tuple[list[Notice], list[Notice]]:

@@ -9,6 +9,8 @@ import secrets
 import tempfile
 from pathlib import Path
 
+import msgspec
+
 from splitledger.concurrency import Waits, now_s
 from splitledger.config.node import role_of
 from splitledger.config.timing import DISK_TRIED_S, QUEUE_HOLD_S, QUEUE_LOOK_S
@@ -33,6 +35,8 @@ from splitledger.protocol.ports import Channel, DeclinedError
 from splitledger.storage.files import make_folder
 
 log = logging.getLogger(__name__)
+
+_PAGE_BYTES = 1 << 22
 
 
 class Desk:
@@ -91,10 +95,12 @@ class Desk:
         copy = self._copy
         heard = asked.heard if asked.process == self._process else 0
         await copy.changed.until(lambda: copy.count > heard, QUEUE_HOLD_S if asked.may_wait else 0)
-        told = encode(copy.since(heard))
+        told, count = _page(copy, heard)
         words = "free space on its disk" if self._is_full else self.waits.describe(at_once=True)
         waiting = words[:MAX_WAITING_CHARACTERS]
-        news = QueueNews(self._process, copy.count, self.saved, len(told), waiting)
+        news = QueueNews(
+            self._process, count, self.saved, len(told), waiting, copy.revoked, count < copy.count
+        )
         await channel.send(news, told)
 
     async def _take(self, channel: Channel, told: Notice | SiteNotice) -> None:
@@ -109,7 +115,7 @@ class Desk:
             )
             raise DeclinedError("forbidden")
         await self._copy.take([notice])
-        if self._copy.key_of(notice) not in self._copy.held:
+        if self._copy.slot_of(notice) not in self._copy.held:
             raise DeclinedError("not-found")
         await channel.send(Done())
 
@@ -128,3 +134,13 @@ class Desk:
             await code.send(channel, job.plan, folder)
         else:
             raise DeclinedError("not-found")
+
+
+def _page(copy: Copy, heard: int) -> tuple[bytes, int]:
+    """The next notices, and the count that they reach. A thief may have made any number of them."""
+    page, size_bytes = list[msgspec.Raw](), 0
+    for count, notice in copy.since(heard):
+        page.append(msgspec.Raw(content := encode(notice)))
+        if (size_bytes := size_bytes + len(content)) > _PAGE_BYTES:
+            return encode(page), count
+    return encode(page), copy.count

@@ -58,6 +58,7 @@ class Duty(NamedTuple):
     servers: tuple[str, ...] = ()  # that share a closed job's replicas
     without: tuple[str, ...] = ()  # those that are absent, for whose replicas it must make up
     leaving: tuple[str, ...] = ()  # and those that still answer, but are about to go
+    closed_at: int = 0  # the position up to which it waits for a closed job's log
 
 
 class Node:
@@ -152,9 +153,7 @@ class Node:
             if duty not in self._children:
                 self._children[duty] = asyncio.create_task(self._do(duty))
         for job in jobs:  # whose child, if it had one, is gone by now
-            if not job.is_removed:
-                self._emptied.discard(job.run)
-            elif self._role != "hospital" and job.run not in self._emptied:
+            if job.is_deleted and self._role != "hospital" and job.run not in self._emptied:
                 await asyncio.to_thread(keeping.delete, self._state_of(job), job.run)
                 await asyncio.to_thread(backups.delete_at_server, self._copy, job)
                 self._emptied.add(job.run)
@@ -300,7 +299,7 @@ class Party(Node):
             return False
         if self._role == "hospital":
             return earlier not in self._kept() or self._is_failing(run)
-        return earlier.removal is not None  # as a server can also fetch the trunk from the others
+        return earlier.is_removed  # as a server can also fetch the trunk from the others
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         return [*super()._chores(), self._fetch_code, self._scrub]

@@ -43,6 +43,7 @@ async def installation_of(folder: RunFolder) -> Copy | None:
 
 
 async def retire(copy: Copy, server: str) -> None:
+    commands.authorities_of(copy)
     async with commands.up_to_date(copy) as contacts:
         _require_known(copy, server)
 
@@ -61,6 +62,7 @@ async def retire(copy: Copy, server: str) -> None:
 
 async def drain(copy: Copy, server: str, wait_s: float, has_begun: Callable[[], None]) -> None:
     """Returns once no job needs the server."""
+    commands.authorities_of(copy)
     async with commands.up_to_date(copy) as contacts:
         _require_known(copy, server)
         _require_spared(copy, contacts, server)

@@ -15,6 +15,8 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Literal
 
+from msgspec.structs import replace
+
 from splitledger.concurrency import now_s
 from splitledger.config.node import role_of
 from splitledger.config.timing import (
@@ -33,8 +35,9 @@ from splitledger.installation.copy import Copy
 from splitledger.installation.desk import Desk
 from splitledger.installation.duties import Duty, LostStartError, Member, Party
 from splitledger.installation.folders import folder_of, is_mirrored, lay_out, policy_of
-from splitledger.installation.steward import keep_jobs_going, tell_how_far
+from splitledger.installation.steward import check_the_end, keep_jobs_going, tell_how_far
 from splitledger.installation.wishes import Wishes
+from splitledger.protocol.machines import Machines
 from splitledger.protocol.notices import MOST_WORDS, Enrolled, ServerReport, SiteReport
 from splitledger.protocol.queue import Queued
 from splitledger.storage.files import exclusive
@@ -96,7 +99,9 @@ class _Site(Party):
     def _duties(self) -> list[Duty]:
         running = filter(self._takes_part_in, filter(None, [self._copy.queue.running]))
         undone = (job for job in running if not job.site_is(self._name, "done"))
-        return [Duty(job.run, job.attempt) for job in [*undone, *self._to_refill()]]
+        # A process that refills a job must never pass for one that trains, if the job goes on.
+        refills = (Duty(job.run, job.attempt, is_closed=True) for job in self._to_refill())
+        return [*(Duty(job.run, job.attempt) for job in undone), *refills]
 
     async def _prepare(self, duty: Duty) -> str:
         """The site's copy of the queue may have lacked its withdrawal, or its other approvals."""
@@ -136,6 +141,7 @@ class _Site(Party):
             await self._contacts.say(SiteReport(job.run, job.attempt, turn, says))
 
     async def _finish(self, duty: Duty, is_retired: bool) -> None:
+        was_refill, duty = duty.is_closed, Duty(duty.run, duty.attempt)
         if is_retired:
             self._given_up.add(duty)
             return
@@ -146,7 +152,8 @@ class _Site(Party):
                 break
             await asyncio.sleep(10 * LOOK_S)
         await self._note_whole(duty)
-        await self._say(duty, "done")
+        if not was_refill:
+            await self._say(duty, "done")
 
     async def _check_mirrors(self) -> None:
         """Only a job's own process writes its mirror, so it is started if that lacks anything."""
@@ -200,6 +207,7 @@ class _Server(Party):
         self._wishes, self._waits = Wishes(), desk.waits
         self._ends: dict[str, LogEnd] = {}  # of this server's log of each closed job
         self._was_whole: dict[str, bool] = {}  # as each closed job's last process was told
+        self._ends_checked: dict[str, object] = {}  # how each job stood then
 
     def inbox_of(self, label: str) -> str:
         return f"{self._inboxes}{label}"
@@ -214,14 +222,39 @@ class _Server(Party):
         return True
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
-        return [*super()._chores(), self._keep_jobs_going, self._desk.try_the_disk, self._enrol]
+        own = self._keep_jobs_going, self._desk.try_the_disk, self._enrol, self._check_ends
+        return [*super()._chores(), *own, self._settle_removals]
 
     async def _enrol(self) -> None:
         """The nodes that were provisioned before this server learn of it from the queue."""
         config, queue = self._copy.config, self._copy.queue
-        is_known = self._name in (*queue.by_run[config.run].job.servers, *queue.enrolled)
+        is_known = self._name in (*queue.by_run[config.run].job.servers, *queue.surely_enrolled)
         if not is_known and (address := config.servers.get(self._name)):
             await self._contacts.say(Enrolled(config.run, address))
+
+    async def _settle_removals(self) -> None:
+        """Makes a removal final once no server can begin a job that would take it back."""
+        for job in self._copy.queue.jobs:
+            if job.removal and job.is_removed and not job.is_deleted:
+                if unaware := ", ".join(self._contacts.unaware_of(job.removal)):
+                    words = f"keeps job {job.name} until {unaware} has heard that it is removed"
+                    self._tell(f"removal of {job.run}", words)
+                else:
+                    await self._contacts.say(replace(job.removal, is_final=True))
+                    return  # as the queue may have changed meanwhile
+
+    async def _check_ends(self) -> None:
+        """Each is checked at once, and again when this server has all the log that there is."""
+        await asyncio.sleep(LOOK_S)
+        for job in (e for e in self._kept() if e.doubted_ends and not self._is_failing(e.run)):
+            # A finished job's log is on two machines, and those may be the ones that are away.
+            away = Machines.at(self._copy.servers).count(self._contacts.absent)
+            is_whole = self._is_whole(self._keeping(job)) and away < 2
+            standing = job.doubted_ends, job.last_denied, is_whole
+            if self._ends_checked.get(job.run) != standing:
+                self._wishes.note(self._name, job.run)
+                if await check_the_end(self._copy, self._contacts, job, is_whole):
+                    self._ends_checked[job.run] = standing
 
     async def _keep_jobs_going(self) -> None:
         await keep_jobs_going(self._copy, self._contacts, self._desk)
@@ -240,9 +273,8 @@ class _Server(Party):
         """The job is checked again whenever a server tells of more log, or comes, or goes."""
         reached = job.reached.generation, job.reached.position
         servers, leaving = sorted(self._copy.servers), sorted(self._copy.queue.leaving)
-        return Duty(
-            job.run, job.attempt, True, reached, (*servers,), self._contacts.absent, (*leaving,)
-        )
+        among = (*servers,), self._contacts.absent, (*leaving,)
+        return Duty(job.run, job.attempt, True, reached, *among, job.closed_at)
 
     def _wants_code_of(self, job: Queued) -> bool:
         return not job.is_removed and self._name not in self._copy.queue.gone
@@ -304,8 +336,7 @@ class _Server(Party):
 
     def _arguments(self, duty: Duty) -> list[object]:
         job = self._job(duty)
-        final_position = job.ended.final_position if job.ended else 0
-        ends = "--closed-at", final_position, "--reached", job.reached.position
+        ends = "--closed-at", duty.closed_at, "--reached", job.reached.position
         closing = ends if duty.is_closed else ()
         without = [f"--without={server}" for server in duty.without]
         among = [f"--among={server}={self._copy.enrolled[server]}" for server in duty.servers]

@@ -37,11 +37,39 @@ async def keep_jobs_going(copy: Copy, contacts: Contacts, desk: Desk) -> None:
         queue = copy.queue
         ready = (job for job in queue.ready if code.is_here(job.plan, folder_of(copy, job).code))
         if contacts.has_heard_another and (job := next(ready, None)):
-            await contacts.say(Began(job.run, job.attempt, queue.next_place))
+            await _begin(copy, contacts, job)
         elif job := queue.running:
             await _see_out(copy, contacts, job, desk)
         else:
             await asyncio.sleep(QUEUE_LOOK_S)
+
+
+async def _begin(copy: Copy, contacts: Contacts, job: Queued) -> None:
+    """Not if a removal is being stored, as the others may delete on this server's word."""
+    began = Began(job.run, job.attempt, copy.queue.next_place)
+    await contacts.say(began, lambda: not copy.queue.by_run[job.run].is_over)
+    if not copy.queue.running:  # a thief may have used up the places, until it is revoked
+        await asyncio.sleep(QUEUE_LOOK_S)
+
+
+async def check_the_end(copy: Copy, contacts: Contacts, job: Queued, is_whole: bool) -> bool:
+    """Says what the log shows of a job that a revoked key has ended. False if that is not known.
+
+    Only a server that `is_whole` has asked the others for more log, and may deny the end.
+    """
+    with _asking(lay_out(copy, job)) as operator:
+        status = await operator.inspect(copy.config.name)
+    if not (status and status.closed and status.durable == status.position):
+        return False
+    if status.finished:
+        claimed = max(each.final_position for each in job.doubted_ends)  # was on two machines
+        failures = (each.failure for each in job.doubted_ends)
+        failure = CANCELLED if status.stopped and (job.is_cancelled or any(failures)) else ""
+        end = min(claimed or status.position, status.position)
+        await contacts.say(_ended(job, status, failure, end))
+    elif is_whole and job.unchecked_ends:
+        await contacts.say(job.denial)
+    return True
 
 
 async def tell_how_far(copy: Copy, contacts: Contacts, job: Queued, end: LogEnd) -> None:
@@ -90,6 +118,7 @@ async def _see_out(copy: Copy, contacts: Contacts, job: Queued, desk: Desk) -> N
                 await tell_of_servers(watch.now)
             else:
                 desk.saved.pop(job.run, None)
+            start = min(start, known.position)  # if that was a revoked key's word
             has_doubled = end.position - start > 2 * (known.position - start)
             if has_doubled or end.generation > known.generation:
                 await tell_how_far(copy, contacts, job, end)

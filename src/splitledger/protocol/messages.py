@@ -395,6 +395,8 @@ class QueueNews(Tagged, frozen=True):
     saved: dict[RunId, Number]  # steps, of the jobs whose logs this server has counted
     size_bytes: Annotated[int, msgspec.Meta(ge=0, le=1 << 28)]
     waiting: Waiting  # its `serve`
+    revoked: tuple[Number, Number] = (0, 0)  # certificates, on its core and its edge list
+    has_more: bool = False  # than fit in one answer
 
 
 class FetchCode(Tagged, frozen=True):

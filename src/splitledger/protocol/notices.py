@@ -3,13 +3,13 @@
 The queue of jobs is a set of signed *notices*, of which every node keeps a copy. Two notices with
 the same `key` are about the same thing, and the one of higher `rank` replaces the other. So copies
 can be merged in any order, a copy that is old or empty does no harm, and nothing needs a vote.
-`queue.py` reads the set.
+`belief.py` says what becomes of a revoked certificate's notices, and `queue.py` reads the set.
 
 An *attempt* is the number of a job's latest offer. To try a failed job again is to offer it again.
 """
 
 import functools
-from typing import Annotated, Literal
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 from blake3 import blake3
@@ -18,6 +18,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import NameOID
+from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.node import Address, role_of
@@ -34,8 +35,11 @@ Words = Annotated[str, msgspec.Meta(max_length=MOST_WORDS)]
 FullDigest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 Certificate = Annotated[bytes, msgspec.Meta(max_length=1024)]
 Proof = Annotated[bytes, msgspec.Meta(max_length=139)]
+Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]  # far above any ceiling in `belief.py`
 
-_NOTICING = b"splitledger: notice "
+_NOTICING, _WARRANTING = b"splitledger: notice ", b"splitledger: warrant "
+_SIGNING = ec.ECDSA(hashes.SHA256(), deterministic_signing=True)
+_CHECKING = ec.ECDSA(hashes.SHA256())
 
 
 class CodeFile(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -81,7 +85,7 @@ class Plan(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
 
 class Offer(Tagged, frozen=True):
     run: RunId
-    attempt: Number  # higher than that of any job that the operator knew of
+    attempt: Count  # higher than that of any job that the operator knew of
     plan: Plan | None  # every kit has the job that was provisioned
 
 
@@ -92,15 +96,20 @@ class LeftOut(Tagged, frozen=True):
 
 class Cancelled(Tagged, frozen=True):
     run: RunId
-    attempt: Number
+    attempt: Count
     was_waiting: bool = False  # as the operator saw it. If so, no `Began` of that attempt counts.
+
+
+# These two cannot be taken back, so no stolen key may say them. The edge authority signs a warrant.
 
 
 class Removed(Tagged, frozen=True):
     """The servers and members are to delete all that they have of a job, unless it is needed."""
 
     run: RunId
-    attempt: Number
+    attempt: Count
+    warrant: Proof = b""
+    is_final: bool = False  # as a server says it again, once all servers have it. Then they delete.
 
 
 class Dismissed(Tagged, frozen=True):
@@ -109,6 +118,10 @@ class Dismissed(Tagged, frozen=True):
     run: RunId
     server: ServerName
     has_left: bool  # until then it still answers, so that the others can copy what it holds
+    warrant: Proof = b""
+
+
+Warranted = Removed | Dismissed
 
 
 # What a site says. It crosses the boundary, so there is no place in it for a text.
@@ -124,8 +137,8 @@ class Answer(Tagged, frozen=True):
 
 class SiteReport(Tagged, frozen=True):
     run: RunId
-    attempt: Number
-    turn: Number
+    attempt: Count
+    turn: Count
     says: Literal["running", "failing", "done"]
 
 
@@ -148,14 +161,14 @@ class Grown(Tagged, frozen=True):
 
 class Began(Tagged, frozen=True):
     run: RunId
-    attempt: Number
-    place: Number  # after every job that the server knew to have begun
+    attempt: Count
+    place: Count  # after every job that the server knew to have begun
 
 
 class ServerReport(Tagged, frozen=True):
     run: RunId
-    attempt: Number
-    turn: Number
+    attempt: Count
+    turn: Count
     error: Words  # with which the job's process keeps ending, if it does
 
 
@@ -171,11 +184,19 @@ class Reached(Tagged, frozen=True):
 
 class Ended(Tagged, frozen=True):
     run: RunId
-    attempt: Number
+    attempt: Count
     failure: Words  # empty if the job has finished
     hospitals: tuple[str, ...]
     final_position: Number = 0  # with a final snapshot: two machines have the log so far
     known: tuple[str, ...] = ()  # with a final snapshot: every site in its log, retired or not
+
+
+class Denied(Tagged, frozen=True):
+    """Revoked keys have said that the job is finished, but its log is not. So it goes on."""
+
+    run: RunId
+    turn: Count
+    ends: tuple[Digest, ...]  # of each such `Ended`
 
 
 Statement = (
@@ -192,12 +213,13 @@ Statement = (
     | ServerReport
     | Reached
     | Ended
+    | Denied
 )
 
 _MAY_SAY: dict[str, tuple[type[Statement], ...]] = {
     "operator": (Offer, LeftOut, Cancelled, Removed, Dismissed),
     "hospital": (Answer, SiteReport),
-    "trunk": (Enrolled, Grown, Began, ServerReport, Reached, Ended),
+    "trunk": (Enrolled, Grown, Began, ServerReport, Reached, Ended, Denied),
 }
 
 
@@ -216,8 +238,16 @@ class SiteNotice(Tagged, frozen=True):
 
 
 def signed(statement: Statement, certificate: bytes, key: ec.EllipticCurvePrivateKey) -> Notice:
-    scheme = ec.ECDSA(hashes.SHA256(), deterministic_signing=True)
-    return Notice(statement, certificate, key.sign(_NOTICING + encode(statement), scheme))
+    return Notice(statement, certificate, key.sign(_NOTICING + encode(statement), _SIGNING))
+
+
+def warranted(statement: Warranted, authority: ec.EllipticCurvePrivateKey) -> Warranted:
+    return replace(statement, warrant=authority.sign(_to_warrant(statement), _SIGNING))
+
+
+def _to_warrant(statement: Warranted) -> bytes:
+    ordered = replace(statement, is_final=False) if isinstance(statement, Removed) else statement
+    return _WARRANTING + encode(replace(ordered, warrant=b""))
 
 
 def author_of(notice: Notice | SiteNotice, authorities: tuple[bytes, bytes] | None) -> str | None:
@@ -225,23 +255,33 @@ def author_of(notice: Notice | SiteNotice, authorities: tuple[bytes, bytes] | No
 
     Without them, it only checks the form. A notice outlasts its certificate's expiry or renewal.
     """
+    statement = notice.statement
     try:
-        author, key = holder_of(notice.certificate, authorities)
-        key.verify(notice.proof, _NOTICING + encode(notice.statement), ec.ECDSA(hashes.SHA256()))
+        author, key, _ = holder_of(notice.certificate, authorities)
+        key.verify(notice.proof, _NOTICING + encode(statement), _CHECKING)
+        if authorities and isinstance(statement, Warranted):
+            edge = holder_of(authorities[1]).key
+            edge.verify(statement.warrant, _to_warrant(statement), _CHECKING)
     except (ValueError, InvalidSignature):
         return None
-    return author if isinstance(notice.statement, _MAY_SAY.get(role_of(author), ())) else None
+    if isinstance(statement, Removed) and statement.is_final:
+        return author if role_of(author) == "trunk" else None
+    return author if isinstance(statement, _MAY_SAY.get(role_of(author), ())) else None
+
+
+class Holder(NamedTuple):
+    name: str
+    key: ec.EllipticCurvePublicKey
+    serial: int
 
 
 @functools.lru_cache(maxsize=2048)
-def holder_of(
-    content: bytes, authorities: tuple[bytes, bytes] | None = None
-) -> tuple[str, ec.EllipticCurvePublicKey]:
-    """The name and the key in a certificate. A few certificates sign all the notices."""
+def holder_of(content: bytes, authorities: tuple[bytes, bytes] | None = None) -> Holder:
+    """What a certificate says. A few certificates sign all the notices."""
     try:
         certificate = x509.load_der_x509_certificate(content)
         [name] = certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
-        holder, key = str(name.value), certificate.public_key()
+        holder, key, serial = str(name.value), certificate.public_key(), certificate.serial_number
         if authorities:
             issuer = authorities[0 if role_of(holder) == "trunk" else 1]
             certificate.verify_directly_issued_by(x509.load_der_x509_certificate(issuer))
@@ -251,7 +291,7 @@ def holder_of(
         raise ValueError(f"not a certificate of this alliance: {error!r}") from None
     if not isinstance(key, ec.EllipticCurvePublicKey):
         raise ValueError("not an elliptic-curve key")
-    return holder, key
+    return Holder(holder, key, serial)
 
 
 Key = tuple[str, str, str]  # the run, the kind of statement, and whom it is about
@@ -269,8 +309,10 @@ def rank_of(statement: Statement) -> tuple[tuple[int, ...], bytes]:
     """The statement's bytes break a tie in the same way at every node."""
     rank: tuple[int, ...]
     match statement:
-        case Offer() | Removed():
+        case Offer():
             rank = (statement.attempt,)
+        case Removed():
+            rank = statement.is_final, statement.attempt
         case Cancelled():
             rank = statement.attempt, statement.was_waiting
         case SiteReport() | ServerReport():
@@ -281,6 +323,8 @@ def rank_of(statement: Statement) -> tuple[tuple[int, ...], bytes]:
             rank = not statement.failure, statement.final_position, statement.attempt
         case Reached():
             rank = statement.generation, statement.position
+        case Denied():
+            rank = (statement.turn,)
         case Dismissed():
             rank = (statement.has_left,)
         case Grown():

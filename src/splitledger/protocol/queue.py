@@ -7,17 +7,27 @@ time: each job has its own folders, log and keys, and the one that gives way sim
 
 What must be agreed for good is decided in the job's own log: a job is planned for all the sites
 that it was offered to, and the log retires those that stay away.
+
+What a revoked certificate has signed is *doubted* (see `belief.py`). It still says that a job
+exists, has begun or is over, so that nothing vanishes or runs again. But no node waits for a
+position that it names, and it gives way to whatever a certificate in force says.
 """
 
-from collections.abc import Mapping
+import collections
+import itertools
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Literal
 
+from msgspec.structs import replace
+
 from splitledger.config.job import Job
+from splitledger.protocol.entries import encode
 from splitledger.protocol.notices import (
     Answer,
     Began,
     Cancelled,
+    Denied,
     Dismissed,
     Ended,
     Enrolled,
@@ -31,7 +41,9 @@ from splitledger.protocol.notices import (
     ServerReport,
     SiteReport,
     Statement,
+    rank_of,
 )
+from splitledger.protocol.steps import digest
 
 FIRST = "first"  # the name of the job that was provisioned
 CANCELLED = "the operator has cancelled it"
@@ -67,6 +79,10 @@ class Queued:
     last_begun: Began | None = None
     last_reached: Reached | None = None
     last_ended: Ended | None = None
+    # And these come of doubted notices.
+    may_have_grown: bool = False
+    doubted_ends: list[Ended] = field(default_factory=list)  # that say that it is finished
+    last_denied: Denied | None = None
 
     @property
     def name(self) -> str:
@@ -96,6 +112,27 @@ class Queued:
         """A final snapshot ends the job for every attempt."""
         last = self.last_ended
         return last if last and (last.attempt == self.attempt or last.final_position) else None
+
+    @property
+    def is_deleted(self) -> bool:
+        """Some node may have deleted it, so nothing takes the removal back."""
+        return self.removal is not None and self.removal.is_final
+
+    @property
+    def closed_at(self) -> int:
+        """The position up to which a server waits for the log of the closed job."""
+        return self.ended.final_position if self.ended and not self.doubted_ends else 0
+
+    @property
+    def unchecked_ends(self) -> list[Ended]:
+        denied = self.last_denied.ends if self.last_denied else ()
+        return [each for each in self.doubted_ends if digest(encode(each)) not in denied]
+
+    @property
+    def denial(self) -> Denied:
+        """What a server says if the log shows that the job is not finished."""
+        turn = self.last_denied.turn + 1 if self.last_denied else 0
+        return Denied(self.run, turn, tuple(digest(encode(each)) for each in self.doubted_ends))
 
     @property
     def roster(self) -> list[str]:
@@ -177,6 +214,8 @@ class Queued:
                 self.last_reached = statement
             case Ended():
                 self.last_ended = statement
+            case Denied():
+                self.last_denied = statement
             case Cancelled() if statement.attempt == self.attempt:
                 self.is_cancelled, self.is_withdrawn = True, statement.was_waiting
             case SiteReport() if statement.attempt == self.attempt:
@@ -184,22 +223,71 @@ class Queued:
             case ServerReport() if statement.attempt == self.attempt:
                 self.servers[about] = statement
 
+    def _note_doubted(self, doubted: list[tuple[str, Statement]]) -> None:
+        """After all the others. A report counts for nothing, as its node makes it again."""
+        for about, statement in doubted:
+            match statement:
+                case Answer():
+                    self._note(about, statement)
+                case Began():
+                    begun = replace(statement, attempt=min(statement.attempt, self.attempt))
+                    self.last_begun = max(self.last_begun or begun, begun, key=rank_of)
+                case Cancelled() if statement.attempt == self.attempt and not self.is_cancelled:
+                    self.is_cancelled = self.is_withdrawn = True  # which stops no log for good
+                case Grown():
+                    self.may_have_grown = True
+                case Reached() if not self.last_reached:  # no member may begin its ledger afresh
+                    self.last_reached = replace(statement, generation=0, position=1, saved=0)
+        left_out = {about for about, statement in doubted if isinstance(statement, LeftOut)}
+        if not left_out.issuperset(self.job.hospitals):  # which `leave-out` refuses
+            self.left_out |= left_out
+        if not self.has_final_snapshot:
+            self._note_doubted_ends([each for _, each in doubted if isinstance(each, Ended)])
+
+    def _note_doubted_ends(self, ends: list[Ended]) -> None:
+        """A finished job stays so until a server has read its log, and denies that."""
+        self.doubted_ends = [each for each in ends if each.final_position or not each.failure]
+        others = (each for each in ends if each not in self.doubted_ends)
+        if self.unchecked_ends:
+            self.last_ended = replace(max(self.unchecked_ends, key=rank_of), attempt=self.attempt)
+            self.last_begun = self.last_begun or Began(self.run, 0, 0)  # so that servers keep it
+        elif not self.ended:
+            self.last_ended = next(
+                (e for e in others if e.attempt == self.attempt), self.last_ended
+            )
+
 
 class Queue:
-    def __init__(self, first_run: str, first_job: Job, said: Mapping[Key, Statement]) -> None:
+    def __init__(
+        self,
+        first_run: str,
+        first_job: Job,
+        said: Mapping[Key, Statement],
+        doubted: Iterable[tuple[Key, Statement]] = (),
+    ) -> None:
+        doubted = sorted(doubted, key=lambda each: (each[0], rank_of(each[1])), reverse=True)
+        both = [*doubted, *said.items()]
         jobs = {first_run: Queued(first_run, first_job)}
-        for offer in (each for each in said.values() if isinstance(each, Offer)):
+        offers = (each for _, each in both if isinstance(each, Offer))
+        for offer in sorted(offers, key=lambda each: each.attempt):
             job = offer.plan.job if offer.plan else first_job
             jobs[offer.run] = Queued(offer.run, job, offer.plan, offer.attempt)
         jobs[first_run].last_begun = Began(first_run, attempt=0, place=0)
         for (run, _, about), statement in said.items():
             jobs[run]._note(about, statement)
+        doubted_of = collections.defaultdict[str, list[tuple[str, Statement]]](list)
+        for (run, _, about), statement in doubted:
+            doubted_of[run].append((about, statement))
+        for each in jobs.values():
+            each._note_doubted(doubted_of[each.run])
+        self._foretold = {getattr(statement, "attempt", 0) for _, statement in doubted}
         self.jobs = sorted(jobs.values(), key=lambda each: (each.attempt, each.run))
         self.by_run = jobs
-        self.enrolled = {key[2]: it.address for key, it in said.items() if isinstance(it, Enrolled)}
-        self.planned = {
-            name: at for job in self.jobs if job.plan for name, at in job.plan.servers.items()
-        }
+        self.enrolled = {key[2]: it.address for key, it in both if isinstance(it, Enrolled)}
+        self.surely_enrolled = {key[2] for key, it in said.items() if isinstance(it, Enrolled)}
+        offered = {each.run for each in said.values() if isinstance(each, Offer)}
+        plans = (job.plan for job in self.jobs if job.plan and job.run in offered)
+        self.planned = {name: at for plan in plans for name, at in plan.servers.items()}
         dismissed = [each for each in said.values() if isinstance(each, Dismissed)]
         self.gone = {each.server for each in dismissed if each.has_left}
         self.leaving = {each.server for each in dismissed} - self.gone
@@ -212,15 +300,18 @@ class Queue:
     def _settle_removals(self) -> None:
         """A removal may cross a `retry`, or the offer of a job that starts from the removed one.
 
-        Nothing that is deleted comes back, so the removal wins unless that other job has begun.
+        The removal wins unless that other job has begun. A server that has the removal begins
+        neither. So once every server has it, the removal is made final, and only then carried out.
         """
         for job in self.jobs:
             begun = job.last_begun.attempt if job.last_begun else 0
-            job.is_removed = job.removal is not None and job.removal.attempt >= begun
+            is_in_time = job.removal is not None and job.removal.attempt >= begun
+            job.is_removed = is_in_time or job.is_deleted
         while needed := [
             job
             for job in self.jobs
-            if job.is_removed and any(heir.has_begun for heir in self.heirs_of(job))
+            if job.is_removed and not job.is_deleted
+            if any(heir.has_begun for heir in self.heirs_of(job))
         ]:
             needed[0].is_removed = False
         for removed in (job for job in self.jobs if job.is_removed):
@@ -246,7 +337,9 @@ class Queue:
 
     @property
     def next_attempt(self) -> int:
-        return 1 + self.jobs[-1].attempt
+        """One that a revoked key has not cancelled or ended in advance."""
+        later = itertools.count(1 + self.jobs[-1].attempt)
+        return next(attempt for attempt in later if attempt not in self._foretold)
 
     @property
     def next_place(self) -> int:

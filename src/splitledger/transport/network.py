@@ -105,6 +105,11 @@ class TlsNetwork:
                 self._servers.setdefault(server, address)
                 self._idle.setdefault(server, [])
 
+    def move(self, addresses: Mapping[str, str]) -> None:
+        """Like `learn`, but these addresses replace those that it has."""
+        self.learn(addresses)
+        self._servers |= {name: at for name, at in addresses.items() if name in self._servers}
+
     @contextlib.asynccontextmanager
     async def dial(self, peer: str) -> AsyncIterator[TlsChannel]:
         if peer not in self._servers:

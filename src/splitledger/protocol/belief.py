@@ -1,0 +1,71 @@
+"""How far the queue's notices are believed, given which certificates have been revoked.
+
+Nobody can tell what a thief has signed from what the key's owner signed before. So a revoked
+certificate's notices are neither dropped nor trusted. They are *doubted*: `queue.py` reads them in
+a way that can do no lasting harm, and the servers say again what they find in the jobs' logs. What
+cannot be taken back needs the authority's own warrant, and is never doubted.
+
+A node keeps each certificate's notices apart, so a thief's replace nobody else's, and the set does
+not depend on when the node has heard of a revocation.
+
+A counter is read as at most a ceiling, which rises with every revocation. A revoked certificate
+keeps the ceiling that it last had, so there is always room above whatever it has signed.
+"""
+
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from splitledger.config.node import role_of
+from splitledger.protocol.notices import (
+    Began,
+    Denied,
+    Key,
+    Offer,
+    ServerReport,
+    SiteReport,
+    Statement,
+    Warranted,
+    key_of,
+    rank_of,
+)
+
+ROOM = 1 << 30  # by which a ceiling rises
+
+Revocations = Mapping[int, int]  # by serial number: how many the authority had revoked before it
+
+
+class Signed(NamedTuple):
+    author: str
+    serial: int  # of the certificate
+    statement: Statement
+
+
+class Belief(NamedTuple):
+    sure: dict[Key, Statement]
+    doubted: list[tuple[Key, Statement]]
+
+
+def belief_in(notices: Iterable[Signed], core: Revocations, edge: Revocations) -> Belief:
+    belief = Belief({}, [])
+    for author, serial, signed in notices:
+        revoked = core if role_of(author) == "trunk" else edge
+        statement = _capped(signed, ROOM * (1 + revoked.get(serial, len(revoked))) - 1)
+        key = key_of(statement, author)
+        if serial in revoked and not isinstance(statement, Warranted):
+            belief.doubted.append((key, statement))
+        elif (other := belief.sure.get(key)) is None or rank_of(other) < rank_of(statement):
+            belief.sure[key] = statement
+    return belief
+
+
+def _capped(statement: Statement, ceiling: int) -> Statement:
+    match statement:
+        case Offer() if statement.attempt > ceiling:
+            return replace(statement, attempt=ceiling)
+        case Began() if statement.place > ceiling:
+            return replace(statement, place=ceiling)
+        case SiteReport() | ServerReport() | Denied() if statement.turn > ceiling:
+            return replace(statement, turn=ceiling)
+    return statement

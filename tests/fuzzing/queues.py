@@ -1,0 +1,171 @@
+"""Thieves sign spoilt notices with the keys of a server, a hospital and an operator.
+
+Whatever a node then does with its copy of the queue must not fail. Once the keys are revoked, the
+finished job must be as it was, and a new job must run.
+"""
+
+import contextlib
+import random
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+from msgspec import inspect
+from msgspec.structs import replace
+
+from splitledger.config.files import write_toml
+from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.config.job import Job
+from splitledger.config.node import NodeConfig
+from splitledger.console.terminal import jobs as shown
+from splitledger.errors import BadInputError
+from splitledger.identity.authorities import Authorities
+from splitledger.identity.certificates import Certificate
+from splitledger.identity.credentials import read_key
+from splitledger.installation import code, consent
+from splitledger.installation.copy import Copy, readable
+from splitledger.installation.folders import lay_out
+from splitledger.protocol import notices as said
+from splitledger.protocol.entries import encode
+from splitledger.protocol.notices import Notice, Plan, Statement
+from splitledger.protocol.queue import Queued
+from splitledger.protocol.steps import Blob
+from tests.fuzzing.mutation import Mutator
+
+_SITE, _SERVERS = "hospital-0", {f"trunk-{n}": f"host-{n}:1" for n in range(2)}
+_THIEVES = {"trunk": "trunk-2", "hospital": _SITE, "operator": "operator-two"}
+_STATEMENT, _NOTICE, _PLAN = map(inspect.type_info, (Statement, Notice, Plan))
+_JOB_FILE = "studies = [64]\ntrunk_servers = 2"
+_ODD_LINES = [
+    "",
+    "studies = [64, 64, 64]\ntrunk_servers = 1000",
+    "studies = [64]\n[data]\nnpz = '\\u0000/..'\nfindings = ['x']",
+    "studies = [64]\n[network]\nbuild = 'a:b'\npath = '/'\nfiles = ['../x']",
+    "studies = [64]\n[network.options]\nday = 2020-01-01\nhour = 07:00:00\nodd = [nan, {}]",
+    "studies = [64]\nstart.run = '/'\nwritten_in = '/'\n[scans]\nfolder = '/'",
+]
+_NOTICES = 40  # in each round, which has a copy of its own
+
+
+class Thefts:
+    def __init__(self, folder: Path, chance: random.Random) -> None:
+        self._folder, self._chance, self._mutator = folder, chance, Mutator(chance)
+        authorities = Authorities.found(folder / "authorities")
+        self._first = authorities.run
+        self._stolen = {
+            name: authorities.issue(name, folder / "stolen" / name) for name in _THIEVES.values()
+        }
+        self._own = {}
+        for name in OPERATOR, "trunk-0", _SITE:
+            kit = RunFolder(folder / name)
+            self._own[name] = authorities.issue(name, kit.credentials(name))
+            kit.node_file(name).parent.mkdir(exist_ok=True)
+            places = map(str, (kit.job_file, kit.credentials(name), kit.state(name)))
+            paths = dict(zip(("job", "credentials", "state"), places, strict=True))
+            node = NodeConfig(name=name, run=self._first, servers=_SERVERS, **paths)
+            write_toml(kit.node_file(name), node)
+            write_toml(kit.job_file, Job(studies=(64,), trunk_servers=2))
+        for name in self._stolen:
+            authorities.revoke(name, authorities.issued(name)[:1])
+        self._lists = authorities.revoked()
+
+    async def play(self, count: int) -> None:
+        for _ in range(count // _NOTICES):
+            kit = RunFolder(self._folder / (name := self._chance.choice([*self._own])))
+            copy = Copy(kit.node_file(name))
+            end = said.Ended(self._first, 0, "", (_SITE,), final_position=9)
+            await copy.take([self._signed(end, "trunk-0")])
+            await copy.take(self._offer(copy, waiting := self._plan("waiting")))
+            await copy.take(readable(self._forgeries(waiting)))
+            _use(copy)
+            copy.take_lists(self._lists)
+            _use(copy)
+            assert [job.ended for job in copy.queue.closed if not job.plan] == [end]
+            assert set(copy.servers) <= {*_SERVERS, _THIEVES["trunk"]}
+            await self._run_another(copy)
+            shutil.rmtree(kit.root / "jobs")
+
+    async def _run_another(self, copy: Copy) -> None:
+        await copy.take(self._offer(copy, plan := self._plan("next")))
+        began = said.Began(plan.run, copy.queue.by_run[plan.run].attempt, copy.queue.next_place)
+        await copy.take(readable([encode(self._signed(began, "trunk-0"))]))
+        assert (job := copy.queue.running) and job.plan == plan and job.hospitals == [_SITE]
+
+    def _plan(self, name: str) -> Plan:
+        return Plan(self._first, name, _JOB_FILE, "stand-in", {}, _SERVERS)
+
+    def _offer(self, copy: Copy, plan: Plan) -> list[Notice]:
+        is_site = copy.config.name == _SITE
+        seal = copy.seal(Queued(plan.run, plan.job, plan), "approved") if is_site else bytes(16)
+        offer = self._signed(said.Offer(plan.run, copy.queue.next_attempt, plan), OPERATOR)
+        answer = self._signed(said.Answer(plan.run, "approved", seal), _SITE)
+        return readable(map(encode, (offer, answer)))
+
+    def _signed(self, statement: Statement, name: str, is_stolen: bool = False) -> Notice:
+        who = (self._stolen if is_stolen else self._own)[name]
+        return said.signed(statement, Certificate.read(who.certificate).der, read_key(who.key))
+
+    def _forgeries(self, waiting: Plan) -> Iterator[bytes]:
+        chance, runs = self._chance, [self._first, waiting.run]
+        for _ in range(_NOTICES):
+            run, count = chance.choice(runs), chance.choice([0, 1, 2, 2**31 - 1, 2**62])
+            role, statement = chance.choice([*_examples(run, count)])
+            with contextlib.suppress(msgspec.DecodeError, ValueError, RecursionError):
+                if chance.random() < 0.25:
+                    runs.append((plan := self._odd_plan(run)).run)
+                    role, statement = "operator", said.Offer(plan.run, count, plan)
+                elif chance.random() < 0.6:
+                    spoilt = self._mutator.packed(encode(statement), _STATEMENT)
+                    statement = msgspec.msgpack.decode(spoilt, type=Statement)
+            content = encode(self._signed(statement, _THIEVES[role], is_stolen=True))
+            yield self._mutator.packed(content, _NOTICE) if chance.random() < 0.1 else content
+
+    def _odd_plan(self, earlier: str) -> Plan:
+        chance, start = (
+            self._chance,
+            said.Inheritance(earlier, 0, Blob("state", "1", bytes(16)), {}),
+        )
+        plan = replace(
+            self._plan(chance.choice(["waiting", "next", "first", "odd"])),
+            job_file=chance.choice([_JOB_FILE, *_ODD_LINES]),
+            files=chance.choice([{}, {"a.py": said.CodeFile(1, bytes(32))}]),
+            start=chance.choice([None, start]),
+        )
+        if chance.random() < 0.5:
+            return replace(plan, code="0" * 32)
+        return msgspec.msgpack.decode(self._mutator.packed(encode(plan), _PLAN), type=Plan)
+
+
+def _examples(run: str, count: int) -> Iterator[tuple[str, Statement]]:
+    number = min(count, 2**31 - 1)
+    yield "operator", said.Offer(run, count, None)
+    yield "operator", said.LeftOut(run, _SITE)
+    yield "operator", said.Cancelled(run, count)
+    yield "operator", said.Removed(run, count)
+    yield "operator", said.Dismissed(run, "trunk-0", has_left=True)
+    yield "hospital", said.Answer(run, "declined", bytes(16))
+    yield "hospital", said.SiteReport(run, 1, count, "done")
+    yield "trunk", said.Enrolled(run, "host-0:1")
+    yield "trunk", said.Removed(run, count, is_final=True)
+    yield "trunk", said.Denied(run, count, (bytes(16),))
+    yield "trunk", said.Grown(run, 1000)
+    yield "trunk", said.Began(run, count, count)
+    yield "trunk", said.ServerReport(run, 1, count, "broken")
+    yield "trunk", said.Reached(run, number, number, number, b"junk")
+    yield "trunk", said.Ended(run, count, "", (_SITE,), number, (_SITE,))
+
+
+def _use(copy: Copy) -> None:
+    """As `serve` and `splitledger jobs` do."""
+    queue = copy.queue
+    copy.survive_a_loss(copy.servers)
+    list(shown.listed(copy, {}))
+    for job in queue.jobs:
+        lay_out(copy, job)
+        msgspec.json.encode(shown.as_json(copy, job, {}))
+        list(shown.in_full(copy, job, {}))
+        copy.runs_on(job, "trunk-2")
+        with contextlib.suppress(BadInputError):
+            job.plan and code.require_well_formed(job.plan)
+    consent.spent(copy, consent.approved_jobs(copy))
