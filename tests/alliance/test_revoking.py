@@ -7,11 +7,16 @@ import secrets
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+import pytest
+
 from splitledger.concurrency import Waits, race, stop
 from splitledger.config.folder import RunFolder
+from splitledger.config.node import NodeConfig
+from splitledger.errors import FatalError
 from splitledger.identity import revocations
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials
+from splitledger.operations.operator import Operator
 from splitledger.protocol.entries import Stop
 from splitledger.protocol.messages import Done, Message, Propose, Revoked
 from splitledger.protocol.ports import Channel, LinkError
@@ -118,6 +123,27 @@ def test_a_revocation_is_confirmed_only_once_it_is_stored(tmp_path: Path, monkey
             await alliance.until_taken("operator", lists)
 
     asyncio.run(play())
+
+
+def test_one_lying_server_keeps_a_revocation_from_no_other(tmp_path: Path) -> None:
+    lists, told = (alliance := Alliance(tmp_path)).revoke(), list[str]()
+    own = str(alliance.own["operator"].folder)
+    config = NodeConfig(
+        name="operator", run="", job="", credentials=own, state="", servers=alliance.servers
+    )
+
+    async def ask(server: str, *_: object) -> Revoked:
+        if server == "trunk-0":
+            return Revoked(b"", b"")
+        await asyncio.sleep(0.1)
+        told.append(server)
+        return lists
+
+    with contextlib.closing(Operator(config, QUEUE)) as operator:
+        operator.ask = ask
+        with pytest.raises(FatalError, match="trunk-0"):
+            asyncio.run(operator.revoke(lists))
+    assert told == ["trunk-1"]
 
 
 def test_the_kits_from_which_machines_are_replaced_get_the_revocation(tmp_path: Path) -> None:

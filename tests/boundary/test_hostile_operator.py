@@ -145,6 +145,20 @@ def test_a_new_kit_may_not_hide_its_policy_or_its_job_in_another_file(
     assert f"`{key}`" in asked.stderr
 
 
+@pytest.mark.parametrize("key", ["credentials", "scans.dataset"])
+def test_a_new_kits_node_file_may_lead_to_no_secret_and_no_code(
+    new_kit: Path, tmp_path: Path, key: str
+) -> None:
+    """The archive that brought the kit may have had a second folder."""
+    kit = RunFolder(shutil.copytree(new_kit, tmp_path / "kit"))
+    (shutil.copytree(kit.credentials(SITE), tmp_path / ".cache") / "secret").write_text("ab" * 32)
+    scans = Scans(dataset="hidden:studies", path=f"../credentials/{SITE}/core-authority.pem")
+    change = {"credentials": "../../.cache"} if key == "credentials" else {"scans": scans}
+    write_toml(kit.node_file(SITE), replace(read_toml(kit.node_file(SITE), NodeConfig), **change))
+    asked = splitledger("certificate", "request", kit.root, "--out", tmp_path / "csr", status=2)
+    assert f"`{key}`" in asked.stderr
+
+
 def test_a_kits_job_file_cannot_name_a_dataset(new_kit: Path, tmp_path: Path) -> None:
     """Python finds an archive at the end of any file, such as one that every kit has."""
     kit = RunFolder(shutil.copytree(new_kit, tmp_path / "kit"))

@@ -1,11 +1,17 @@
 """What an operator can hide in an offer, and what a server can hide in its copy of the queue."""
 
+import asyncio
 import contextlib
+import logging
 import shutil
+import sys
+import types
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 import pytest
+from blake3 import blake3
 from msgspec.structs import replace
 
 from splitledger.cli.jobs import jobs
@@ -13,11 +19,14 @@ from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import OPERATOR, RunFolder, load_kit
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
+from splitledger.console.terminal.jobs import in_full
 from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
-from splitledger.installation import commands, consent
+from splitledger.installation import commands, consent, serving
+from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import folder_of, lay_out
+from splitledger.monitoring import logs
 from splitledger.protocol.entries import encode
 from splitledger.protocol.notices import Began, CodeFile, Offer, Plan, Removed, ServerReport
 from splitledger.protocol.queue import Queued
@@ -90,7 +99,68 @@ def test_a_plan_with_a_deeply_nested_extra_field_is_merely_malformed(site: Site)
         msgspec.msgpack.decode(fields[:-1] + b"\x91" * 5000 + b"\xc0", type=Plan)
 
 
-@pytest.mark.parametrize("value", ["[" * 5000 + "]" * 5000, str(2**70)], ids=["deep", "large"])
+@pytest.mark.parametrize("servers", [{CONCEALING: "host:1"}, {"trunk-9": "\x1b[8m:1"}])
+def test_an_offer_has_no_text_in_its_list_of_servers(site: Site, servers: dict[str, str]) -> None:
+    """`jobs` names the servers that do not answer, just above the review of the job."""
+    plan = replace(offered(site, "").plan, servers=servers)
+    with pytest.raises(msgspec.ValidationError):
+        msgspec.msgpack.decode(encode(plan), type=Plan)
+
+
+def test_no_message_adds_a_line_to_a_log(monkeypatch, capsys) -> None:
+    monkeypatch.setattr(logging.root, "handlers", [])
+    monkeypatch.setattr(logging.root, "level", logging.WARNING)
+    monkeypatch.setattr(logs, "started_as", [])
+    logs.start_logging("hospital-0", "text")
+    logging.getLogger().warning("job first is failed, as %s", CONCEALING)
+    assert capsys.readouterr().err.removesuffix("\n").isprintable()
+
+
+def test_the_review_says_that_the_servers_know_pretrained_weights(site: Site) -> None:
+    job = offered(site, "network.weights = 'start.safetensors'")
+    assert "know the bottoms' first weights" in " ".join(in_full(site.copy, job, {}))
+
+
+@pytest.mark.parametrize(
+    "network", ["build = 'script:build'", 'build = "json:loads"\nfiles = {"\\u0000" = ""}']
+)
+def test_code_that_cannot_be_looked_up_does_not_end_serve(site: Site, monkeypatch, network) -> None:
+    monkeypatch.setitem(sys.modules, "script", types.ModuleType("script"))  # as `__main__` is
+    with contextlib.suppress(KeyError, BadInputError):
+        job = offered(site, f"[network]\n{network}")
+        assert not consent.automatic_answer(site.copy, job, Policy(answer_automatically=True))
+
+
+@pytest.mark.parametrize(
+    ("policy", "fetches"), [(Policy(), 0), (Policy(answer_automatically=True), 1)]
+)
+def test_a_site_keeps_no_code_that_nobody_there_has_asked_for(
+    site: Site, monkeypatch, policy: Policy, fetches: int
+) -> None:
+    """An operator may make any number of offers, each with up to 4 GiB."""
+    channel = mock.AsyncMock(**{"receive_payload.return_value": b"ballast"})
+    monkeypatch.setattr(Contacts, "opened", lambda *_: contextlib.nullcontext(channel))
+    monkeypatch.setattr(Contacts, "compare_with_all", mock.AsyncMock(return_value=["trunk-0"]))
+    own = read_toml(site.copy.node_file, NodeConfig)
+    write_toml(site.copy.node_file, replace(own, policy=policy))
+    ballast = CodeFile(7, blake3(b"ballast").digest())
+    job = offered(site, "network.files.ballast = ''", ballast=ballast)  # it claims `stand-in`
+
+    async def serve() -> None:
+        with Contacts(site.copy, site.copy.config.queue_egress_path) as contacts:
+            serving_site = serving._Site(site.copy, contacts, "text", None)
+            await serving_site._fetch_code()
+            await serving_site._fetch_code()
+        await commands.look(site.copy)
+
+    asyncio.run(serve())
+    assert not folder_of(site.copy, job).code.exists()
+    assert channel.receive_payload.call_count == fetches
+
+
+@pytest.mark.parametrize(
+    "value", ["[" * 5000 + "]" * 5000, str(2**70), "9" * 5000], ids=["deep", "large", "long"]
+)
 def test_an_offer_that_cannot_be_handled_is_ignored(site: Site, value: str) -> None:
     with contextlib.suppress(KeyError):
         offered(site, f"network.options.size = {value}")

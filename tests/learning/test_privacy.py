@@ -5,14 +5,17 @@ import math
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 
 from splitledger import Classes, Findings, Regression, loss_of_known_labels
 from splitledger.config.job import Job, Privacy
+from splitledger.config.scans import Scans
 from splitledger.data.opening import open_studies
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.privacy import noisy_scans
 from splitledger.learning.studies import Batch, Studies
 from splitledger.learning.tensors import decode, encode
+from tests.tasks.tasked import NAME, job_of
 
 FINDINGS = tuple("abcdefghijklmn")
 SCANS = np.arange(5000, dtype=np.float32).reshape(-1, 1, 1)
@@ -124,3 +127,36 @@ def test_another_spelling_or_order_of_the_findings_draws_the_same_noise(task) ->
     first = task.answers(Batch(SCANS, labels), ("lung mass", "nodule"), 1.0, b"secret")
     again = task.answers(Batch(SCANS, labels[:, ::-1]), ("NODULE", "Lung_Mass"), 1.0, b"secret")
     assert np.array_equal(first, again[:, ::-1])
+
+
+@pytest.mark.parametrize("other", [Findings(), Regression(low=0, high=4)], ids=["task", "range"])
+def test_two_runs_that_ask_other_things_of_a_label_cost_no_more_than_their_sum(other) -> None:
+    def both(truth):
+        batch = Batch(SCANS, np.full((len(SCANS), len(FINDINGS)), truth, np.float32))
+        tasks = Regression(low=0, high=2), other
+        first, second = (task.answers(batch, FINDINGS, 1.0, b"secret") > 0.5 for task in tasks)
+        return 2 * first + second
+
+    assert worst_log_odds(both) < 2
+
+
+def labelled_by_place(hospital: str) -> list:
+    return [(torch.full((1, 8, 8), n / 64), [1, 1]) for n in range(64)]
+
+
+def labelled_by_name(hospital: str) -> list:
+    return [{"image": scan, "a": 1, "b": 1} for scan, _ in labelled_by_place(hospital)]
+
+
+@pytest.mark.parametrize(("how", "order"), [("place", [0, 1]), ("name", [1, 0])])
+def test_a_label_of_a_dataset_keeps_its_noise_when_the_findings_change_places(how, order) -> None:
+    """If it took that of another label, two answers that differ would show that the labels do."""
+
+    def said(*findings: str) -> np.ndarray:
+        job = job_of(findings, Scans(dataset=f"{__name__}:labelled_by_{how}"))
+        job = replace(job, studies=(58,), privacy=Privacy(label_epsilon=0.1))
+        studies = open_studies(job, NAME)
+        job = job.counting({NAME: studies.training_count})
+        return BottomAndHead(job, NAME, b"secret", studies).read(0).labels
+
+    assert np.array_equal(said("a", "b"), said("b", "a")[:, order])

@@ -26,7 +26,15 @@ from splitledger.protocol.messages import Ask
 from splitledger.protocol.signatures import Signer, vouches_for
 from splitledger.protocol.state import State
 from tests.protocol.scripts import DIGEST, A, B, kinds, land, prepare, save, sealed, step
-from tests.signing import certificate_of, honest, key_of, secret_of, signer_of, voucher_of
+from tests.signing import (
+    AUTHORITY,
+    certificate_of,
+    honest,
+    key_of,
+    secret_of,
+    signer_of,
+    voucher_of,
+)
 
 C = "hospital-2"
 THIEF = Signer(b"a guess", "run")
@@ -115,6 +123,15 @@ def test_a_certificate_with_another_kind_of_key_vouches_for_nothing(kind: type) 
     draft = x509.CertificateBuilder(true.issuer, true.subject, key, 1, day, day)
     certificate = draft.sign(key_of("edge"), hashes.SHA256()).public_bytes(Encoding.DER)
     assert not vouches_for(C, replace(voucher_of(C), certificate=certificate), None)
+
+
+def test_a_certificate_counts_only_in_the_form_in_which_it_was_issued() -> None:
+    """Or the release of `cryptography` would decide whether a `Join` counts."""
+    for name in map("hospital-{}".format, range(8)):
+        true = certificate_of(name)
+        at = -1 - len(x509.load_der_x509_certificate(true).signature)  # its unused bits
+        odd = true[:at] + b"\1" + true[at + 1 :]
+        assert not vouches_for(name, replace(voucher_of(name), certificate=odd), AUTHORITY)
 
 
 def test_a_hospital_knows_its_own_voucher_and_signature_again() -> None:

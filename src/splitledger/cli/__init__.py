@@ -9,6 +9,7 @@ has something to fix, 3 if a check could not be made, and 1 otherwise.
 """
 
 import errno
+import logging
 import os
 import signal
 import sys
@@ -17,13 +18,15 @@ from typing import NoReturn
 from splitledger import extras
 from splitledger.cli.shortages import shortages_outlasted
 from splitledger.errors import UNCHECKED_STATUS, BadInputError, FatalError, UncheckedError
-from splitledger.monitoring import escaping
+from splitledger.monitoring import escaping, logs
 
 _NODE_COMMANDS = {"serve", "start", "hospital", "trunk", "ledger"}
 _FAILING_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
 
 
 def main() -> None:
+    logging.lastResort = logs.text_handler()  # for the warnings of a command that starts no log
+    logging.lastResort.setLevel(logging.WARNING)
     try:
         if _NODE_COMMANDS.intersection(sys.argv[1:2]):
             with shortages_outlasted():

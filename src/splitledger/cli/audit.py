@@ -43,7 +43,7 @@ def log(folder: Folder, as_json: AsJson = False) -> None:
             continue
         how = step.get("reason") or "on {server}, {staleness} steps stale".format(**step)
         line = "{position:>7}  {step_id:<32} epoch {epoch} batch {batch:<5} {outcome:<8}"
-        print(line.format(**step), how)
+        print(escaping.one_line(f"{line.format(**step)} {how}"))
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -181,6 +181,6 @@ def _verdict(problems: list[str], unchecked: list[str], holds: str) -> str:
 
 def _list(label: str, lines: list[str]) -> None:
     for line in lines[:_MOST_SHOWN]:
-        print(f"{label}: {escaping.lines(line)}")
+        print(f"{label}: {escaping.one_line(line)}")
     if lines[_MOST_SHOWN:]:
         print(f"... and {len(lines) - _MOST_SHOWN} more")

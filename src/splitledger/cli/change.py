@@ -12,6 +12,7 @@ from splitledger.config.names import name_problem
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
+from splitledger.monitoring.escaping import one_line
 
 app = typer.Typer()
 Server = Annotated[str, typer.Argument(metavar="SERVER")]
@@ -211,7 +212,7 @@ def prune(
         if status.snapshots[number].oldest_read <= status.pruned:
             print(f"There is nothing to prune before snapshot {number}.")
             return status
-        print(*describe_pruning(status, number), sep="\n", flush=True)
+        print(*map(one_line, describe_pruning(status, number)), sep="\n", flush=True)
         if yes:
             status = await orders.prune(operator, number)
             print(f"Pruned. The oldest version of the trunk is now {status.pruned:,}.")

@@ -14,6 +14,7 @@ from splitledger.cli.arguments import AsJson, LiveRun
 from splitledger.concurrency import race
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.monitoring.escaping import one_line
+from splitledger.monitoring.logs import text_handler
 
 app = typer.Typer()
 _PANEL = "Operate a live run"
@@ -57,7 +58,8 @@ def snapshot(
     from splitledger.console.terminal.status import describe_snapshot
     from splitledger.operations import orders
 
-    print(describe_snapshot(*orders.give(RunFolder(root), orders.snapshot, wait_s, extra_s=wait_s)))
+    taken = orders.give(RunFolder(root), orders.snapshot, wait_s, extra_s=wait_s)
+    print(one_line(describe_snapshot(*taken)))
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -87,7 +89,7 @@ def console(
 
     folder = RunFolder(root)
     config = folder.node(OPERATOR)
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    logging.basicConfig(level=logging.INFO, handlers=[text_handler("%(asctime)s %(message)s")])
     if html:
         asyncio.run(write_page(folder, html))
         print(f"Wrote {html}.")

@@ -56,6 +56,7 @@ def evaluate(
         ),
     ] = None,
     as_json: AsJson = False,
+    once: Annotated[bool, typer.Option("--once", hidden=True)] = False,  # for `serve`
 ) -> None:
     """Measure the model on the held-out studies, with confidence intervals and plots."""
     if not all(0 < each < 1 for each in specificity or ()):
@@ -71,7 +72,8 @@ def evaluate(
         if (own := folder.lone_node()) and role_of(own.name) == "operator" and not hospital:
             outcome = command.of_the_alliance(own, snapshot, out)
         else:
-            work = command.of_hospitals(folder, hospital, snapshot, points, out, status.update)
+            tell = status.update
+            work = command.of_hospitals(folder, hospital, snapshot, points, out, tell, once)
             outcome = asyncio.run(work)
     print(json.dumps(outcome.figures) if as_json else "\n".join(outcome.lines).strip())
 

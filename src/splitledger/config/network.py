@@ -25,5 +25,5 @@ class NetworkChoice(Section, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         for key, names in {"files": [*self.files], "weights": [self.weights or ""]}.items():
             for name in names:
-                if name.startswith("/") or ".." in name.split("/"):
+                if name.startswith("/") or ".." in name.split("/") or "\0" in name:
                     raise ValueError(f"`{key}` has {name}. Give a path within the code's folder.")

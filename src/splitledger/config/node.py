@@ -17,7 +17,7 @@ from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.errors import BadInputError
 
-Address = Annotated[str, Meta(pattern=r"^.+:[0-9]{1,5}$", max_length=300)]
+Address = Annotated[str, Meta(pattern=r"^[!-~]+:[0-9]{1,5}\Z", max_length=300)]
 _NOT_A_HOSPITAL = re.compile(r"(trunk|ledger)-(0|[1-9][0-9]*)|operator(-[a-z0-9]{1,32})?")
 _PROXY = re.compile(r"http://([^][@/#?]+@)?[\w.-]+(:([1-5]?[0-9]{1,4}|6[0-4][0-9]{3}))?/?")
 

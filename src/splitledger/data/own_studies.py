@@ -67,6 +67,7 @@ class OwnStudies:
             held_out_count=len(self.held_out),
             training_count=len(self.training),
             identify_held_out=functools.partial(self.identify, self.held_out),
+            is_by_place=any(each.is_by_place for each in self.training),
         )
 
     def identify(self, studies: list[Study]) -> list[Identity]:

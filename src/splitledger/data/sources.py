@@ -57,6 +57,7 @@ class Study(NamedTuple):
     in_path: str = ""  # the same, from the name of a folder
     read_patient: Callable[[], str] = lambda: ""  # and from the file's header
     digest_file: Callable[[], bytes | None] = lambda: None
+    is_by_place: bool = False  # its labels came without names, in the order of the job's findings
 
 
 class Listing(NamedTuple):
@@ -179,14 +180,15 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
             name, decode = f"{kind} {index}", functools.partial(_decoded, dataset, index, wanted)
             try:
                 item = dataset[index]
-                labels = _IN_THE_CACHE if wanted.has_masks else _labels_of(item, wanted, names)
+                labels, is_by_place = _labels_of(item, wanted, names)
                 if index < _ITEMS_READ_TWICE and decode().tobytes() != decode().tobytes():
                     raise BadInputError(
                         "it differs each time that it is read. Move the random transforms to the "
                         "network's `augment`, where they can be replayed."
                     )
                 patient = _patient_of(item, scans.patient_column)
-                studies.append(Study(name, labels, is_held_out, decode, None, patient))
+                study = Study(name, labels, is_held_out, decode, None, patient)
+                studies.append(study._replace(is_by_place=is_by_place))
             except BadInputError as error:
                 problems.append(f"{name}: {error}")
             except Exception as error:
@@ -246,14 +248,16 @@ def _with_four_axes(item: Any, field: str, shape: Shape) -> Floats:
     return values if len(shape) == 4 else values[:, None]
 
 
-def _labels_of(item: Any, wanted: Wanted, names: Names) -> Floats:
+def _labels_of(item: Any, wanted: Wanted, names: Names) -> tuple[Floats, bool]:
+    """Also whether they are known only by their places."""
+    if wanted.has_masks:
+        return _IN_THE_CACHE, False
     if isinstance(item, Mapping) and all(finding in item for finding in wanted.findings):
         given = [float(item[finding]) for finding in wanted.findings]
-    else:
-        given = _field(item, "label")
-    if isinstance(given, str):
-        return wanted.label(names.labels(given))
-    return wanted.label(np.asarray(given, np.float32))
+        return wanted.label(np.asarray(given, np.float32)), False
+    if isinstance(label := _field(item, "label"), str):
+        return wanted.label(names.labels(label)), False
+    return wanted.label(np.asarray(label, np.float32)), True
 
 
 def _patient_of(item: Any, key: str | None) -> str:

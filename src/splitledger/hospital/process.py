@@ -45,7 +45,7 @@ async def run_hospital(
 ) -> None:
     """Once its job `has_ended`, it has only to keep its model, for which it may need no study."""
     try:
-        await _take_part(config, metrics_file)
+        await _take_part(config, metrics_file, has_ended)
     except BadInputError as error:
         if is_passing(error) or not (config.mirror or has_ended) or not await keep_model(config):
             raise
@@ -54,7 +54,7 @@ async def run_hospital(
             raise
 
 
-async def _take_part(config: NodeConfig, metrics_file: Path | None) -> None:
+async def _take_part(config: NodeConfig, metrics_file: Path | None, has_ended: bool) -> None:
     job = config.own_job()
     policy = config.policy or Policy()
     require_approved(job, policy)
@@ -87,6 +87,11 @@ async def _take_part(config: NodeConfig, metrics_file: Path | None) -> None:
     divided = sides_of(job, config.name, own, credentials.folder)
 
     def accept_studies(saved: Batches) -> None:
+        if has_ended and saved.left:  # `serve` has not asked whether the site still consents
+            raise FatalError(
+                "A trunk server has said that this job has ended, but its log asks for more steps. "
+                "This hospital trains nothing in it. Tell the operator that a server may be lying."
+            )
         if fingerprint:
             fingerprint.accept(saved)
         note_sides()

@@ -34,17 +34,27 @@ def require_as_provisioned(kit: RunFolder, name: str) -> None:
             "for another. If this hospital has used the kit before, as for a renewal, add "
             "`--used-kit`."
         )
-    _require_no_detour(kit, kit.node_file(name))
+    _require_no_detour(kit, name)
 
 
-def _require_no_detour(kit: RunFolder, node_file: Path) -> None:
-    """Any of those files could hold other terms than the ones that the hospital reads and edits."""
-    config = read_toml(node_file, NodeConfig)
-    is_its_job = (node_file.parent / config.job).resolve() == kit.job_file.resolve()
-    if config.policy_from or not is_its_job:
+def _require_no_detour(kit: RunFolder, name: str) -> None:
+    """Any of those files, or a folder beside the kit, could hide terms, a secret or code."""
+    config = read_toml(node_file := kit.node_file(name), NodeConfig)
+
+    def leads_to(path: str, usual: Path) -> bool:
+        return (node_file.parent / path).resolve() == usual.resolve()
+
+    detours = {
+        "job": not leads_to(config.job, kit.job_file),
+        "credentials": not leads_to(config.credentials, kit.credentials(name)),
+        "policy_from": config.policy_from,
+        "scans.dataset": config.scans and config.scans.dataset,
+    }
+    if key := next(filter(detours.get, detours), None):
         raise BadInputError(
-            f"{node_file}: `{'policy_from' if is_its_job else 'job'}` leads to a file that a "
-            "hospital's new kit does not use. Do not use the kit, and ask the operator for another."
+            f"{node_file}: `{key}` leads to a file that a hospital's new kit does not use. If the "
+            "kit came so, do not use it, and ask the operator for another. If this hospital has "
+            "set that key, add `--used-kit`."
         )
 
 

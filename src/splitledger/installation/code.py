@@ -29,6 +29,10 @@ MOST_CODE_BYTES = 4 << 30
 _PIECE_BYTES = 1 << 20
 
 
+class FalseDigestError(BadInputError):
+    """An offer's files do not have the digest that it claims."""
+
+
 def listed(folder: Path) -> dict[str, CodeFile]:
     """Every file but what Python has compiled from them."""
     files = filter(Path.is_file, files_under(folder, "*"))
@@ -84,7 +88,7 @@ def require_as_offered(plan: Plan, folder: Path) -> None:
     code = sorted((name, path.read_bytes()) for name, path in sources if name)
     files = [(name, found[name].digest[:16].hex()) for name in sorted(network.files.keys() & found)]
     if (actual := digest_of(network, code, files)) != plan.code:
-        raise BadInputError(
+        raise FalseDigestError(
             f"Job {plan.name} claims the code digest {plan.code}, but its files have the digest "
             f"{actual}. Decline the job, and tell the operator."
         )
@@ -132,8 +136,8 @@ async def send(channel: Channel, plan: Plan, folder: Path) -> None:
                 await channel.send(Content(), await asyncio.to_thread(file.read, size_bytes))
 
 
-async def receive(channel: Channel, plan: Plan, folder: Path) -> None:
-    """`folder` appears whole and durable, or not at all."""
+async def receive(channel: Channel, plan: Plan, folder: Path, checks: bool = False) -> None:
+    """`folder` appears whole and durable, or not at all. It `checks` the digest that is claimed."""
     require_well_formed(plan)
     with tempfile.TemporaryDirectory(dir=make_folder(folder.parent), prefix=".fetching-") as place:
         draft = make_folder(Path(place, folder.name))
@@ -148,6 +152,8 @@ async def receive(channel: Channel, plan: Plan, folder: Path) -> None:
                 raise LinkError(
                     f"{channel.peer} has sent a {name} that differs from the offered file"
                 )
+        if checks:
+            await asyncio.to_thread(require_as_offered, plan, draft)
         await asyncio.to_thread(put_in_place, draft, folder)
 
 

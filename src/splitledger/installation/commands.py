@@ -96,6 +96,8 @@ async def look(copy: Copy, name: str | None = None) -> tuple[dict[str, int], dic
         for job in [job_named(copy, name)] if name else copy.queue.jobs:
             if job.plan and (role_of(own) == "operator" or own in job.job.hospitals):
                 lay_out(copy, job)
+                if not (name or role_of(own) == "operator" or job.is_approved_by(own)):
+                    continue  # offers have no limit, so a site fetches only what it asks to see
                 with contextlib.suppress(*() if name else (BadInputError,)):
                     await contacts.fetch_code(job.plan, folder_of(copy, job).code)
         if name and role_of(own) == "operator":

@@ -76,17 +76,22 @@ def automatic_answer(copy: Copy, job: Queued, policy: Policy) -> tuple[Answer, s
         require_acceptable(copy, job, policy)
     except BadInputError as error:
         return answer(copy, job, "declined"), str(error)
-    if not set(job.job.data.findings) <= set(policy.findings):
-        return None
-    if policy.share_scores and _scores_with(copy, job) > policy.max_automatic_scores:
-        return None
     folder = folder_of(copy, job).code
-    if job.plan.code not in policy.model_code or not code.is_here(job.plan, folder):
+    if not (may_approve(copy, job, policy) and code.is_here(job.plan, folder)):
         return None
     code.require_as_claimed(job.plan, folder)
     return answer(
         copy, job, "approved"
     ), f"`policy.model_code` lists its code digest, {job.plan.code}."
+
+
+def may_approve(copy: Copy, job: Queued, policy: Policy) -> bool:
+    """Without a person, if the job keeps the limits and its code is what it claims."""
+    if not (policy.answer_automatically and job.plan and job.plan.code in policy.model_code):
+        return False
+    if policy.share_scores and _scores_with(copy, job) > policy.max_automatic_scores:
+        return False
+    return set(job.job.data.findings) <= set(policy.findings)
 
 
 def _scores_with(copy: Copy, job: Queued) -> int:

@@ -185,7 +185,7 @@ class Contacts(contextlib.ExitStack):
                 with contextlib.suppress(LinkError, TimeoutError):
                     longest_s = _LONGEST_S + sum(f.size_bytes for f in plan.files.values()) / 1e5
                     async with self.opened(server, FetchCode(plan.run), longest_s) as channel:
-                        await code.receive(channel, plan, folder)
+                        await code.receive(channel, plan, folder, checks=bool(self._egress))
         return code.is_here(plan, folder)
 
     async def store_code(self, server: str, plan: Plan, folder: Path) -> None:

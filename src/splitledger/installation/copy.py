@@ -206,7 +206,7 @@ class Copy:
     def _is_sound(self, offer: Offer) -> bool:
         if (plan := offer.plan) is None:
             return offer.run == self.config.run
-        with contextlib.suppress(msgspec.DecodeError, RecursionError, OverflowError):
+        with contextlib.suppress(msgspec.DecodeError, ValueError, RecursionError, OverflowError):
             encode(plan.job.network)  # as its digest will, though TOML's integers have no limit
             is_plain = plan.job == plan.job.grown(())
             return is_plain and (plan.alliance, plan.run) == (self.config.run, offer.run)

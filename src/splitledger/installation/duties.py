@@ -263,6 +263,7 @@ class Party(Node):
         self._wanted_again: set[str] = set()  # those that are refilled for a job to start from
         self._turn = "", -math.inf  # whose it is, and until when
         self._with_code: set[str] = set()  # the runs whose code was here at the last look
+        self._with_false_code: set[str] = set()  # and those whose code is not worth fetching again
         self._scrubbed_s: dict[Duty, float] = {}
         self._states: dict[str, Path] = {}  # by run, as to lay a job out takes time
         self._begun = "", -math.inf  # the last job to run here, and since when
@@ -307,13 +308,15 @@ class Party(Node):
     async def _fetch_code(self) -> None:
         for job in filter(self._wants_code_of, self._copy.queue.jobs):
             try:
-                if job.plan:
+                if job.plan and job.run not in self._with_false_code:
                     code.require_well_formed(job.plan)
                     if not code.is_here(job.plan, folder := folder_of(self._copy, job).code):
                         self._with_code.discard(job.run)
                     if await self._contacts.fetch_code(job.plan, folder):
                         self._with_code.add(job.run)
             except BadInputError as error:
+                if isinstance(error, code.FalseDigestError):
+                    self._with_false_code.add(job.run)
                 self._tell(f"code of {job.run}", str(error))
         await asyncio.sleep(LOOK_S)
 

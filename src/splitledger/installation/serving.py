@@ -94,7 +94,11 @@ class _Site(Party):
         return [job for job in whole if self._takes_part_in(job) and not job.is_removed]
 
     def _wants_code_of(self, job: Queued) -> bool:
-        return self._name in job.job.hospitals and not job.is_over
+        """Offers have no limit. A person who reviews one fetches its code with `jobs`."""
+        if self._name not in job.job.hospitals or job.is_over or job.stays_away(self._name):
+            return False
+        is_approved = job.is_approved_by(self._name)
+        return is_approved or consent.may_approve(self._copy, job, policy_of(self._copy))
 
     def _duties(self) -> list[Duty]:
         running = filter(self._takes_part_in, filter(None, [self._copy.queue.running]))
@@ -148,7 +152,7 @@ class _Site(Party):
         # The alliance's table of evaluations is in the job's log, which closes when the job ends.
         while policy_of(self._copy).share_evaluation and not (job := self._job(duty)).is_over:
             folder = folder_of(self._copy, job).root
-            if not (await run_command("evaluate", folder, is_quiet=True)).status:
+            if not (await run_command("evaluate", folder, "--once", is_quiet=True)).status:
                 break
             await asyncio.sleep(10 * LOOK_S)
         await self._note_whole(duty)

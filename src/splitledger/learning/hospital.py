@@ -81,7 +81,7 @@ class BottomAndHead:
         true = self._studies.training(self._order.places_in(batch))
         labels, epsilon = true.labels, self._job.privacy.label_epsilon
         if epsilon is not None:
-            labels = self.task.answers(true, self.findings, epsilon, self._secret)
+            labels = self.task.answers(true, self._studies.noise_names, epsilon, self._secret)
         scans = privacy.noisy_scans(true.scans, self._job.privacy, self._secret)
         if (augment := self._network.augment) is None:
             return Batch(scans, labels)

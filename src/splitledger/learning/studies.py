@@ -38,6 +38,13 @@ class Studies:
     # Of a hospital's own studies, which it has counted itself. Others are as many as the job says.
     training_count: int | None = None
     identify_held_out: Callable[[], list[Identity]] | None = None
+    is_by_place: bool = False  # so a job may call the labels what it likes
+
+    @property
+    def noise_names(self) -> tuple[str, ...]:
+        """Each stands for one label in every job, so that no label gets the noise of another."""
+        places = (f"label {place}" for place in range(len(self.findings)))
+        return tuple(places) if self.is_by_place else self.findings
 
     def held_out_identities(self) -> list[Identity]:
         """In the order of `held_out`. A study that is not a hospital's own stands alone."""

@@ -18,15 +18,25 @@ def start_logging(node: str, form: LogFormat) -> None:
     """JSON has the standard output to itself: Python and libraries print their own on the other."""
     started_as[:] = [(node, form)]
     if form == "json":
-        handler = logging.StreamHandler(sys.stdout)
+        handler: logging.Handler = logging.StreamHandler(sys.stdout)
         handler.setFormatter(_Json(node))
     else:
-        handler = logging.StreamHandler()
-        handler.setFormatter(_Text(f"%(asctime)s {node}: %(message)s"))
+        handler = text_handler(f"%(asctime)s {node}: %(message)s")
     logging.basicConfig(level=logging.INFO, handlers=[handler])
 
 
+def text_handler(form: str = "%(message)s") -> logging.Handler:
+    handler = logging.StreamHandler()
+    handler.setFormatter(_Text(form))
+    return handler
+
+
 class _Text(logging.Formatter):
+    """Only a traceback has several lines, so no party's words can pass for a line of the log."""
+
+    def formatMessage(self, record: logging.LogRecord) -> str:
+        return escaping.one_line(super().formatMessage(record))
+
     def format(self, record: logging.LogRecord) -> str:
         return escaping.lines(super().format(record))
 

@@ -62,19 +62,17 @@ class Operator:
     async def revoke(self, lists: Revoked) -> dict[str, bool]:
         """Hands the lists to every server, and returns for each whether it has them now."""
         await self.network.trust.revocations.take(lists)
-
-        async def hand(server: str) -> bool:
-            held = await self.ask(server, lists, Revoked)
+        servers = self.network.servers
+        # All are told first, or one that lies at once would keep the lists from the others.
+        answers = await asyncio.gather(*(self.ask(server, lists, Revoked) for server in servers))
+        for server, held in zip(servers, answers, strict=True):
             if held and (held.core, held.edge) != (lists.core, lists.edge):
                 raise FatalError(
                     f"{server} has revocations that this folder lacks, so the folder may be an old "
                     "copy. Put that server's core.crl and edge.crl in authorities/, and revoke "
                     "again."
                 )
-            return held is not None
-
-        servers = self.network.servers
-        return dict(zip(servers, await asyncio.gather(*map(hand, servers)), strict=True))
+        return {server: held is not None for server, held in zip(servers, answers, strict=True)}
 
     async def inspect(self, server: str, seen: tuple[int, bytes] | None = None) -> Status | None:
         """None if it does not answer. Raises if its log lacks `seen`: a position and chain hash."""

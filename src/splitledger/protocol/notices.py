@@ -64,7 +64,7 @@ class Plan(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
     job_file: str  # its text, which names no path on any machine
     code: Annotated[str, msgspec.Meta(pattern=r"^(stand-in|[0-9a-f]{32})\Z")]  # its digest
     files: dict[str, CodeFile]  # that go with the job, unless its code is installed
-    servers: dict[str, Address]
+    servers: dict[ServerName, Address]
     start: Inheritance | None = None
 
     @functools.cached_property

@@ -73,7 +73,9 @@ def vouches_for(hospital: str, voucher: Voucher, authority: bytes | None) -> boo
         its_key.verify(voucher.proof, vouched, ec.ECDSA(hashes.SHA256()))
     except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
         return False
-    return [name.value for name in names] == [hospital]
+    # Anyone can claim that the signature has unused bits, and a library may come to refuse that.
+    is_as_issued = voucher.certificate.endswith(b"\0" + certificate.signature)
+    return is_as_issued and [name.value for name in names] == [hospital]
 
 
 def _statement(signed: Signed) -> bytes:

@@ -141,7 +141,7 @@ def _privacy(job: Queued) -> Iterator[str]:
         else None
     )
     yield f"  {noise or 'Scans get no noise'}. A trunk server may be able to reconstruct them."
-    if privacy.common_start:
+    if job.job.has_known_bottom:
         yield "  The servers know the bottoms' first weights, so they can do so exactly."
 
 

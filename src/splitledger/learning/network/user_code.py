@@ -6,6 +6,7 @@ folder which `network.path` names is taken from there, even if another of its na
 has been imported. So what the user does to the original changes nothing for the run.
 """
 
+import contextlib
 import functools
 import importlib
 import importlib.util
@@ -135,7 +136,8 @@ def is_copied(choice: NetworkChoice) -> bool:
 def _roots(choice: NetworkChoice) -> list[Path]:
     """The folders of its package, or its lone module."""
     spec = _spec_in(choice.path, choice.build.partition(":")[0])
-    spec = spec or importlib.util.find_spec(package_of(choice))
+    with contextlib.suppress(ValueError):  # for a module that was never imported, as `__main__`
+        spec = spec or importlib.util.find_spec(package_of(choice))
     if not spec and choice.path:
         spec = PathFinder.find_spec(package_of(choice), [choice.path])
     if spec and spec.submodule_search_locations:

@@ -121,14 +121,21 @@ class Regression(Task):
 
         That one bit then gets randomised response. A missing label stays missing.
         """
+        # Another range or task asks another question. If it had the same noise, two answers that
+        # differ would show for certain that the true ones do.
+        bounds = (np.broadcast_to(each + 0, len(findings)) for each in (self._low, self._high))
+        names = [
+            f"{plain(finding)} within {np.array(ends, '<f4').tobytes().hex()}"
+            for finding, *ends in zip(findings, *bounds, strict=True)
+        ]
         keys = [
-            ("label rounding", secret, study, plain(finding))
+            ("label rounding", secret, study, name)
             for study in map(privacy.digest_of, batch.scans)
-            for finding in findings
+            for name in names
         ]
         dice = draws.uniform_for_each((), keys).reshape(batch.labels.shape)
         is_high = dice * (self._high - self._low) < batch.labels - self._low
-        said = privacy.randomised(batch.scans, is_high, findings, 2, epsilon, secret)
+        said = privacy.randomised(batch.scans, is_high, names, 2, epsilon, secret)
         ends = np.where(said, self._high, self._low)
         return np.where(np.isnan(batch.labels), np.nan, ends).astype(np.float32)
 

@@ -5,12 +5,15 @@ in the log, and is then told the others' in return. A run's folder gives every h
 the table is made of those that would share. An operator's kit gives only the table, from the log.
 """
 
+import contextlib
 import csv
 import io
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
+
+import msgspec
 
 from splitledger.audit.findings import Findings
 from splitledger.audit.log import read_facts
@@ -21,6 +24,7 @@ from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
 from splitledger.data.opening import findings_of
 from splitledger.errors import BadInputError, FatalError
+from splitledger.identity.credentials import write_private
 from splitledger.learning.network.building import network_of
 from splitledger.protocol.entries import MOST_FINDINGS, Evaluation
 from splitledger.protocol.signatures import Signer
@@ -45,6 +49,7 @@ async def of_hospitals(
     specificities: Sequence[float],
     out: Path,
     tell: Callable[[str], None],
+    is_once: bool = False,
 ) -> Outcome:
     from_disks = places.has_stopped(folder)
     log = read_facts(folder) if places.has_several_nodes(folder) else None
@@ -59,7 +64,7 @@ async def of_hospitals(
         tell(f"evaluating {config.name}")
         async with open_model(folder, config, number, from_disks, log) as model:
             sites.append(evaluated := await site.evaluate(model, specificities))
-            own, others = await _share(evaluated)
+            own, others = await _share(evaluated, is_once)
             shared |= {config.name: own} if own else {}
     everyone = [*shared.values(), *([] if log else others)]
     table = _table(model.job, model.findings, everyone, out)
@@ -88,7 +93,9 @@ def of_the_alliance(operator: NodeConfig, number: int | None, out: Path) -> Outc
     return Outcome(figures, _spoken(table, out))
 
 
-async def _share(evaluated: site.Evaluated) -> tuple[Evaluation | None, list[Evaluation]]:
+async def _share(
+    evaluated: site.Evaluated, is_once: bool
+) -> tuple[Evaluation | None, list[Evaluation]]:
     """Returns what it shares, if anything, and what it is told of the other hospitals."""
     model, name = evaluated.model, evaluated.model.config.name
     if not (policy := model.config.policy or Policy()).share_evaluation:
@@ -97,7 +104,21 @@ async def _share(evaluated: site.Evaluated) -> tuple[Evaluation | None, list[Eva
     own = alliance.shareable(name, model.chosen.number, results, policy.fewest_shared_patients)
     if not isinstance(model.trunk, OverTheWire):
         return own, []
+    if is_once:
+        own = _first(own, Path(model.config.credentials), policy.fewest_shared_patients)
     return own, await model.trunk.share(Signer(model.secret, model.config.run).signed(own))
+
+
+def _first(own: Evaluation, credentials: Path, fewest_patients: int) -> Evaluation:
+    """The first that was to be shared of this job, on these terms, which is durable by then.
+
+    `serve` tries until a server confirms one, and a lying server chooses new features each time.
+    """
+    path = credentials / f"shared-evaluation-{fewest_patients}"
+    with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+        return msgspec.json.decode(path.read_bytes(), type=Evaluation)
+    write_private(path, msgspec.json.encode(own))
+    return own
 
 
 def _table(
