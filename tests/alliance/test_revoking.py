@@ -54,8 +54,9 @@ class Alliance:
             await channel.send(Done())
 
         with contextlib.closing(Door(self.own[server], self.servers, self.servers[server])) as door:
-            serving = asyncio.create_task(door.serve_jobs(note, str, lambda *_: False))
-            await asyncio.sleep(0)  # in which it opens its port
+            inboxes = f"@{secrets.token_hex(8)}"
+            serving = asyncio.create_task(door.serve_jobs(note, inboxes, lambda *_: False))
+            await asyncio.sleep(0.01)  # in which it opens its port
             yield door
             await stop(serving)
 

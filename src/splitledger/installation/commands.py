@@ -20,6 +20,7 @@ from splitledger.installation import code, consent, offers
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import fetch_trunk, folder_of, lay_out, policy_of
+from splitledger.monitoring.escaping import one_line
 from splitledger.operations.operator import Operator
 from splitledger.protocol.messages import Revoked
 from splitledger.protocol.notices import Cancelled, LeftOut, Offer, Removed, Statement, Warranted
@@ -178,7 +179,7 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
         if job.plan and not job.is_approved_by(own):
             # A thief's answer may have replaced its own, which it needs to rebuild its model.
             if job.is_over and not (job.has_final_snapshot and own in job.hospitals):
-                raise BadInputError(f"Job {name} has failed, because {job.failure}.")
+                raise BadInputError(f"Job {name} has failed, because {one_line(job.failure)}.")
             if digest not in (None, job.plan.code):
                 raise BadInputError(
                     f"Job {name} has the code digest {job.plan.code}, not {digest}. Review it."

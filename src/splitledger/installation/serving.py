@@ -56,7 +56,7 @@ async def serve(node_file: Path, log_format: str, metrics_file: Path | None) -> 
             if door:
                 desk = Desk(copy)
                 server = _Server(copy, contacts, log_format, desk)
-                await server.run(door.serve_jobs(desk.answer, server.inbox_of, server.open))
+                await server.run(door.serve_jobs(desk.answer, server.inboxes, server.open))
             elif role == "hospital":
                 await _Site(copy, contacts, log_format, metrics_file).run()
             else:
@@ -207,14 +207,11 @@ class _Site(Party):
 class _Server(Party):
     def __init__(self, copy: Copy, contacts: Contacts, log_format: str, desk: Desk) -> None:
         super().__init__(copy, contacts, log_format)
-        self._desk, self._inboxes = desk, f"@splitledger-{secrets.token_hex(8)}-"
+        self._desk, self.inboxes = desk, f"@splitledger-{secrets.token_hex(8)}"
         self._wishes, self._waits = Wishes(), desk.waits
         self._ends: dict[str, LogEnd] = {}  # of this server's log of each closed job
         self._was_whole: dict[str, bool] = {}  # as each closed job's last process was told
         self._ends_checked: dict[str, object] = {}  # how each job stood then
-
-    def inbox_of(self, label: str) -> str:
-        return f"{self._inboxes}{label}"
 
     def open(self, caller: str, label: str) -> bool:
         """Somebody has asked for a job that has no process here. Returns whether one is coming."""
@@ -347,7 +344,7 @@ class _Server(Party):
         among += [f"--leaving={server}" for server in duty.leaving]
         self._was_whole[duty.run] = duty.is_closed and self._is_whole(duty)
         whole = ["--whole"] if self._was_whole[duty.run] else []
-        return ["--listen", self.inbox_of(job.label), *closing, *among, *without, *whole]
+        return ["--listen", f"{self.inboxes}/{job.label}", *closing, *among, *without, *whole]
 
     async def _report(self, duty: Duty, error: str) -> None:
         job, error = self._job(duty), error[:MOST_WORDS]

@@ -3,23 +3,80 @@
 `serve` keeps the port open. It looks at the label in a caller's first bytes, without taking them,
 and hands the socket itself to the process of that job. So no payload passes through `serve`. The
 label is only a hint at this point: the handshake, which the job's process makes, checks it.
+
+Every user of the machine can read a socket's name. So a job's process listens at no name that
+another user could take first, or flood: it connects to `serve`, which checks whose process it is.
 """
 
 import asyncio
 import contextlib
+import os
 import socket
+import struct
 from collections.abc import Callable
 
-from splitledger.config.timing import RETRY_SOON_S
+from splitledger.concurrency import race
+from splitledger.config.timing import RETRY_AT_ONCE_S, RETRY_SOON_S
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.messages import OtherJob
 from splitledger.protocol.ports import Handler
 from splitledger.protocol.release import QUEUE, job_in
 from splitledger.transport.network import TlsNetwork
-from splitledger.transport.routes import hand_over, until_readable
+from splitledger.transport.routes import until_readable
 
 _HEAD_BYTES = 5  # of a TLS record, whose last two are the length of the rest
 _LONGEST_RECORD_BYTES = _HEAD_BYTES + (1 << 14)
+_PEER = struct.Struct("iII")  # its process, user and group
+
+
+class Inboxes:
+    """Of this server's processes, each of which listens at `name`/LABEL."""
+
+    def __init__(self, name: str) -> None:
+        self._name = name
+        self._ways: dict[str, socket.socket] = {}  # by label
+
+    async def keep_open(self) -> None:
+        with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
+            listener.bind(f"\0{self._name}")
+            listener.listen()
+            listener.setblocking(False)
+            async with asyncio.TaskGroup() as ways:
+                while True:
+                    await until_readable(listener)
+                    try:
+                        way, address = listener.accept()
+                    except OSError:  # as for a lack of file descriptors
+                        await asyncio.sleep(RETRY_AT_ONCE_S)
+                        continue
+                    if _user_of(way) == os.geteuid():
+                        ways.create_task(self._keep(way, os.fsdecode(address).partition("/")[2]))
+                    else:
+                        way.close()
+
+    async def _keep(self, way: socket.socket, label: str) -> None:
+        with way:
+            way.setblocking(False)
+            self._ways[label] = way
+            try:
+                await until_readable(way)  # as it is once the process has closed its end
+            finally:
+                if self._ways.get(label) is way:
+                    del self._ways[label]
+
+    async def hand_over(self, connection: socket.socket, label: str) -> bool:
+        """Returns False if that job has no process."""
+        with contextlib.suppress(OSError):
+            while way := self._ways.get(label):
+                with contextlib.suppress(BlockingIOError):
+                    return bool(socket.send_fds(way, [b"."], [connection.fileno()]))
+                await asyncio.sleep(RETRY_AT_ONCE_S)
+        return False
+
+
+def _user_of(way: socket.socket) -> int:
+    credentials = way.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _PEER.size)
+    return int(_PEER.unpack(credentials)[1])
 
 
 class Door(TlsNetwork):
@@ -29,17 +86,17 @@ class Door(TlsNetwork):
         super().__init__(credentials, servers, listen, job=QUEUE, takes_orders=True)
 
     async def serve_jobs(
-        self, handler: Handler, inbox_of: Callable[[str], str], open_job: Callable[[str, str], bool]
+        self, handler: Handler, inboxes: str, open_job: Callable[[str, str], bool]
     ) -> None:
-        """`inbox_of` is where a job's process takes callers. `open_job` says if one is coming."""
-        self._inbox_of, self._open_job = inbox_of, open_job
-        await self.serve(handler)
+        """`inboxes` is their name. `open_job` says whether a job's process is coming."""
+        self._inboxes, self._open_job = Inboxes(inboxes), open_job
+        await race(self.serve(handler), self._inboxes.keep_open())
 
     async def _take(self, plain: socket.socket, address: str, handler: Handler) -> None:
         with plain, contextlib.suppress(OSError):
             async with self._limits.stranger(address):
                 job = job_in(_label_in(await _first_record(plain)))
-                if job not in (None, QUEUE) and await hand_over(plain, self._inbox_of(job or "")):
+                if job not in (None, QUEUE) and await self._inboxes.hand_over(plain, job or ""):
                     return
             await self._serve_caller(plain, address, handler, job)
 

@@ -10,13 +10,14 @@ import base64
 import contextlib
 import ipaddress
 import re
+import secrets
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import unquote, urlsplit
 
 from splitledger.concurrency import now_s
 from splitledger.config.node import split_address
-from splitledger.config.timing import NAME_FRESH_S, RETRY_AT_ONCE_S, timing
+from splitledger.config.timing import NAME_FRESH_S, timing
 from splitledger.protocol.ports import LinkError
 
 _MAX_ANSWER_BYTES = 1 << 14
@@ -110,30 +111,20 @@ def _check_tunnel(answer: bytes, address: str) -> None:
 
 
 def is_inbox(address: str) -> bool:
-    """An address that begins with @ is an *inbox*, to which `door.py` hands its callers over."""
+    """An address @DOOR/LABEL is an *inbox*, to which `door.py` hands a job's callers over."""
     return address.startswith("@")
 
 
 def listener_at(address: str) -> socket.socket:
     if not is_inbox(address):
         return socket.create_server(split_address(address), backlog=1024)
-    inbox = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
-    inbox.bind(f"\0{address}")
+    door, _, label = address.partition("/")
+    with contextlib.ExitStack() as unless_connected:
+        inbox = unless_connected.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET))
+        inbox.bind(f"\0{secrets.token_hex(8)}/{label}")  # which tells the door whose it is
+        inbox.connect(f"\0{door}")
+        unless_connected.pop_all()
     return inbox
-
-
-async def hand_over(connection: socket.socket, inbox: str) -> bool:
-    """Returns False if no process has that inbox."""
-    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as way:
-        way.setblocking(False)
-        try:
-            way.connect(f"\0{inbox}")
-            while True:
-                with contextlib.suppress(BlockingIOError):
-                    return bool(socket.send_fds(way, [b"."], [connection.fileno()]))
-                await asyncio.sleep(RETRY_AT_ONCE_S)
-        except OSError:
-            return False
 
 
 async def accept(listener: socket.socket) -> tuple[socket.socket, tuple[str, int]]:
