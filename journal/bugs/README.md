@@ -26,8 +26,5 @@ These come from reading the code. Each needs a reproduction, and then a fix or a
 | Repair | The scrub reads a server's records through the page cache. The count of replicas asks the servers at slightly different moments. |
 | Repair | What a stand-in kept for a full server of a closed job is not copied until that disk has room. `drain` of a retired server does not wait for the repair. |
 | `run` | On a copy of a live run's folder, it may dial the original's added servers. |
-| Consent | A lying server's `Ended` may make a hospital start a job that its total ε forbids, or that it has declined since a backup. |
-| Consent | A lying server may get any number of evaluations from a hospital that shares them. A hospital fetches the code of any number of offers. |
-| Certificates | A stricter release of `cryptography` may judge a `Join` differently. A local user can flood the inbox of a job's process. |
 | Leases | A lease stands still while its server's virtual machine is suspended. |
 | Threads | A trunk server's pool of threads stays broken if a thread once fails to start. One failed read ends the copying of a job's log. |

@@ -15,3 +15,7 @@ from another of the kit's files.
 that follow it.
 
 **Cost.** A hospital requests its certificate before it puts scans and code into its kit, and adds an option to renew.
+
+**Found later.** The node file's `credentials` could lead to a folder that came beside the kit, with a secret in it, and
+its `scans.dataset` to code that is appended to a certificate. `certificate request` now refuses both. The test is
+`test_a_new_kits_node_file_may_lead_to_no_secret_and_no_code`.

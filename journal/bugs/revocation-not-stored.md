@@ -12,3 +12,6 @@ operator with `not-durable`.
 **Test.** `tests/alliance/test_revoking.py`: `test_a_revocation_is_confirmed_only_once_it_is_stored`.
 
 **Cost.** None.
+
+**Found later.** One server that answered at once with other lists ended the command before the other servers were told.
+Now all are told first. The test is `test_one_lying_server_keeps_a_revocation_from_no_other`.

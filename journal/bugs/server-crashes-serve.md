@@ -14,3 +14,8 @@ file is too deep, or has an integer that cannot be encoded, is ignored.
 `test_an_offer_that_cannot_be_handled_is_ignored`.
 
 **Cost.** None.
+
+**Found later.** Three more offers raised a `ValueError` that nothing in `serve` caught: one with an integer of 5,000
+digits, one with a NUL in `network.files`, and one whose `network.build` named a module without a spec, such as
+`__main__`. The first two are now ignored, and the third's code is not found. The tests are
+`test_an_offer_that_cannot_be_handled_is_ignored` and `test_code_that_cannot_be_looked_up_does_not_end_serve`.

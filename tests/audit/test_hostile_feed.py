@@ -6,14 +6,20 @@ from collections.abc import Callable
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger.audit.findings import Findings
 from splitledger.audit.log import Log
+from splitledger.audit.replay.fetching import Fetcher
+from splitledger.audit.replay.tasks import RemotePass
 from splitledger.audit.sources.feed import Feed
 from splitledger.config.job import Job
 from splitledger.errors import FatalError
+from splitledger.hospital.rebuilding import Recomputed
 from splitledger.protocol.entries import Fact, Filed, Joined, Marked, Part, Paused, Retired
 from splitledger.protocol.messages import Follow, Item, News
+from tests.protocol.scripts import prepare, step
+from tests.signing import secret_of
 
 SITE = "hospital-0"
 Teller = Callable[[Follow], News]
@@ -68,3 +74,14 @@ def test_a_liar_hides_nothing_that_two_other_servers_tell() -> None:
 def test_facts_that_only_one_server_tells_are_not_called_checked() -> None:
     _, findings = read_from(one=telling_of(Paused(True)), other=telling_of(*[Paused(True)] * 2))
     assert "no second server has confirmed" in findings.unchecked[0]
+
+
+@pytest.mark.parametrize("is_forged", [False, True])
+def test_replay_sends_no_batch_whose_step_the_hospital_never_signed(is_forged: bool) -> None:
+    """It may have withdrawn from the job before that batch."""
+    recomputer = mock.AsyncMock(**{"saved_step.return_value": Recomputed()})
+    feed = mock.Mock(secret=secret_of(SITE), recomputer=lambda _: recomputer)
+    fetcher, save = Fetcher(mock.Mock(feed=feed, log=mock.Mock(run="run")), None), prepare(step(0))
+    save = replace(save, step=replace(save.step, batch=9)) if is_forged else save
+    asyncio.run(fetcher.fetch(RemotePass(SITE, (), (), save), [b"weights"]))
+    assert recomputer.saved_step.called != is_forged

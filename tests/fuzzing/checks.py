@@ -4,6 +4,7 @@ A check may find a problem, or disbelieve the server. It may not fail in any oth
 """
 
 import contextlib
+import os
 import random
 from pathlib import Path
 
@@ -12,11 +13,23 @@ from msgspec import inspect
 
 from splitledger.audit.findings import Findings
 from splitledger.audit.log import Log, decide, decided_steps
+from splitledger.audit.replay import claims, tasks
+from splitledger.audit.replay.workers import _Schedule
 from splitledger.audit.sources.telling import ImpossibleError, Telling
 from splitledger.audit.verify.histories import check_history
 from splitledger.audit.verify.parts import check_snapshots
 from splitledger.audit.verify.promises import broken_in_a_feed, changes
-from splitledger.protocol.entries import Entry, Filed, Mark, Marked, Part, Saved, Stopped, encode
+from splitledger.protocol.entries import (
+    TRUNK,
+    Entry,
+    Filed,
+    Mark,
+    Marked,
+    Part,
+    Saved,
+    Stopped,
+    encode,
+)
 from splitledger.protocol.messages import Item
 from splitledger.protocol.ports import HistoryLine
 from splitledger.trunk.log.archive import Logged
@@ -42,6 +55,7 @@ def feeds(entries: list[bytes], chance: random.Random, count: int) -> None:
             for item in feed:
                 telling.hear(item)
         _check(telling.log(), mutator.raw(_history_of(real)))
+        _replay(telling.log(), gone={TRUNK, *JOB.hospitals} - {_SITE})
 
 
 def logs(entries: list[bytes], chance: random.Random, count: int) -> None:
@@ -54,6 +68,7 @@ def logs(entries: list[bytes], chance: random.Random, count: int) -> None:
         check_snapshots(log, Findings())
         list(changes(log)), list(decided_steps(log))
         _check(log, _history_of(log.feeds[_SITE]))
+        _replay(log, gone=set())
 
 
 def _read(entries: list[bytes]) -> Log:
@@ -65,6 +80,16 @@ def _check(log: Log, history: bytes) -> None:
     check_history(log, _SITE, Path("history"), history, Findings())
     for number in range(min(3, len(log.state.snapshots))):
         log.updates_at(number, _SITE)
+
+
+def _replay(log: Log, gone: set[str]) -> None:
+    """All of it but the arithmetic."""
+    plan = list(tasks.plan(log, gone))
+    with contextlib.closing(_Schedule(plan, ahead=24)) as schedule:
+        while (number := schedule.take()) is not None:
+            schedule.needed_by(number)
+            schedule.finish(number, [os.memfd_create("") for _ in plan[number].makes])
+    claims.false_ones(claims.in_log(log), claims.counted(log))
 
 
 def _history_of(feed: list[Item]) -> bytes:

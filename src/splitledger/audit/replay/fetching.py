@@ -5,6 +5,7 @@ from splitledger.audit.sources.source import Source
 from splitledger.hospital.state import HospitalState
 from splitledger.process import ThreadWorkers
 from splitledger.protocol.entries import Save, encode
+from splitledger.protocol.signatures import Signer
 from splitledger.protocol.steps import digest, private_digest
 
 
@@ -32,9 +33,10 @@ class Fetcher:
         return [private_digest(secret, state) for state in states], states
 
     async def _through_a_server(self, save: Save, state: bytes) -> Made:
-        """Once a step differs, nothing more is sent: it might be what never left in the run."""
+        """Once a step differs or is forged, nothing is sent: it might never have left before."""
         feed = self._source.feed
         assert feed and self._recomputer
+        self._has_differed |= not Signer(feed.secret, self._source.log.run).has_signed(save)
         if self._has_differed:
             return [b""] * 3, [b""] * 3
         gradient, said, _ = await self._recomputer.saved_step(save, state)
