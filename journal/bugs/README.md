@@ -23,8 +23,5 @@ These come from reading the code. Each needs a reproduction, and then a fix or a
 
 | Where | What may happen |
 |---|---|
-| Repair | The scrub reads a server's records through the page cache. The count of replicas asks the servers at slightly different moments. |
-| Repair | What a stand-in kept for a full server of a closed job is not copied until that disk has room. `drain` of a retired server does not wait for the repair. |
-| `run` | On a copy of a live run's folder, it may dial the original's added servers. |
 | Leases | A lease stands still while its server's virtual machine is suspended. |
 | Threads | A trunk server's pool of threads stays broken if a thread once fails to start. One failed read ends the copying of a job's log. |

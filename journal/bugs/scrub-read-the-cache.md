@@ -6,9 +6,13 @@ its pages were in memory. A job could so be counted as whole until the machine r
 **Cause.** Replicas and parts were read like any file.
 
 **Fix.** The kernel is asked to drop a file's pages before a sum, a checkpoint or a part is read. With that, the same
-change on a loop device was found. The log's records are still read through the cache: closing a second descriptor of
-SQLite's file would release SQLite's locks. So decay under the log shows only once the kernel has dropped those pages.
+change on a loop device was found.
+
+The same trial later showed two twins: the log's records, and the daily check of a closed job's whole folder. That check
+now drops each file's pages too. Once an hour, a server replaces the cached pages of its records with the disk's, and the
+next scrub reads those. It does so through a descriptor that stays open, as closing one would release SQLite's locks.
 
 **Test.** `tests/contracts/test_reading_the_disk.py`
 
-**Cost.** Every read of a sum, a checkpoint or a part goes to the disk. Gradients are still read from the cache.
+**Cost.** Every read of a sum, a checkpoint or a part goes to the disk. Gradients are still read from the cache. Decay
+under the log is found within two hours, and the daily check reads every closed job from the disk.

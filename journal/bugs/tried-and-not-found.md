@@ -5,3 +5,12 @@ Each of these came from reading the code. Those that turned out to be real have 
 | What was suspected | What we did, and why it is no bug |
 |---|---|
 | The simulator's excuse for twins hides a loss. | We narrowed the excuse, and added seeds that harm a twin's mirror and then its disk. They found no loss. |
+| The count of replicas asks the servers at different moments, and may so call a job whole too early. | We delayed each server's answer by up to 0.9 s, and ran the 60 seeds from 70,000,000, which lose a host as soon as the job is called whole. None lost anything. A server deletes a replica only once its log needs it no more, and the count reads that far. So only a disk that is lost during the count can make an answer false, and that is a new loss. |
+| What a stand-in kept for a full server of a closed job is not copied again. | That is so. On real processes, 28 sums stayed on one machine after the stand-in had lost its disk. But `jobs` listed the full server and `status` counted the job as not whole, so no second loss was allowed. The copies were made within 25 s once there was room. The trial did show that [a full server held up every caller](full-server-held-up-a-closed-job.md). |
+| In a paused run with a server down, `drain` waits for two leases. | That is so, and the runbook says it. No server can know that the silent one holds no last replica of an open step. In the simulator the draining server said what it waited for, and left within 15 s after the silent server was started or retired, or the run was resumed. Otherwise it left by itself after the two leases. |
+| A job that starts from a hospital's part which pruning has made irreplaceable waits for ever. | On real processes we pruned, destroyed the part and its checkpoint, and started a job from it. The job failed, named the hospital, and made way for the next job. |
+| A job that was stopped for another cannot be cancelled, and a closed job can become the open one again. | [Both states have been deleted](old-queue-stops-running-job.md). The scenario `partitions` cancels a job that the other side of the network has begun. |
+| A hospital with an old node file cannot `approve` after the servers have changed. | On real processes a hospital approved a job after both servers of its node file had been drained and deleted. It had learnt of the later servers from the queue. |
+| A hospital once saved no step for 150 s after `add-server`, `admit`, `drain`, two kills of `run` and a move of the folder. | We repeated that three more times, with about six processes waiting for each core, and training always went on. It took between 13 and 55 s to resume, and once 90 s for the first ten steps of a new run. So the load may explain that stall, whose logs were not kept. |
+| Jobs do not survive `prune`, `recover`, later servers, `drain` and lost disks together. | On real processes a first job and a failed later job were each pruned and recovered, and outlived both their servers and five lost disks. The failed job trained on. Each passed `verify`, had exactly the steps that its hospital was told of, and was the start of another job. |
+| The unit and the Compose file do not work with `SPLITLEDGER_GIVE_UP_STATUS`. | All six drills of `tests/deploy` passed on 1fcde85, under systemd and under Compose. A node with a mistake in its kit said so once and was not restarted, and every killed node was. |

@@ -8,9 +8,12 @@ from pathlib import Path
 import pytest
 
 from splitledger.concurrency import Waits
+from splitledger.installation import keeping
+from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
+from splitledger.storage.records import SqliteRecords
 
 DATA, DECAYED = b"some numbers", b"some nunbers"
 
@@ -24,6 +27,8 @@ def disk_that_has_decayed(monkeypatch: pytest.MonkeyPatch) -> None:
             path = Path(f"/proc/self/fd/{descriptor}").resolve()
             if path.suffix == ".safetensors":
                 path.write_bytes(DECAYED)
+            elif path.name.startswith("records.sqlite"):
+                path.write_bytes(path.read_bytes().replace(DATA, DECAYED))
 
     monkeypatch.setattr(os, "posix_fadvise", drop)
 
@@ -43,3 +48,23 @@ def test_a_part_is_read_as_it_is_on_the_disk(tmp_path: Path) -> None:
         return await parts.read(0)
 
     assert asyncio.run(read_back(PartFiles(tmp_path, Waits()))) == DECAYED
+
+
+def test_the_daily_check_of_a_closed_job_reads_the_disk(tmp_path: Path) -> None:
+    keeping.note_whole(tmp_path, "stamp")
+    assert keeping.is_whole(tmp_path, "stamp")
+    (part := tmp_path / "0.safetensors").write_bytes(DATA)
+    keeping.note_whole(tmp_path, "stamp")
+    assert not keeping.is_whole(tmp_path, "stamp") and part.read_bytes() == DECAYED
+
+
+def test_a_record_that_has_decayed_under_the_caches_is_found(tmp_path: Path) -> None:
+    async def read_back(records: SqliteRecords) -> None:
+        await records.write([("log", 1, DATA)])
+        assert records.read("log", 1) == DATA
+        await records.reread()
+        with pytest.raises(DamagedError):
+            records.read("log", 1)
+
+    with contextlib.closing(SqliteRecords(tmp_path, Waits())) as records:
+        asyncio.run(read_back(records))

@@ -14,7 +14,7 @@ from blake3 import blake3
 
 from splitledger.installation.code import described
 from splitledger.protocol.entries import encode
-from splitledger.storage.files import write_durably
+from splitledger.storage.files import drop_from_cache, write_durably
 from splitledger.storage.ownership import owned_by, server_of
 from splitledger.whole_files import files_in, files_under
 
@@ -37,7 +37,7 @@ def is_noted(state: Path) -> bool:
 
 def is_whole(state: Path, stamp: object) -> bool:
     with contextlib.suppress(OSError):
-        return (state / _WHOLE).read_bytes() == _digest(state, stamp)
+        return (state / _WHOLE).read_bytes() == _digest(state, stamp, from_disk=True)
     return False
 
 
@@ -58,9 +58,12 @@ def _things_in(state: Path) -> Iterator[Path]:
     return (path for path in files_in(state, "*") if path.name not in _NOT_ITS_OWN)
 
 
-def _digest(state: Path, stamp: object) -> bytes:
+def _digest(state: Path, stamp: object, from_disk: bool = False) -> bytes:
+    """A note is of what the job's process has read, and a check is of what the disk has."""
     whole = blake3(encode(stamp))
     for thing in (path for path in _things_in(state) if path.name not in _PASSING):
         for path in filter(Path.is_file, [thing, *files_under(thing, "*")]):
+            if from_disk:
+                drop_from_cache(path)
             whole.update(encode((path.relative_to(state).as_posix(), described(path))))
     return whole.hexdigest().encode()

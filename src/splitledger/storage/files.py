@@ -135,10 +135,14 @@ def lock_path(folder: Path) -> Path:
     return folder / "lock"
 
 
-def read_from_disk(path: Path) -> bytes:
+def drop_from_cache(path: Path) -> None:
     """A copy in the page cache could hide for months that the disk's own has decayed."""
     with contextlib.suppress(OSError), path.open("rb") as file:
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def read_from_disk(path: Path) -> bytes:
+    drop_from_cache(path)
     return path.read_bytes()
 
 

@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import errno
 import logging
+import os
 import sqlite3
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -18,11 +19,13 @@ from typing import TypeVar
 import psutil
 
 from splitledger.concurrency import Waits
+from splitledger.config.timing import SCRUB_S
 from splitledger.errors import StartAgainError
 from splitledger.protocol.ports import DamagedError, Row
 from splitledger.protocol.steps import digest
 from splitledger.storage import sqlite_image
 from splitledger.storage.files import (
+    drop_from_cache,
     files_in,
     identity_of,
     insist,
@@ -229,6 +232,7 @@ class SqliteRecords(RecordReader):
             super().__init__(state)
             unless_opened.callback(self._reader.close)
             self._reader.execute("PRAGMA user_version").fetchall()  # now it has the journal open
+            self._file = path.open("rb", 0)  # to close it sooner would release SQLite's locks
             unless_opened.pop_all()
 
     async def write(self, rows: Sequence[Row], drop_below: tuple[str, int] | None = None) -> None:
@@ -270,6 +274,26 @@ class SqliteRecords(RecordReader):
             if pages == copied >= 0:
                 self._journal_bytes = 0
 
+    async def keep_rereading(self) -> None:
+        while True:
+            await asyncio.sleep(SCRUB_S)
+            await self.reread()
+
+    async def reread(self) -> None:
+        """Replaces what is cached of the records with what the disk has, for a scrub to find."""
+
+        def from_the_disk() -> None:
+            with contextlib.suppress(OSError, ValueError):  # SQLite will meet the same error
+                drop_from_cache(Path(f"{self._path}-wal"))
+                os.posix_fadvise(self._file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                self._file.seek(0)
+                while self._file.read(1 << 20):  # so that the node's own reads need not wait
+                    pass
+
+        await asyncio.to_thread(from_the_disk)
+        with contextlib.suppress(sqlite3.Error):
+            self._reader.execute("PRAGMA shrink_memory")
+
     def _require_in_place(self) -> None:
         """SQLite goes on writing to a file that has been deleted, and calls that durable."""
         for path, opened in self._opened.items():
@@ -283,6 +307,7 @@ class SqliteRecords(RecordReader):
             self._writer.close()
         super().close()
         self._writer.close()
+        self._file.close()
 
 
 def _forget_what_was_copied(path: Path) -> None:

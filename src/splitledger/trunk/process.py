@@ -150,6 +150,7 @@ async def _live(
                 run(server),
                 keep_up(network, waits) if is_open else watch(network, waits),
                 gauge.run(),
+                records.keep_rereading(),
                 note.keep_noting(lambda: archive.once_stored),
                 later,
             )
