@@ -87,7 +87,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--pooled", type=float)
     parser.add_argument("--common-start", action="store_true")
-    parser.add_argument("--memory-mib", type=int, default=512)
+    parser.add_argument("--memory-mib", type=int, default=4096)
     asked = parser.parse_args()
     network = replace(CHOICES[asked.network], path=str(NETWORKS))
     data = Data(npz=str(asked.npz.resolve()))

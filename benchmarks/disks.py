@@ -18,6 +18,7 @@ from splitledger.learning import numerics
 NETWORKS = Path(__file__).parent.parent / "examples" / "networks"
 JOB = """
 studies = [{studies}, {studies}]
+trunk_memory_mib = 2560
 batch_size = 4
 in_flight = 2
 event = [

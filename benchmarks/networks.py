@@ -42,7 +42,7 @@ def job_text(asked: argparse.Namespace) -> str:
         in_flight = 8
         lease_s = 120
         trunk_servers = {asked.servers}
-        trunk_memory_mib = {3072 * CORES // asked.servers}
+        trunk_memory_mib = {2048 + 3072 * CORES // asked.servers}
         [network]
         build = "{asked.network}:build"
         path = "{NETWORKS}"

@@ -65,7 +65,7 @@ def main() -> None:
         studies=(USUAL_BATCH_SIZE * (options.steps // options.hospitals),) * options.hospitals,
         in_flight=options.in_flight,
         trunk_servers=options.servers,
-        trunk_memory_mib=2048,
+        trunk_memory_mib=4096,
         data=Data(held_out=USUAL_BATCH_SIZE),
         training=Training(round_steps=max(32, 2 * options.servers)),  # as in a long job
         network=NetworkChoice(build="benchmarks.heavy:build", options={"blocks": options.blocks}),

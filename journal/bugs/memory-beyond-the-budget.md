@@ -1,13 +1,22 @@
-# A trunk server can use much more memory than its budget (open)
+# A trunk server used much more memory than its budget
 
 **How it showed.** A server with a budget of 128 MiB grew by 1.7 GiB while 40 hospitals rebuilt their weights. With a
 trunk of 32 MiB and a budget of 512 MiB, plain training grew a server by 1.2 GiB.
 
-**Cause.** Each request of a rebuild holds a copy of the trunk's weights while it waits for the budget. Rounds need up
-to 56 copies of the weights, and at most half of the budget is allowed for them.
+**Cause.** Each request of a rebuild held a copy of the trunk's weights while it waited for the budget, and all hospitals
+could have old versions made at once. Rounds need dozens of copies of the weights, and at most half of the budget was
+allowed for them. A sum could hold 144 gradients. A pass did not count the copies in the server's own process.
 
-**Fix.** None yet. The copy could be made once the pass is granted, and a budget that cannot hold the rounds could be
-refused.
+**Fix.** A pass is given its copy once it has been granted memory, and counts it. Old versions are made one at a time for
+passes that wait, and one at a time for passes that have been granted. A large trunk's sums hold a few gradients at once.
+Rounds count as 48 MiB and 80 copies of the weights, of which all but a quarter of the budget comes out of the budget. A
+budget that then holds no step is refused. So are both of the budgets above, with a size that works.
 
-**Test.** `tests/simulation/test_crowding.py`: `test_a_rebuild_holds_no_weights_outside_the_budget` and
-`test_a_budget_covers_the_rounds_of_a_large_trunk`, which are expected to fail.
+**Test.** `tests/simulation/test_crowding.py::test_a_rebuild_holds_no_weights_outside_the_budget`,
+`tests/operating/test_budget.py::test_a_budget_covers_the_rounds_of_a_large_trunk_or_is_refused`, and the tests under
+"Memory" in `tests/trunk/test_aggregation_guards.py`.
+
+**Cost.** The default budget is refused for a trunk with more than about 5 MiB of weights, so `examples/densenet.toml`
+now sets one. Hospitals that rebuild take turns at a server. A version that is pushed out of memory while its pass waits
+is made twice. The 80 copies are measured, with a margin, and are not enforced: an optimiser that keeps much more than
+Adam does can exceed them.

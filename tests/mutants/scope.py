@@ -64,7 +64,11 @@ SCOPES = {
     "trunk/aggregation/snapshots.py": Scope(SERVER),
     "trunk/aggregation/sums.py": Scope(SERVER, only=("total", "_add_up", "_read", "_fetch")),
     "trunk/aggregation/versions.py": Scope(
-        SERVER, only=("_until_offered", "_checkable", "served_at", "state_at", "_remake")
+        SERVER,
+        only=(
+            *("_until_offered", "_checkable", "served_at", "_make_served", "_unless_pruned"),
+            *("state_at", "_remake"),
+        ),
     ),
     "trunk/log/archive.py": Scope(SERVER),
     "trunk/log/feeds.py": Scope(SERVER),

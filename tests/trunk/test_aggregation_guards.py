@@ -3,14 +3,14 @@
 import asyncio
 import contextlib
 import dataclasses
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import Waits
-from splitledger.config.timing import RETRY_S
+from splitledger.concurrency import Waits, every, stop
+from splitledger.config.timing import REMAKE_S, RETRY_S
 from splitledger.errors import FatalError
 from splitledger.protocol import points
 from splitledger.protocol.entries import TRUNK, Mark, Part, Round, Saved
@@ -355,3 +355,53 @@ async def test_the_trunk_of_a_snapshot_is_served_after_its_version_is_pruned(ser
     versions.newest = Served(1, 1, MODEL.served(another_closes(server, INITIAL)))
     server.state.pruned = 1
     assert await versions.served_at(0) == Served(0, 0, MODEL.served(b"filed"))
+
+
+# Memory.
+
+
+async def most_at_once(server: Lone, work: Callable[[], Awaitable[object]]) -> int:
+    """How many blobs are being fetched, when none can be had for the present."""
+    fetching: list[Blob] = []
+
+    async def never(blob: Blob, *_: object) -> None:
+        fetching.append(blob)
+        await asyncio.Future()
+
+    with mock.patch.object(server.replicas, "fetch", never):
+        await stop(await started(work(), 1))
+    return len(fetching)
+
+
+@alone
+async def test_the_sums_of_a_large_trunk_hold_only_a_few_gradients_at_once(server: Lone) -> None:
+    steps = [saved_at(f"lost-{n % 12}", n)[0] for n in range(96)]
+    sums = sums_of(server)
+    assert 0 < await most_at_once(server, lambda: every(sums.total(steps) for _ in range(3))) <= 8
+
+
+@alone
+async def test_old_versions_are_made_one_at_a_time_however_many_hospitals_ask(server: Lone) -> None:
+    server.reads(*OPENING)
+    another_closes(server, another_closes(server, INITIAL))
+    versions = versions_of(server)
+    assert await most_at_once(server, lambda: every(versions.served_at(1) for _ in range(40))) == 1
+    asking = (versions.prepare(1, is_to_score_on=bool(n % 2)) for n in range(40))
+    assert await most_at_once(server, lambda: every(asking)) == 1
+
+
+@alone
+async def test_an_old_version_that_hangs_makes_way_and_a_slow_one_is_made(server: Lone) -> None:
+    server.reads(*OPENING)
+    first = another_closes(server, INITIAL)
+    another_closes(server, first)
+    versions, fetch = versions_of(server), server.replicas.fetch
+
+    async def slowly(blob: Blob) -> bytes | None:
+        await asyncio.sleep(1.5 * REMAKE_S)
+        return await fetch(blob)
+
+    with mock.patch.object(server.replicas, "fetch", slowly):
+        with pytest.raises(DeclinedError, match="not-ready"):
+            await versions.served_at(1)
+        assert await versions.served_at(1) == Served(1, 1, MODEL.served(first))

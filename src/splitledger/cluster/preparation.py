@@ -134,7 +134,8 @@ def _check_job(job: Job, job_file: Path) -> None:
     from splitledger.operations.estimates import check_history
     from splitledger.trunk.process import check_budget
 
-    check_budget(job, job_file, Trunk(job).held_bytes(job.batch_size))
+    trunk = Trunk(job)
+    check_budget(job, job_file, trunk.held_bytes(job.batch_size), trunk.weights_bytes)
     check_history(job, job_file)
     _check_round_trips(job, job_file)
     _check_links(job, job_file)

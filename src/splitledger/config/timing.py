@@ -73,6 +73,7 @@ COMMIT_S_A_SERVER = 0.001  # the more servers a write wakes, the longer a group 
 LONGEST_COMMIT_S = 0.04
 PROPOSE_AGAIN_S = 0.4  # if an entry that was handed to the coordinator is not in the log by then
 ROUND_S = 2.5  # a coordinator that takes longer over a small trunk's round asks to be replaced
+REMAKE_S = 60.0  # that a server spends on one hospital's old version, at first, before the next's
 SLOW_S = 1.0  # a server that takes this long over a replica is suspected
 SUSPECT_S = 10.0  # and for this long asked last
 ABSENT_S = 60.0  # after this long, a failed server's replicas are made again elsewhere

@@ -75,6 +75,7 @@ class Trunk(Adding):
         self._centring = 0 if self._network.optimisers else hyperparameters.centring(job)
         self._frozen = self._network.trunk.frozen_statistics()
         self.cut = self._network.cut
+        self.weights_bytes = self._network.trunk.weights_bytes
 
     def held_bytes(self, studies: int) -> int:
         return self._network.held_bytes(studies)

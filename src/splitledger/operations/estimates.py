@@ -28,7 +28,7 @@ from splitledger.learning.terms import own_terms
 from splitledger.protocol.budget import bytes_for_passes
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, history_bytes, rounds_within
 from splitledger.trunk.aggregation.versions import LATELY_KEPT, SCORERS_KEPT
-from splitledger.trunk.forks import FORK_BYTES
+from splitledger.trunk.forks import beside_a_pass
 from splitledger.trunk.replicas.placement import REPLICAS
 
 MEMBER_DISK_BYTES = 128 << 20  # which etcd reserves at once
@@ -75,7 +75,7 @@ class Estimate:
     @property
     def server_memory_bytes(self) -> int:
         job = self._job
-        pass_bytes = self._network.held_bytes(job.batch_size) + FORK_BYTES
+        pass_bytes = self._network.held_bytes(job.batch_size) + beside_a_pass(self._weights_bytes)
         limit_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, self._weights_bytes)
         busiest = math.ceil(_UNEVEN * self._open_steps / job.trunk_servers)
         passes = min(limit_bytes // pass_bytes, busiest, self._open_steps)

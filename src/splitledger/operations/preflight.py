@@ -255,8 +255,9 @@ class _Machine:
 
         check_in_child(self._job, self._findings, self._config.name)
         if role_of(self._config.name) == "trunk":
-            pass_bytes = network_of(self._job).held_bytes(self._job.batch_size)
-            check_budget(self._job, Path(self._config.job), pass_bytes)
+            network = network_of(self._job)
+            sizes = network.held_bytes(self._job.batch_size), network.trunk.weights_bytes
+            check_budget(self._job, Path(self._config.job), *sizes)
         cut_format = network_of(self._job, self._findings).cut_format
         return f"{self._job.network.build}, whose activations travel as {cut_format}"
 

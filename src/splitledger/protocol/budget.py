@@ -23,21 +23,40 @@ from dataclasses import dataclass, field
 
 from splitledger.config.timing import FIRST_LEASE_S, timing
 
-ROUND_COPIES = 56  # of the trunk's weights: the most that summing and closing rounds hold at once
+ROUND_COPIES = 80  # of the trunk's weights: what rounds, and making old versions, hold at once
+_SMALL_ROUNDS_BYTES = 160 << 20  # those of a trunk of about 1 MiB
+
+
+def left_by_rounds(budget_bytes: int, weights_bytes: int, rounds_bytes: int = 0) -> int:
+    """Rounds may take a quarter on top of the budget. Whatever else they need comes out of it.
+
+    A small trunk's rounds take at most a quarter out of it, so that a small budget is of some use.
+    """
+    quarter, needed_bytes = budget_bytes // 4, rounds_bytes + ROUND_COPIES * weights_bytes
+    given_up = max(0, needed_bytes - quarter)
+    is_small = needed_bytes <= _SMALL_ROUNDS_BYTES
+    return budget_bytes - (min(quarter, given_up) if is_small else given_up)
 
 
 def bytes_for_passes(
     budget_bytes: int, pass_bytes: int, weights_bytes: int, rounds_bytes: int = 0
 ) -> int:
-    """Rounds may take a quarter on top of the budget, and another out of it if they need to."""
-    quarter = budget_bytes // 4
-    given_up = min(quarter, max(0, rounds_bytes + ROUND_COPIES * weights_bytes - quarter))
-    return max(pass_bytes, budget_bytes - given_up)
+    """There is always room for one. A server does not start unless `holds_a_pass`."""
+    return max(pass_bytes, left_by_rounds(budget_bytes, weights_bytes, rounds_bytes))
 
 
-def budget_for(passes_bytes: int) -> int:
-    """A budget that leaves so much for passes, however much rounds take out of it."""
-    return math.ceil(passes_bytes * 4 / 3)
+def holds_a_pass(budget_bytes: int, pass_bytes: int, weights_bytes: int, rounds_bytes: int) -> bool:
+    is_small = rounds_bytes + ROUND_COPIES * weights_bytes <= _SMALL_ROUNDS_BYTES
+    left_bytes = left_by_rounds(budget_bytes, weights_bytes, rounds_bytes)
+    return pass_bytes <= (budget_bytes if is_small else left_bytes)
+
+
+def budget_for(passes_bytes: int, weights_bytes: int, rounds_bytes: int) -> int:
+    """A budget of which rounds leave so much for passes."""
+    needed_bytes = rounds_bytes + ROUND_COPIES * weights_bytes
+    if needed_bytes <= _SMALL_ROUNDS_BYTES:
+        return math.ceil(passes_bytes * 4 / 3)
+    return max(passes_bytes, math.ceil((passes_bytes + needed_bytes + 1) * 4 / 5))
 
 
 @dataclass(eq=False)

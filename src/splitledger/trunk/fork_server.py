@@ -54,6 +54,7 @@ class Built(msgspec.Struct, tag=True):
 
     cut: Cut
     pass_bytes: int
+    weights_bytes: int
     terms: Begin | None  # if its numerics are the hospitals'
 
 
@@ -153,7 +154,7 @@ def _build(job: Job, start: bytes | None) -> tuple["Trunk", Built]:
     trunk = Trunk(job, start, in_bfloat16=job.numerics.trunk == "bfloat16")
     terms = own_terms(job) if job.numerics == PORTABLE else None
     gc.freeze()  # or a fork's collector would write to, and so copy, every page that it shares
-    return trunk, Built(trunk.cut, trunk.held_bytes(job.batch_size), terms)
+    return trunk, Built(trunk.cut, trunk.held_bytes(job.batch_size), trunk.weights_bytes, terms)
 
 
 class _Computer:

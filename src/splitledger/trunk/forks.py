@@ -57,6 +57,11 @@ _LOOKS_OF_GRACE = 4  # for which a fork may go on with work that nobody wants an
 _ERRORS = {each.__name__: each for each in (ModelError, NonFiniteError, BadInputError, FatalError)}
 
 
+def beside_a_pass(weights_bytes: int) -> int:
+    """Its fork, and the server's own copies of the weights that it reads and of its gradient."""
+    return max(FORK_BYTES, 3 * weights_bytes)
+
+
 class ForkedTrunk(Adding):
     """Implements `TrunkModel` with the job's numerics. Its first use waits for the fork server."""
 
@@ -87,6 +92,10 @@ class ForkedTrunk(Adding):
         """What the pass of a full batch holds, without its fork."""
         return self._built[0].pass_bytes
 
+    @property
+    def weights_bytes(self) -> int:
+        return self._built[0].weights_bytes
+
     def terms(self) -> Begin:
         """Those on which this machine would serve: see `learning/terms.py`."""
         if self._job.numerics == PORTABLE:
@@ -105,8 +114,8 @@ class ForkedTrunk(Adding):
 
         The fork itself counts too, unless the budget would then have no room for a single pass.
         """
-        pass_bytes = self.pass_bytes
-        return max(pass_bytes, min(pass_bytes + FORK_BYTES, self._job.trunk_memory_mib << 20))
+        whole_bytes = self.pass_bytes + beside_a_pass(self.weights_bytes)
+        return max(self.pass_bytes, min(whole_bytes, self._job.trunk_memory_mib << 20))
 
     def room(self, size_bytes: int) -> memoryview | None:
         with contextlib.suppress(ModelError):  # which `forward` will meet again

@@ -20,7 +20,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.learning.network.approval import require_code
 from splitledger.ledger.client import EtcdLedger
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
-from splitledger.protocol.budget import budget_for
+from splitledger.protocol.budget import budget_for, holds_a_pass
 from splitledger.protocol.machines import FEWEST_MACHINES, Machines
 from splitledger.protocol.models import ModelError
 from splitledger.storage.blobs import BlobFiles, BlobStore
@@ -32,7 +32,7 @@ from splitledger.storage.stored_note import StoredNote
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.routes import is_inbox
 from splitledger.transport.upkeep import keep_up, watch
-from splitledger.trunk.forks import FORK_BYTES, ROUNDS_FORK_BYTES, ForkedTrunk
+from splitledger.trunk.forks import ROUNDS_FORK_BYTES, ForkedTrunk, beside_a_pass
 from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
 from splitledger.trunk.log.salvage import salvaged_logs, take_back
 from splitledger.trunk.server import TrunkServer
@@ -43,17 +43,24 @@ K = TypeVar("K", bound=Keeper)
 Work = Coroutine[Any, Any, None]
 
 
-def check_budget(job: Job, path: Path, pass_bytes: int) -> None:
+def check_budget(job: Job, path: Path, pass_bytes: int, weights_bytes: int) -> None:
     """`pass_bytes` is for a full batch, however small the sites are: a larger one may be admitted.
 
     No site may hold more than half of the budget, but it may always hold one pass. With less than
     two passes, only a second server keeps a slow site from holding up the others.
     """
-    advised_mib = math.ceil(budget_for(2 * (pass_bytes + FORK_BYTES)) / 2**20)
+    whole_bytes = pass_bytes + beside_a_pass(weights_bytes)
+    rounds = weights_bytes, ROUNDS_FORK_BYTES
+    advised_mib = math.ceil(budget_for(2 * whole_bytes, *rounds) / 2**20)
     setting = f"{path}: `trunk_memory_mib` is {job.trunk_memory_mib}"
     fix = f"Raise it to {advised_mib} or more, which is enough for two steps."
-    if pass_bytes > job.trunk_memory_mib << 20:
+    if pass_bytes > (budget_bytes := job.trunk_memory_mib << 20):
         raise BadInputError(f"{setting}, too small for one step. {fix}")
+    if not holds_a_pass(budget_bytes, min(whole_bytes, budget_bytes), *rounds):
+        raise BadInputError(
+            f"{setting}, too small for one step beside the updates of a trunk that has "
+            f"{weights_bytes / 2**20:,.1f} MiB of weights. {fix}"
+        )
     if job.trunk_memory_mib < advised_mib and len(job.hospitals) > 1:
         log.warning(
             "%s, so a trunk server may hold only one step at a time. Hospitals that send slowly "
@@ -74,7 +81,7 @@ async def run_server(config: NodeConfig, closing: Closing | None = None) -> None
             hosts=Machines.at(config.servers).hosts,
             fewest_machines=1 if config.trial else FEWEST_MACHINES,
         )
-        check_budget(job, Path(config.job), model.pass_bytes)
+        check_budget(job, Path(config.job), model.pass_bytes, model.weights_bytes)
         credits = config.credits or 2 * job.numerics.passes_at_once(config.threads)
         make = functools.partial(TrunkServer, config.name, config.run, job, terms, model, credits)
 

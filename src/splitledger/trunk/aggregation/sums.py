@@ -27,6 +27,7 @@ _SUBTOTALS_AT_ONCE = 12
 # Every batch waits twice for a busy event loop, so a small trunk's steps are read all at once.
 _BATCH_BYTES = 24 << 20
 _GRADIENTS_AT_ONCE = 4  # at least
+_BATCHES_AT_ONCE = 2  # at least
 
 
 @dataclass
@@ -40,29 +41,40 @@ class Sums:
     _workers: Workers
     _waits: Waits
 
+    def __post_init__(self) -> None:
+        # So that a large trunk's sums stay within their share of the memory (`ROUND_COPIES`).
+        fitting = _BATCH_BYTES // self._gradient_bytes
+        self._at_once = max(_GRADIENTS_AT_ONCE, fitting)
+        batches = max(_BATCHES_AT_ONCE, 2 * fitting)
+        # Fetching may wait for a server that is away, and must not hold up the answers.
+        self._reading, self._fetching = asyncio.Semaphore(batches), asyncio.Semaphore(batches)
+
     async def total(self, steps: list[Saved]) -> bytes:
         total, shares = None, by_first_of_shard(steps)
-        for start in range(0, len(shares), _SUBTOTALS_AT_ONCE):
-            subtotals = await every(map(self._subtotal, shares[start : start + _SUBTOTALS_AT_ONCE]))
+        at_once = min(_SUBTOTALS_AT_ONCE, self._at_once)
+        for start in range(0, len(shares), at_once):
+            subtotals = await every(map(self._subtotal, shares[start : start + at_once]))
             terms = [(1.0, subtotal) for subtotal in subtotals]
             total = await self._workers.run(self._model.add, total, terms)
         assert total is not None
         return total
 
     async def answer(self, channel: Channel, request: AddUp) -> None:
-        await channel.send(Content(), await self._add_up(request.steps, self._read))
+        async with self._reading:
+            subtotal = await self._add_up(request.steps, self._read)
+        await channel.send(Content(), subtotal)
 
     async def _subtotal(self, steps: list[Saved]) -> bytes:
         """A slow server is raced, not given up on: fetching its steps is slower."""
         first, has_failed = steps[0].save.shard[0], asyncio.Event()
         if first == self._peers.name or not self._peers.is_live(first):
-            return await self._add_up(steps, self._fetch)
+            return await self._fetch_and_add_up(steps)
 
         async def fetch_instead() -> bytes:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(patience_s(len(steps) * self._gradient_bytes // 2)):
                     await has_failed.wait()
-            return await self._add_up(steps, self._fetch)
+            return await self._fetch_and_add_up(steps)
 
         async def ask() -> bytes:
             with contextlib.suppress(LinkError):
@@ -75,15 +87,21 @@ class Sums:
 
         return await race(ask(), fetch_instead())
 
+    async def _fetch_and_add_up(self, steps: list[Saved]) -> bytes:
+        async with self._fetching:
+            return await self._add_up(steps, self._fetch)
+
     async def _add_up(
         self, steps: list[Saved], gradient_of: Callable[[Saved], Awaitable[bytes]]
     ) -> bytes:
-        total, at_once = None, max(_GRADIENTS_AT_ONCE, _BATCH_BYTES // self._gradient_bytes)
-        for start in range(0, len(steps), at_once):
-            some = steps[start : start + at_once]
+        async def add(total: bytes | None, some: list[Saved]) -> bytes:
             gradients = await every(map(gradient_of, some))
             terms = [(saved.weight, each) for saved, each in zip(some, gradients, strict=True)]
-            total = await self._workers.run(self._model.add, total, terms)
+            return await self._workers.run(self._model.add, total, terms)
+
+        total = None
+        for start in range(0, len(steps), self._at_once):
+            total = await add(total, steps[start : start + self._at_once])
         assert total is not None
         return total
 

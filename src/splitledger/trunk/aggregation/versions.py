@@ -4,17 +4,21 @@ The coordinator computes each version, and its weights spread from there down a 
 ledger is still taking the round. A server that they miss fetches them, or else computes them from a
 checkpoint and the rounds' sums. In any case they are served only once they match the digest in the
 log, so all servers serve the same bits.
+
+An old version takes many copies of the weights to make, so hospitals take turns at that. A pass is
+given its own copy only once it has been granted memory, which counts that copy.
 """
 
 import asyncio
 import collections
 import contextlib
 import logging
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from splitledger.concurrency import Signal, Waits, race
+from splitledger.config.timing import REMAKE_S
 from splitledger.errors import FatalError
 from splitledger.protocol.messages import Done, FetchVersion, Version
 from splitledger.protocol.models import ModelError, RoundFacts, TrunkModel
@@ -66,6 +70,9 @@ class Versions:
         self._states: dict[int, bytes] = {}  # of a few versions, the latest used last
         self._lately = collections.deque[Served](maxlen=LATELY_KEPT * self._has_epochs)
         self._scored_on: dict[str, Served] = {}  # by a few hospitals, likewise
+        # A pass that holds memory does not queue behind those that have yet to ask for any.
+        self._preparing, self._serving = asyncio.Lock(), asyncio.Lock()
+        self._longest_turn_s = REMAKE_S
 
     # The newest version.
 
@@ -146,7 +153,7 @@ class Versions:
                     await self._log.until(lambda: self._state.version >= said.version)
                     self._offered.notify()
                     await asyncio.sleep(self._patience_s / 10)  # for it to be taken, if it is good
-        return await self.served_at(self._state.version)
+        return await self._make_served(self._state.version)
 
     # Any version, from a checkpoint and the sums since.
 
@@ -157,27 +164,52 @@ class Versions:
         if len(self._states) > _STATES_KEPT:
             del self._states[next(iter(self._states))]
 
+    async def prepare(self, version: int, is_to_score_on: bool) -> None:
+        """Does the slow part of `served_at` or `to_score_on`, and keeps nothing for the caller."""
+        is_at_hand = version == self.newest.version or (is_to_score_on and self._at_hand(version))
+        if not is_at_hand and (version not in self._states or version < self._state.pruned):
+            async with self._turn(self._preparing):
+                await self._unless_pruned(version)
+
     async def served_at(self, version: int) -> Served:
         if version == self.newest.version:
             return self.newest
-        if version < self._state.pruned:
-            state = await self._of_a_snapshot(version)
-        else:
-            state = await race(self.state_at(version), self._until_pruned(version))
-        weights = await self._workers.run(self._model.served, state)
-        return Served(version, self._log.closed(version).round.steps if version else 0, weights)
+        async with self._turn(self._serving):
+            return await self._make_served(version)
 
     async def to_score_on(self, hospital: str, version: int) -> Served:
         """A hospital asks for one version batch after batch, while the others ask for theirs.
 
         Making theirs would push its state out of memory, and each batch would cost many rounds.
         """
-        at_hand = (*self._lately, *self._scored_on.values())
-        served = next((each for each in at_hand if each.version == version), None)
-        served = served or await self.served_at(version)
+        served = self._at_hand(version) or await self.served_at(version)
         self._scored_on.pop(hospital, None)
         self._scored_on = dict([*self._scored_on.items(), (hospital, served)][-SCORERS_KEPT:])
         return served
+
+    def _at_hand(self, version: int) -> Served | None:
+        at_hand = (*self._lately, *self._scored_on.values())
+        return next((each for each in at_hand if each.version == version), None)
+
+    @contextlib.asynccontextmanager
+    async def _turn(self, lock: asyncio.Lock) -> AsyncIterator[None]:
+        """A fork that hangs, or a sum that cannot be had, must not keep the others out for good."""
+        async with lock:
+            try:
+                async with asyncio.timeout(self._longest_turn_s):
+                    yield
+            except TimeoutError:
+                self._longest_turn_s *= 2  # in case it is only slow
+                raise DeclinedError("not-ready") from None
+
+    async def _make_served(self, version: int) -> Served:
+        weights = await self._workers.run(self._model.served, await self._unless_pruned(version))
+        return Served(version, self._log.closed(version).round.steps if version else 0, weights)
+
+    async def _unless_pruned(self, version: int) -> bytes:
+        if version < self._state.pruned:
+            return await self._of_a_snapshot(version)
+        return await race(self.state_at(version), self._until_pruned(version))
 
     async def _until_pruned(self, version: int) -> bytes:
         await self._log.until(lambda: version < self._state.pruned)

@@ -197,21 +197,24 @@ class Passes:
         await self._require_caught_up(lambda: self._log.state.version >= request.version)
         try:
             async with self._shares.remaking[channel.peer]:
-                if request.backward:
-                    served = await self._versions.served_at(request.version)
-                else:
-                    served = await self._versions.to_score_on(channel.peer, request.version)
+                await self._versions.prepare(request.version, not request.backward)
+            statistics = await self._statistics.own(channel.peer, request.statistics)
+            held_bytes = self._model.held_bytes(request.studies)
+            async with self._admission.admit(channel, held_bytes) as granted:
+                await self._recompute(granted, request, statistics)
         except DeclinedError:
             self._require_unretired(channel.peer)  # which may be why its history was pruned
             raise
-        statistics = await self._statistics.own(channel.peer, request.statistics)
-        held_bytes = self._model.held_bytes(request.studies)
-        async with self._admission.admit(channel, held_bytes) as granted:
-            if request.backward:
-                await self._pass_again(granted, served, request.studies)
-            else:
-                run = self._measure if request.measures else self._infer
-                await run(granted, served, request, statistics)
+
+    async def _recompute(self, granted: Granted, request: Recompute, statistics: bytes) -> None:
+        """Its copy of the weights is a local, and so is gone before its grant is."""
+        if request.backward:
+            served = await self._versions.served_at(request.version)
+            await self._pass_again(granted, served, request.studies)
+        else:
+            served = await self._versions.to_score_on(granted.channel.peer, request.version)
+            run = self._measure if request.measures else self._infer
+            await run(granted, served, request, statistics)
 
     def _require_unretired(self, hospital: str) -> None:
         if hospital in self._log.state.retired:

@@ -41,5 +41,5 @@ class Shares:
         self.conversations = Allowance(per_s=200, burst=400)
         # Of every kind but `Save`, of which the job itself allows only so many.
         self.entries = Allowance(per_s=4, burst=64 + 2 * in_flight)
-        # An old version takes memory and the threads of rounds to make, before any is granted.
+        # Old versions are made one at a time, and a hospital has one place in that queue.
         self.remaking: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
