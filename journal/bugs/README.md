@@ -23,5 +23,3 @@ These come from reading the code. Each needs a reproduction, and then a fix or a
 
 | Where | What may happen |
 |---|---|
-| Leases | A lease stands still while its server's virtual machine is suspended. |
-| Threads | A trunk server's pool of threads stays broken if a thread once fails to start. One failed read ends the copying of a job's log. |

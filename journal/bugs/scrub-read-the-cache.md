@@ -11,6 +11,8 @@ change on a loop device was found.
 The same trial later showed two twins: the log's records, and the daily check of a closed job's whole folder. That check
 now drops each file's pages too. Once an hour, a server replaces the cached pages of its records with the disk's, and the
 next scrub reads those. It does so through a descriptor that stays open, as closing one would release SQLite's locks.
+The scrub also took the entries since the last checkpoint from the server's memory, and never read the checkpoint. It now
+reads both from the records.
 
 **Test.** `tests/contracts/test_reading_the_disk.py`
 

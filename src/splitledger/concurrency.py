@@ -23,6 +23,14 @@ class WakefulLoop(asyncio.SelectorEventLoop):
         return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
+def day_ahead_s() -> float:
+    """The time of day less `now_s`. It grows when a pause that was hidden from both is made up for.
+
+    Only a real server's loop has a time of day.
+    """
+    return time.time() - now_s() if isinstance(asyncio.get_running_loop(), WakefulLoop) else 0.0
+
+
 class Signal:
     """Wakes the tasks whose conditions have come true, and no others."""
 

@@ -9,7 +9,7 @@ import os
 import signal
 import threading
 from collections.abc import Callable, Coroutine
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import CancelledError, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -38,16 +38,25 @@ class ThreadWorkers:
 
     async def run(self, function: Callable[[*Args], R], *args: *Args) -> R:
         def call() -> R:
+            if event.is_set():
+                raise CancelledError
             given_up.set(event)
             return function(*args)
 
         event = threading.Event()
-        return await to_the_end(self._pool.submit(call), event.set)
+        try:
+            work = self._pool.submit(call)
+        except (RuntimeError, MemoryError):  # no thread could be started, but the work is queued
+            event.set()
+            raise
+        return await to_the_end(work, event.set)
 
 
 def _yield_by(niceness: int) -> None:
+    """If it raised, the pool would refuse all work from then on."""
     thread = threading.get_native_id()
-    os.setpriority(os.PRIO_PROCESS, thread, os.getpriority(os.PRIO_PROCESS, thread) + niceness)
+    with contextlib.suppress(OSError):
+        os.setpriority(os.PRIO_PROCESS, thread, os.getpriority(os.PRIO_PROCESS, thread) + niceness)
 
 
 def waiting_path(state: Path) -> Path:

@@ -7,13 +7,15 @@ from pathlib import Path
 
 import pytest
 
-from splitledger.concurrency import Waits
+from splitledger.concurrency import Waits, race
 from splitledger.installation import keeping
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
 from splitledger.storage.records import SqliteRecords
+from splitledger.trunk.log.archive import Archive
+from tests.trunk.lone import JOB, OPENING, encoded
 
 DATA, DECAYED = b"some numbers", b"some nunbers"
 
@@ -68,3 +70,17 @@ def test_a_record_that_has_decayed_under_the_caches_is_found(tmp_path: Path) -> 
 
     with contextlib.closing(SqliteRecords(tmp_path, Waits())) as records:
         asyncio.run(read_back(records))
+
+
+def test_the_scrub_reads_the_entries_that_are_in_memory_too(tmp_path: Path) -> None:
+    async def write_and_scrub(records: SqliteRecords) -> None:
+        archive = Archive(JOB, "run", records)
+        for entries in encoded(*OPENING), [DATA]:  # the latter comes after the checkpoint
+            archive.extend(entries)
+            await race(archive.keep_writing(), archive.until_durable(archive.state.position))
+        await records.reread()
+        await archive.scrub()
+
+    records = SqliteRecords(tmp_path, Waits())
+    with contextlib.closing(records), pytest.raises(DamagedError):
+        asyncio.run(write_and_scrub(records))

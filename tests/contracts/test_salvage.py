@@ -35,7 +35,7 @@ from splitledger.storage.records import (
     set_aside,
 )
 from splitledger.trunk.log.archive import Archive, Logged
-from splitledger.trunk.log.salvage import salvaged_logs, take_back
+from splitledger.trunk.log.salvage import salvaged_logs, take_back, take_back_if_due
 from tests.trunk.lone import JOB, OPENING, chain_hash_of, encoded
 
 PAGE_BYTES = 4096
@@ -206,6 +206,17 @@ def test_damaged_records_never_take_more_memory_than_there_is(tmp_path: Path, ca
         finally:
             tracemalloc.stop()
     assert most_bytes < size_bytes and "too little memory" in caplog.text
+
+
+def test_a_folder_that_was_left_out_is_read_though_the_log_has_been_begun(tmp_path: Path) -> None:
+    """A server with an old disk may have given it the first entries, and nobody has the rest."""
+    write(tmp_path / "damaged-0", stored(LOG))
+    archive = Archive(JOB, "run", mock.Mock(read=lambda *_: None))
+    with mock.patch("psutil.virtual_memory", return_value=mock.Mock(available=0)):
+        assert take_back_if_due(archive, tmp_path, is_new=True) == [tmp_path / "damaged-0"]
+    archive.extend(LOG[:4])
+    assert take_back_if_due(archive, tmp_path, is_new=False) == []
+    assert archive.state.chain_hash == chain_hash_of(LOG)
 
 
 def having_heard(facts: int) -> bytes:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import re
 import shutil
 import sqlite3
@@ -255,8 +256,8 @@ def test_a_run_that_loses_every_ledger_disk_stops_and_can_be_recovered(tmp_path)
     assert run.report["saved_steps"] == 120
 
 
-def test_a_server_takes_its_log_back_from_records_whose_index_is_damaged(kits: Kits) -> None:
-    """No other server has a log, and the ledger is trimmed. `recover` once cut the log at 0."""
+def leave_only_a_damaged_log(kits: Kits) -> None:
+    """No other server has a log, and the ledger is trimmed."""
     until_all_serve(kits)
     kill(kits, HOSPITAL)
     written = asyncio.run(append(kits, 3))
@@ -267,10 +268,36 @@ def test_a_server_takes_its_log_back_from_records_whose_index_is_damaged(kits: K
         records.executescript("UPDATE records SET checksum = x'00' WHERE kind != 'log'")
     for name in "trunk-1", "trunk-2":
         (state(kits, name) / "records.sqlite").unlink()
+
+
+def test_a_server_takes_its_log_back_from_records_whose_index_is_damaged(kits: Kits) -> None:
+    """`recover` once cut the log at 0."""
+    leave_only_a_damaged_log(kits)
     kits.start(*kits.job.servers, HOSPITAL)
     wait_until(lambda: any(state(kits, "trunk-0").glob("damaged-*")))
     kits.until_more_saved(HOSPITAL)
     assert all(each["generation"]["ends"] == [] for each in kits.status().values())
+
+
+SHORT_OF_MEMORY = """
+import os, psutil
+
+real = psutil.virtual_memory
+psutil.virtual_memory = lambda: real()._replace(available=0) if os.path.exists({flag!r}) else real()
+"""
+
+
+def test_a_server_takes_its_log_back_once_a_shortage_of_memory_has_passed(
+    kits: Kits, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    leave_only_a_damaged_log(kits)
+    (flag := tmp_path / "short").touch()
+    (tmp_path / "sitecustomize.py").write_text(SHORT_OF_MEMORY.format(flag=str(flag)))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    kits.start(*kits.job.servers, HOSPITAL)
+    wait_until(lambda: "too little memory" in kits.said_by("trunk-0"))
+    flag.unlink()
+    kits.until_more_saved(HOSPITAL)
 
 
 def test_no_recovery_hides_that_every_disk_has_been_lost(kits: Kits) -> None:

@@ -1,10 +1,12 @@
 """What a server proposes for a step that it has granted."""
 
 import asyncio
+import time
 from unittest import mock
 
 import pytest
 
+from splitledger import concurrency
 from splitledger.concurrency import now_s
 from splitledger.config.timing import PROPOSE_AGAIN_S
 from splitledger.protocol import points
@@ -80,3 +82,33 @@ async def test_a_drill_strikes_only_once_the_proposal_has_had_its_turn_to_leave(
         proposals.save(Lease(step(0), now_s() + 10), prepare(step(0)))
         await asyncio.sleep(0.01)
     assert happened == ["left", "trunk.proposed"]
+
+
+@pytest.mark.parametrize(("jump_s", "is_in_time"), [(20, False), (2, True), (-20, True)])
+def test_a_lease_runs_while_only_the_time_of_day_does(jump_s: float, is_in_time: bool) -> None:
+    """A virtual machine has been suspended, and has then set its time of day."""
+
+    @alone
+    async def story(server: Lone) -> None:
+        with mock.patch(f"{Proposals.__module__}.day_ahead_s", create=True) as day_ahead_s:
+            day_ahead_s.return_value = 1000.0
+            proposals, save = opened(server, hand_in := mock.Mock(), 0), prepare(step(0))
+            proposals.save(Lease(step(0), now_s() + 10), save)
+            await asyncio.sleep(0.01)
+            day_ahead_s.return_value += jump_s
+            server.reads(save)
+            await asyncio.sleep(0.01)
+        server.reads(seal := hand_in.call_args.args[0])
+        assert seal.lease_left_ms <= 10_000 and server.state.saved == is_in_time
+
+    story()
+
+
+def test_a_server_notices_that_its_time_of_day_is_set_forward() -> None:
+    async def noticed_s() -> float:
+        before_s, real = concurrency.day_ahead_s(), time.time
+        with mock.patch.object(time, "time", lambda: real() + 3600):
+            return concurrency.day_ahead_s() - before_s
+
+    with asyncio.Runner(loop_factory=concurrency.WakefulLoop) as runner:
+        assert runner.run(noticed_s()) == pytest.approx(3600, abs=60)

@@ -10,6 +10,8 @@ import os
 import subprocess
 import sys
 import threading
+import time
+from collections.abc import Iterator
 from typing import IO, NamedTuple
 
 import psutil
@@ -53,12 +55,21 @@ async def run_command(*arguments: object, is_quiet: bool = False) -> Exit:
 def _pass_on(said: IO[bytes], last: list[str]) -> None:
     """Keeps the last error, or else the last line."""
     with said:
-        for line in said:
+        for line in _lines(said):
             with contextlib.suppress(OSError):
                 os.write(sys.stderr.fileno(), line)
             text = line.decode(errors="replace").strip()
             if text.startswith("error: ") or not "".join(last).startswith("error: "):
                 last[:] = [text]
+
+
+def _lines(said: IO[bytes]) -> Iterator[bytes]:
+    while True:
+        try:
+            yield from iter(said.readline, b"")
+            return
+        except (OSError, MemoryError):
+            time.sleep(_LOOK_S)
 
 
 async def _kill(process: subprocess.Popen[bytes]) -> None:

@@ -133,7 +133,7 @@ class RecordImage(RecordReader):
         self.is_on_disk = (
             not self._path.exists()
             or _size_bytes(state) > sqlite_image.LARGEST_BYTES
-            or not _fits(state, _IMAGE_MEMORY_PER_BYTE)
+            or not fits_in_memory(state, _IMAGE_MEMORY_PER_BYTE)
         )
         if self.is_on_disk:
             _read_through(state)
@@ -175,7 +175,7 @@ def _size_bytes(state: Path) -> int:
     return sum(path.stat().st_size for path in record_files(state))
 
 
-def _fits(state: Path, memory_per_byte: int) -> bool:
+def fits_in_memory(state: Path, memory_per_byte: int) -> bool:
     return _size_bytes(state) * memory_per_byte <= psutil.virtual_memory().available
 
 
@@ -350,7 +350,12 @@ def records_to_check(state: Path) -> Iterator[RecordReader]:
         raise OSError(errno.EIO, "a read has failed", str(records_path(state))) from None
 
 
-def salvage(state: Path, tables: Sequence[str], memory_per_byte: int = 0) -> Iterator[list[Row]]:
+def salvage(
+    state: Path,
+    tables: Sequence[str],
+    memory_per_byte: int = 0,
+    leave_out: Callable[[Path], None] = lambda _: None,
+) -> Iterator[list[Row]]:
     """What is whole of these tables, in each folder of records that were set aside."""
 
     def whole_rows(old: RecordImage) -> list[Row]:
@@ -358,10 +363,11 @@ def salvage(state: Path, tables: Sequence[str], memory_per_byte: int = 0) -> Ite
 
     for aside in files_in(state, "damaged-*"):
         with contextlib.suppress(DamagedError, NotADirectoryError):
-            if _fits(aside, memory_per_byte):
+            if fits_in_memory(aside, memory_per_byte):
                 yield _believed(aside, whole_rows, mends_header=True)
             else:
                 log.warning("has too little memory to take anything back from %s", aside)
+                leave_out(aside)
 
 
 def _checksum(table: str, key: int, value: bytes) -> bytes:

@@ -34,7 +34,7 @@ from splitledger.transport.routes import is_inbox
 from splitledger.transport.upkeep import keep_up, watch
 from splitledger.trunk.forks import ROUNDS_FORK_BYTES, ForkedTrunk, beside_a_pass
 from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
-from splitledger.trunk.log.salvage import salvaged_logs, take_back
+from splitledger.trunk.log.salvage import start_again_for, take_back_if_due
 from splitledger.trunk.server import TrunkServer
 
 log = logging.getLogger(__name__)
@@ -147,8 +147,7 @@ async def _live(
             )
             server = make(ports)
             archive = server.archive
-            if records.read("checkpoint", 0) is None:
-                take_back(archive, salvaged_logs(state))
+            left_out = take_back_if_due(archive, state, records.read("checkpoint", 0) is None)
             note = StoredNote(credentials.folder, config.run, generation.number)
             archive.note_stored(note.position)
             network.trust.has_left = lambda name: name in server.archive.state.retired
@@ -159,6 +158,7 @@ async def _live(
                 gauge.run(),
                 records.keep_rereading(),
                 note.keep_noting(lambda: archive.once_stored),
+                start_again_for(left_out, archive),
                 later,
             )
             if revocations.generation == generation:  # the job is closed, and all of it is here

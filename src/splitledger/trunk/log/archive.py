@@ -220,8 +220,11 @@ class Archive:
 
     async def scrub(self) -> None:
         """Reads every record, so that damage is found while other copies are still whole."""
+        if self.durable:
+            self._stored_value("checkpoint", 0)
         for count, (table, key) in enumerate(self._keys()):
-            self._raw(table, key)
+            if (table, key) not in self._recent or (table == "log" and key <= self.durable):
+                self._stored_value(table, key)
             if count % 100 == 99:
                 await asyncio.sleep(RETRY_AT_ONCE_S)
 
@@ -235,7 +238,9 @@ class Archive:
         return msgspec.msgpack.decode(self._raw(table, key), type=kind)
 
     def _raw(self, table: str, key: int) -> bytes:
-        value = self._recent.get((table, key)) or self._records.read(table, key)
-        if value is None:
+        return self._recent.get((table, key)) or self._stored_value(table, key)
+
+    def _stored_value(self, table: str, key: int) -> bytes:
+        if (value := self._records.read(table, key)) is None:
             raise DamagedError(f"record {key} of {table} is missing")
         return value

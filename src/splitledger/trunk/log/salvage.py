@@ -3,29 +3,60 @@
 The damage may have been in an index, and no other server may have the log. Each entry is stored
 with the chain hash up to it, so whatever continues the chain is the log, in whichever folder it is.
 The state and the indexes follow from the entries, as when they are copied from another server.
+
+A folder for which there is too little memory is left out, and marked. It is tried again at every
+start, even if the server has a part of the log by then, and whenever the log stands still.
 """
 
+import asyncio
 import collections
 import logging
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
+from typing import NoReturn
 
 import msgspec
 
+from splitledger.config.timing import ROOM_EVERY_S
+from splitledger.errors import StartAgainError
 from splitledger.protocol.generations import FIRST_GENERATION, Generation
 from splitledger.protocol.ports import Row
 from splitledger.protocol.steps import next_chain_hash
-from splitledger.storage.records import salvage
+from splitledger.storage.files import files_in, write_durably
+from splitledger.storage.records import fits_in_memory, salvage
 from splitledger.trunk.log.archive import Archive, Checkpoint, Logged
 
 log = logging.getLogger(__name__)
 
 _MEMORY_PER_BYTE = 8  # of the records, to take the log back. About 5 were measured.
+_LEFT_OUT = "left-out"
 
 
-def salvaged_logs(state: Path) -> Iterator[list[Row]]:
+def take_back_if_due(archive: Archive, state: Path, is_new: bool) -> list[Path]:
+    """Returns the folders that it has left out."""
+    left_out: list[Path] = []
+    if is_new or any((aside / _LEFT_OUT).exists() for aside in files_in(state, "damaged-*")):
+        take_back(archive, salvaged_logs(state, left_out.append))
+    for aside in left_out:
+        write_durably(aside / _LEFT_OUT, b"")
+    return left_out
+
+
+async def start_again_for(left_out: list[Path], archive: Archive) -> NoReturn:
+    """Once there is memory for one of them, unless the log is coming from elsewhere."""
+    while True:
+        position = archive.state.position
+        await asyncio.sleep(ROOM_EVERY_S)
+        for aside in left_out if archive.state.position == position else ():
+            if fits_in_memory(aside, _MEMORY_PER_BYTE):
+                raise StartAgainError(f"it now has the memory to read {aside}")
+
+
+def salvaged_logs(
+    state: Path, leave_out: Callable[[Path], None] = lambda _: None
+) -> Iterator[list[Row]]:
     """Not those that would get the server killed at every start: it can copy the log instead."""
-    return salvage(state, ("checkpoint", "log"), _MEMORY_PER_BYTE)
+    return salvage(state, ("checkpoint", "log"), _MEMORY_PER_BYTE, leave_out)
 
 
 def take_back(archive: Archive, set_aside: Iterable[list[Row]]) -> None:
@@ -35,7 +66,7 @@ def take_back(archive: Archive, set_aside: Iterable[list[Row]]) -> None:
         if _is_of(archive.generation, rows):
             for _, position, value in (row for row in rows if row[0] == "log"):
                 found[position].add(msgspec.msgpack.decode(value, type=Logged))
-    state = archive.state
+    state, before = archive.state, archive.state.position
     while True:
         following = [
             each.entry
@@ -45,8 +76,8 @@ def take_back(archive: Archive, set_aside: Iterable[list[Row]]) -> None:
         if len(following) != 1:  # two would be of different logs, and either may be the wrong one
             break
         archive.extend(following)
-    if state.position:
-        log.warning("has taken back %d entries of the log from its damaged records", state.position)
+    if taken := state.position - before:
+        log.warning("has taken back %d entries of the log from its damaged records", taken)
 
 
 def _is_of(generation: Generation, rows: list[Row]) -> bool:

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import now_s
+from splitledger.concurrency import day_ahead_s, now_s
 from splitledger.config.timing import PROPOSE_AGAIN_S
 from splitledger.protocol.entries import Refuse, Save, Seal
 from splitledger.protocol.lease import Lease
@@ -32,6 +32,7 @@ class Proposals:
 
     def __post_init__(self) -> None:
         self._open: dict[StepId, Ask] = {}
+        self._day_ahead_s: dict[StepId, float] = {}  # at the grant
 
     @property
     def has_open(self) -> bool:
@@ -45,7 +46,7 @@ class Proposals:
     def open(self, ask: Ask) -> None:
         """Whoever opens a step must go on to `save` or `refuse` it."""
         self.require_untried(ask.step)
-        self._open[ask.step.id] = ask
+        self._open[ask.step.id], self._day_ahead_s[ask.step.id] = ask, day_ahead_s()
 
     def save(self, lease: Lease, save: Save) -> None:
         self._tasks.create_task(self._prepare(lease, save))
@@ -54,9 +55,13 @@ class Proposals:
         self._tasks.create_task(self._decide(step.id, Refuse(step, reason)))
 
     async def _prepare(self, lease: Lease, save: Save) -> None:
-        state = self._log.state
-        while not (verdict := lease.verdict(save, state, now_s())):
-            await self._commit(save, lambda: lease.verdict(save, state, now_s()))
+        def judge() -> Seal | Refuse | None:
+            """A virtual machine that was suspended may know it only by its time of day."""
+            slept_s = max(0.0, day_ahead_s() - self._day_ahead_s[save.step.id])
+            return lease.verdict(save, self._log.state, now_s() + slept_s)
+
+        while not (verdict := judge()):
+            await self._commit(save, judge)
         await self._decide(save.step.id, verdict)
 
     async def _decide(self, step: StepId, verdict: Seal | Refuse) -> None:
@@ -69,7 +74,7 @@ class Proposals:
                 refuse = replace(verdict, signature=self._open[step].signature)
                 await self._reader.propose(refuse, reached="trunk.proposed")
         reach("trunk.decided")
-        del self._open[step]
+        del self._open[step], self._day_ahead_s[step]
 
     async def _commit(self, entry: Save | Seal, is_settled: Callable[[], object]) -> None:
         self._hand_in(entry)

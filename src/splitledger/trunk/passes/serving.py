@@ -18,7 +18,13 @@ from typing import Any, NamedTuple, NoReturn
 
 from splitledger.concurrency import both, now_s, race
 from splitledger.config.job import studies_in
-from splitledger.config.timing import ANSWER_S, KEEPALIVE_S, LONGEST_ASK_S, USUAL_LEASE_S
+from splitledger.config.timing import (
+    ANSWER_S,
+    FIRST_LEASE_S,
+    KEEPALIVE_S,
+    LONGEST_ASK_S,
+    USUAL_LEASE_S,
+)
 from splitledger.protocol.entries import Save
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.messages import (
@@ -84,6 +90,7 @@ class Passes:
     _lease_s: float | None  # the job's
     computing_s: float = 0.0  # what going forward or backward has lately taken, queueing included
     _usual_s: dict[str, float] = field(default_factory=dict)  # the longest of late, by kind of work
+    _least_s: dict[str, float] = field(default_factory=dict)  # that it is given, likewise
 
     async def train(self, channel: Channel, ask: Ask) -> None:
         reach("trunk.asked")
@@ -274,16 +281,21 @@ class Passes:
         return gradients
 
     async def _compute(self, function: Callable[[*Args], R], *args: *Args) -> R:
-        """Work that hangs is given up without waiting for the lease, which may be minutes."""
+        """Work that hangs is given up without waiting for the lease, which may be minutes.
+
+        It may only have been slow, so all such work is then given twice as long.
+        """
         began_s, kind = now_s(), function.__name__
-        usual_s = self._usual_s.get(kind)
-        longest_s = None if usual_s is None else max(USUAL_LEASE_S, HUNG_TIMES * usual_s)
+        usual_s, least_s = self._usual_s.get(kind), self._least_s.get(kind, USUAL_LEASE_S)
+        first_s = max(FIRST_LEASE_S, self._lease_s or 0)
+        longest_s = first_s if usual_s is None else max(least_s, HUNG_TIMES * usual_s)
         try:
             with declined_if_non_finite():
                 async with asyncio.timeout(longest_s):
                     return await self._workers.run(function, *args)
         except TimeoutError:
             log.warning("gives up a pass, which has been computing for %.0f s", longest_s)
+            self._least_s[kind] = 2 * least_s
             raise DeclinedError("not-ready") from None
         except ModelError as error:
             log.warning("the trunk fails in a pass (%s)", error)

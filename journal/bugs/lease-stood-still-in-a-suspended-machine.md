@@ -1,0 +1,15 @@
+# A lease stood still while its server's virtual machine was suspended
+
+**How it showed.** With a lease of 4 s, 11 steps were saved 13 to 23 s after their activations had left, by the time of
+day. The machine had stood still, and only its time of day had made up for that.
+
+**Cause.** A hypervisor can hide a pause from `CLOCK_BOOTTIME`, which was the only clock of a lease.
+
+**Fix.** A server notes at the grant how far its time of day is ahead of that clock. If that has grown by the time of
+the `Seal`, the difference counts against the lease. A time of day that is set back changes nothing. A pause that
+neither clock shows by then cannot be known to the server, and is still not counted.
+
+**Test.** In `tests/trunk/test_proposals.py`: `test_a_lease_runs_while_only_the_time_of_day_does` and
+`test_a_server_notices_that_its_time_of_day_is_set_forward`.
+
+**Cost.** When a server's time of day is set forward by more than a lease, its open steps are refused and trained again.
