@@ -8,6 +8,9 @@ the trunk's part. `verify` of the gathered kits said that every promise holds.
 **Fix.** `verify` also reads the records, blobs and parts of each later server whose disk is in the folder. Such a
 server may lack any of them, but what it has must be right.
 
+At first only `verify` was mended. The scenario `newcomers` then showed that `replay` still left such a server's part
+out. It now compares that part too.
+
 **Test.** `test_a_damaged_copy_at_a_later_server_is_found_and_a_missing_one_is_allowed` in
 `tests/installation/test_gathered_kits.py`.
 

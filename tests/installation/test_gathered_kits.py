@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from splitledger.audit.replay.command import Replayed, replay
 from splitledger.audit.verify.command import verify
 from splitledger.config.folder import RunFolder
 from splitledger.protocol.entries import encode
@@ -42,12 +43,17 @@ def test_a_damaged_copy_at_a_later_server_is_found_and_a_missing_one_is_allowed(
     folder = RunFolder(kits.root)
     assert not verify(folder)[1].problems
 
-    state = folder.state("trunk-2")
+    def replayed() -> Replayed:
+        return replay(folder, 2, lambda done, total: None)
+
+    state, parties = folder.state("trunk-2"), replayed().parties
+    assert parties["trunk-2"] == parties["trunk-0"]
     for path in part_path(state, 0), min(state.glob("blobs/sum.*.safetensors")):
         path.write_bytes(with_flipped_bit(path.read_bytes()))
         assert str(path) in "\n".join(verify(folder)[1].problems)
+        assert bool(replayed().differences) == (path == part_path(state, 0))
         path.unlink()
-        assert not verify(folder)[1].problems
+        assert not verify(folder)[1].problems and not replayed().differences
     for path in state.glob(f"{records_path(state).name}*"):
         path.write_bytes(b"damaged" * 1000)
     assert str(records_path(state)) in "\n".join(verify(folder)[1].problems)

@@ -116,13 +116,14 @@ def _on_server(folder: RunFolder, log: Log, name: str) -> Iterator[Claim]:
     state, snapshots = folder.state(name), log.state.snapshots
     filed = [number for number, snapshot in enumerate(snapshots) if snapshot.trunk_blob]
     paths = [(part_of(log, number, TRUNK), part_path(state, number)) for number in filed]
+    is_due = log.is_settled and name not in log.extras
     if not log.is_settled:
         blobs = filter(None, (closed.round.state_blob for closed in log.facts(Closed)))
         kept = [(state_of(TRUNK, int(blob.label)), blob_path(state, blob)) for blob in blobs]
         paths = [*[each for each in kept if each[1].exists()][-1:], *paths]
     for value, path in paths:
         data = disks.read_file(path)
-        if data is not None or log.is_settled:
+        if data is not None or is_due:
             yield Claim(value, None if data is None else digest(data), f"{name}: {path}")
 
 

@@ -51,6 +51,7 @@ def replay(folder: RunFolder, workers: int, on_step: OnStep) -> Replayed:
     with open_source(folder) as source, not_hiding(lambda: source.findings.problems):
         log, notes = source.log, source.findings.notes
         held = {node: list(claims.on_disk(source, node)) for node in source.nodes}
+        held |= {node: own for node in log.extras if (own := [*claims.on_disk(source, node)])}
         steps, digests, is_from_seed = _recompute(source, workers, on_step)
 
     digests |= claims.counted(log)
