@@ -69,6 +69,7 @@ class Simulation:
         self.tick = self.rounds = self.steps_served = 0
         self.staleness: list[int] = []  # of every saved step
         self.waiting: list[tuple[int, float, bytes]] = []  # saved, and in no round yet
+        self.unfinished = [1.0]  # as `RoundFacts` has it, before each saved step
         self.round_ends: float | None = None
 
     def run(self) -> dict[str, Any]:
@@ -121,6 +122,8 @@ class Simulation:
         step, index = site.open.popleft(), len(self.staleness)
         private, shared = step.gradients.result()
         site.state = site.model.apply(site.state, private, index / self.total_steps)
+        busy = (each for each in self.sites.values() if each.open or each.started < each.steps)
+        self.unfinished.append(sum(each.steps for each in busy) / self.total_steps)
         self.staleness.append(index - step.steps_read)
         self.waiting.append((index - step.steps_read, self.weigh(site, shared), shared))
 
@@ -149,6 +152,7 @@ class Simulation:
             weight=sum(weight for weight, _ in weighted),
             mean_staleness=statistics.fmean(min(staleness, self.bound) for staleness, *_ in steps),
             progress=(steps_before + len(steps) - 1) / self.total_steps,
+            unfinished=self.unfinished[steps_before + len(steps) - 1],
         )
         self.state = self.trunk.advance(self.state, self.trunk.add(None, weighted), facts)
         self.round_ends = self.tick + self.timing.round_ticks * self.random.uniform(0.7, 1.3)

@@ -22,7 +22,7 @@ losers were only trials, of one library call each for training and for `eval`. T
 
 The recording costs us about 250 lines that a library would otherwise hold. It needs two runs, on batches of 2 and 3,
 to learn which numbers follow the batch's size. It cannot see a branch that neither run takes, so the check compares the
-parts with the whole model on other sizes, gradients included. Our first recording refused MONAI's ViT, which returns a
+parts with the whole model on other sizes, and [lists the calls at every size](bugs/some-branches-on-batch-size-pass.md). Our first recording refused MONAI's ViT, which returns a
 tuple. The first tensor is now taken as the logits.
 
 ## What belongs to which part

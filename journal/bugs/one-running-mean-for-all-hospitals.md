@@ -24,7 +24,7 @@ are ill instead of 30%, and the scans are brighter. A third hospital starts when
 | | **BatchNorm, by each hospital's own** | 0.23 to 0.25 | 0.25 to 0.26 | 0.26 to 0.27 |
 | | GroupNorm | 0.22 to 0.26 | 0.24 to 0.26 | 0.24 to 0.27 |
 
-A last hospital that trains a third of the whole job alone [still harms the hospital that differs](batchnorm-trunk-drifts-to-a-late-hospital.md).
+A last hospital that trains a third of the whole job alone [needed a fix of its own](batchnorm-trunk-drifts-to-a-late-hospital.md).
 
 **Test.** `tests/learning/test_own_statistics.py::test_a_hospital_that_has_finished_early_gets_its_own_statistics_of_the_final_trunk`,
 `tests/learning/test_finite.py::test_a_step_with_enormous_activations_spoils_no_other_hospitals_scores`, `tests/trunk/test_statistics_guards.py`, and

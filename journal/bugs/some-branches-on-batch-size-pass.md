@@ -1,20 +1,21 @@
-# Some traced branches on the batch's size pass the check
+# Some traced branches on the batch's size passed the check
 
-This bug is **open**.
+**How it showed.** The check accepted a traced `forward` with `if len(x) > 4: x = x.detach()`, and one with
+`if not self.training and len(x) == 5`. The parts then did for every batch what the model does for two studies.
 
-**How it showed.** The check accepts a traced `forward` with `if len(x) > 4: x = x.detach()`, and one with
-`if not self.training and len(x) == 5`. The parts then do for every batch what the model does for two studies. Both models
-were written to show the bug, and we know of no published model that does either.
+**Cause.** Python's `len` gives a plain number, so a recording cannot see a branch on it. Such a branch showed only if it
+changed the numbers of the untrained model, at one of the few sizes at which the parts were compared with the whole.
 
-**Cause.** Python's `len` gives a plain number, so a recording cannot see a branch on it. Such a branch shows only when
-the parts are compared with the whole model at that size. They are compared at every size that is trained, but with
-gradients only up to four studies. In `eval` they are compared on one study and on a full batch.
+**Fix.** `learning/network/sizes.py` lists the calls of the traced code for every size up to `batch_size`, in training
+and in `eval`. Each list must be the recorded one. Otherwise the model is refused, with the `forward` and the size. A size
+is first rehearsed on tensors that hold no values, and only a real pass can refuse it. Code that asks a tensor for nothing
+cannot branch, and is spared all this.
 
-**Fix.** None. The gradients of a full batch of the whole model would take more memory than any node has been promised,
-and every size in `eval` would take as many passes as a batch has studies. A recording of each size with tensors that
-hold no values might find such branches, and has not been tried. A layer that is not traced may branch as it likes.
+A rehearsal assumes that the shapes which an untraced layer returns follow the batch's size in a straight line.
 
-**Test.** `tests/learning/test_same_answers.py`: `test_every_traced_branch_on_the_size_of_the_batch_is_refused`, which is
-expected to fail.
+**Test.** `tests/learning/test_same_answers.py`: `test_every_traced_branch_on_the_size_of_the_batch_is_refused`,
+`test_a_branch_for_a_last_batch_of_one_study_is_refused_before_it_matters` and
+`test_a_model_may_ask_for_the_size_of_the_batch_if_no_batch_takes_a_branch`.
 
-**Cost.** None.
+**Cost.** If the traced code asks for a shape, `run` and each hospital take some seconds longer to start. If it cannot be
+rehearsed, as when it indexes by a mask, every size takes a real pass. A branch that does no harm is refused too.

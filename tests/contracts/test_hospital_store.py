@@ -2,8 +2,11 @@
 
 from unittest import mock
 
+import pytest
+
 from splitledger.hospital.store import CHECKPOINT_FACTS, Store
 from splitledger.protocol.entries import Score
+from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import StepId
 from tests.contracts.benches import Bench, on_both
 
@@ -116,3 +119,12 @@ async def test_the_first_score_of_a_turn_stands_also_after_a_restart(bench: Benc
     first, second = Score("hospital-0", 1, 500), Score("hospital-0", 1, 600)
     for turn, score, stands in (1, first, first), (1, second, first), (2, second, second):
         assert await store_on(bench).first_score(turn, score) == stands
+
+
+@on_both
+async def test_a_first_score_that_cannot_be_read_is_not_taken_for_none(bench: Bench) -> None:
+    store, first = store_on(bench), Score("hospital-0", 1, 500)
+    await store.first_score(0, first)
+    bench.garble_record("scores", 0)
+    with pytest.raises(DamagedError):
+        await store.first_score(0, Score("hospital-0", 1, 600))

@@ -31,6 +31,7 @@ class Decided:
     batch: int
     save: Save | None  # None if it was refused
     progress: float = 0.0
+    unfinished: float = 1.0
     sites: frozenset[str] = frozenset()  # that were then in the run
 
     @property
@@ -130,6 +131,10 @@ class Reading:
         active = (name for name in self.cursors if name not in self.retired)
         return sum(self._steps_of(name) - self._counts[name] for name in active)
 
+    def _unfinished(self) -> float:
+        steps = {name: self._steps_of(name) for name in self.cursors if name not in self.retired}
+        return sum(n for name, n in steps.items() if self._counts[name] < n) / sum(steps.values())
+
     def _steps_of(self, hospital: str) -> int:
         planned = self._job.epochs * math.ceil(self.studies[hospital] / self._job.batch_size)
         return min(planned, self.left_with.get(hospital, planned))
@@ -148,6 +153,7 @@ class Reading:
         if save and (hospital, batch) not in self._batches and save.server not in self.retired:
             self.decided[-1].save = save
             self.decided[-1].progress = len(self.saved) / (len(self.saved) + self._steps_left())
+            self.decided[-1].unfinished = self._unfinished()
             self.decided[-1].sites = frozenset(self.cursors.keys() - self.retired)
             self.saved.append(self.decided[-1])
             self._batches.add((hospital, batch))

@@ -74,7 +74,7 @@ class Retraining:
             if self._last_reader[save.version] == index:
                 del self._served[save.version]
             if index + 1 in rounds:
-                self._round(rounds[index + 1], step.progress)
+                self._round(rounds[index + 1], step)
             self._keep_parts(index + 1)
 
     def _step(self, index: int, step: Decided) -> None:
@@ -126,7 +126,7 @@ class Retraining:
         usual[step.hospital] = before + (min(norm, bound) - before) / 8
         return 1.0 if norm <= bound else (bound / norm) * (bound / norm)
 
-    def _round(self, closing: Round, progress: float) -> None:
+    def _round(self, closing: Round, last: Decided) -> None:
         bound, pending, self._pending = self._job.staleness_steps, self._pending, []
         weights, subtotals, sums = [each[1] for each in pending], defaultdict(dict), {}
         for _, weight, partial_aggregator, gradient in pending:
@@ -138,7 +138,8 @@ class Retraining:
                 sums[name] = sums.get(name, np.float32(0)) + values
         total = safetensors.numpy.save(sums)
         staleness = sum(min(late, bound) for late, *_ in pending) / len(pending)
-        facts = RoundFacts(closing.version, len(pending), math.fsum(weights), staleness, progress)
+        shares = last.progress, last.unfinished
+        facts = RoundFacts(closing.version, len(pending), math.fsum(weights), staleness, *shares)
         self._trunk_state = self._trunk.advance(self._trunk_state, total, facts)
         served = self._trunk.served(self._trunk_state)
         if closing.version in self._last_reader:

@@ -7,6 +7,7 @@ from torch import nn
 
 from splitledger import Classes, Findings, Regression, Segmentation, SplitNetwork
 from tests.learning import helping
+from tests.learning.shaping import Shapes
 
 SIDE = 8
 TASKS = {
@@ -43,6 +44,14 @@ class Gain(nn.Module):
                 maps = maps.reshape(len(maps), 4, SIDE, SIDE)
             case "len in another file":
                 maps = helping.rows(maps).view_as(maps)
+            case "len in a class of another file":
+                maps = Shapes.rows(maps).view_as(maps)
+            case "five studies in a layer" if len(maps) == 5:
+                maps = -maps
+            case "detaches large batches in a layer" if len(maps) > 4:
+                gains = gains.detach()
+            case "detaches by the values" if maps.isfinite().all() and len(maps) > 4:
+                maps = maps.detach()
             case "counts its calls":
                 self.calls += 1
                 gains = gains * (1 if self.calls < 1000 else 2)
@@ -61,6 +70,11 @@ class Gain(nn.Module):
         return maps * gains
 
 
+class IsFive(nn.Module):
+    def forward(self, maps):
+        return len(maps) == 5
+
+
 class Awkward(nn.Module):
     def __init__(self, findings, task, habit):
         super().__init__()
@@ -71,7 +85,7 @@ class Awkward(nn.Module):
         self.side, self.gain = nn.Conv2d(4, 4, 1), Gain(habit)
         self.deep = nn.Sequential(nn.Conv2d(4, 4, 3, padding=1), nn.Tanh())
         self.norm = nn.BatchNorm2d(8) if habit == "batch norm" else nn.Identity()
-        self.out = nn.Conv2d(8, findings, 1)
+        self.out, self.is_five = nn.Conv2d(8, findings, 1), IsFive()
 
     def forward(self, scans):
         habit = self.habit
@@ -115,6 +129,19 @@ class Awkward(nn.Module):
                 maps = -maps
             case "detaches large batches" if len(maps) > 4:
                 maps = maps.detach()
+            case "seven studies in eval" if not self.training and maps[::3].shape[0] == 3:
+                maps = maps.clamp(max=5) if len(maps) == 7 else maps  # which only training shows
+            case "hooks large batches" if len(maps) > 4 and maps.requires_grad:
+                maps.register_hook(torch.neg)
+            case "asks a layer" if self.is_five(maps) and not self.training:
+                maps = -maps
+            case "asserts":
+                assert len(maps) == maps.size(0) > 0 and maps.device.type == "cpu"
+                maps = maps.mT.contiguous().mT + torch.zeros(len(maps), 1, 1, 1).to(maps.device)
+            case "takes values by a mask":
+                maps = maps + 0 * maps[maps > 0].sum() / maps.shape[1]
+            case "clamps a lone study" if self.training and len(maps) == 1:
+                maps = maps.clamp(max=5)
             case "lone study" if self.training and len(maps) == 1:
                 maps = -maps
         logits = self.out(self.norm(torch.cat([maps, skip], 1)))

@@ -155,10 +155,8 @@ def striped(seed: int, share_ill: float, gain: float, offset: float) -> Studies:
     return Studies(("stripes",), read, lambda rows: read(1280 + rows), held_out_count=512)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The trunk moves on after a head has stopped."
-)
-def test_a_long_late_finish_leaves_the_probabilities_of_a_hospital_that_differs() -> None:
+def losses_of(*turns: tuple[int, ...]) -> tuple[list[float], list[float]]:
+    """Each site's at its own end, and at the job's. Site 1 differs. The groups train in turn."""
     network = NetworkChoice(build=f"{normed.__name__}:as_in_the_readme", cut="float32")
     job = Job(studies=(1280,) * 3, epochs=10, network=network, data=Data(findings=("stripes",)))
     kinds = striped(0, 0.3, 1, 0), striped(1, 0.8, 1.3, 0.4), striped(2, 0.3, 1, 0)
@@ -166,17 +164,42 @@ def test_a_long_late_finish_leaves_the_probabilities_of_a_hospital_that_differs(
         BottomAndHead(job, n, n.encode(), own) for n, own in zip(job.hospitals, kinds, strict=True)
     ]
     trunk, own = Trunk(job), [site.initial_state() for site in sites]
-    shared, losses = trunk.initial_state(), []
-    steps = [(n, batch) for batch in range(400) for n in (0, 1)] + [(2, b) for b in range(400)]
+    shared, at_own_end = trunk.initial_state(), dict[int, float]()
+    steps = [(n, batch) for turn in turns for batch in range(400) for n in turn]
+
+    def loss(n: int) -> float:
+        return models.evaluate(sites[n], own[n], trunk, trunk.served(shared)).loss
+
     for number, first in enumerate(range(0, 1200, size := job.round_steps), start=1):
         served, terms = trunk.served(shared), []
         for n, batch in steps[first : first + size]:
             gradient, of_trunk = models.train_step(sites[n], own[n], batch, trunk, served)
             own[n] = sites[n].apply(own[n], gradient, first / 1200)
             terms.append((1.0, of_trunk))
-        facts = RoundFacts(number, len(terms), len(terms), 0.0, first / 1200)
+        unfinished = len({n for n, _ in steps[first + size - 1 :]}) / 3
+        facts = RoundFacts(number, len(terms), len(terms), 0.0, first / 1200, unfinished)
         shared = trunk.advance(shared, trunk.add(None, terms), facts)
-        if first < 800 <= first + size or first + size >= 1200:
-            losses.append(models.evaluate(sites[1], own[1], trunk, trunk.served(shared)).loss)
-    at_its_own_end, at_the_end = losses
-    assert at_the_end < 1.25 * at_its_own_end
+        at_own_end |= {n: loss(n) for n, batch in steps[first : first + size] if batch == 399}
+    return [at_own_end[n] for n in range(3)], [loss(n) for n in range(3)]
+
+
+@pytest.mark.parametrize(
+    "turns",
+    [
+        pytest.param([(0, 1), (2,)], id="another comes last"),
+        pytest.param([(0, 2), (1,)], id="it comes last"),
+        pytest.param(
+            [(1,), (0, 2)],
+            id="it finishes before the others begin",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="The trunk moves on without its head."
+            ),
+        ),
+    ],
+)
+def test_a_long_late_finish_leaves_the_probabilities_of_a_hospital_that_differs(
+    turns: list[tuple[int, ...]],
+) -> None:
+    """And those of the others. With GroupNorm and nobody late, each loss is 0.2 to 0.3."""
+    for at_its_own_end, at_the_end in zip(*losses_of(*turns), strict=True):
+        assert at_the_end < min(0.33, 1.25 * at_its_own_end)

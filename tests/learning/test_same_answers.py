@@ -22,6 +22,7 @@ from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.check import check_last_batch, check_network
 from splitledger.learning.network.torch_draws import KeyedDraws
+from splitledger.learning.optimisers import Rule, update
 from splitledger.learning.studies import Batch, Studies
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import RoundFacts
@@ -39,6 +40,7 @@ IN_A_LAYER = [
 HABITS = [
     *("scales in place", "scales in place in eval", "draws lists", "len", "batch norm"),
     *("frozen bottom", "frozen branch", "len in another file", *IN_A_LAYER),
+    "len in a class of another file",
 ]
 
 
@@ -193,6 +195,19 @@ def test_a_weight_that_gets_no_gradient_is_passed_over_as_in_plain_pytorch(habit
     np.testing.assert_allclose(trained.predicted(), trained.in_plain_pytorch(), atol=2e-5)
 
 
+def test_so_is_a_weight_before_a_part_that_may_detach_its_input() -> None:
+    trained = Trained(job_of("detaches by the values", is_whole=False))
+    np.testing.assert_allclose(trained.predicted(), trained.in_plain_pytorch(), atol=2e-5)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Which weights are reached is tried on two studies."
+)
+def test_so_is_a_weight_that_a_layer_leaves_out_for_some_sizes_of_batch() -> None:
+    trained = Trained(job_of("detaches large batches in a layer"))
+    np.testing.assert_allclose(trained.predicted(), trained.in_plain_pytorch(), atol=2e-5)
+
+
 def test_the_usual_optimiser_does_not_decay_a_trunk_that_gets_no_gradient() -> None:
     job = job_of("trains only the head")
     options = job.network.options | {"has_optimisers": False}
@@ -210,20 +225,53 @@ def test_an_ignored_output_may_have_dropout_of_its_own() -> None:
 def test_a_branch_for_one_size_is_refused_where_a_last_batch_has_it(
     habit: str, studies: int
 ) -> None:
-    check_network(job := job_of(habit))
     with pytest.raises(BadInputError, match=f"other logits .* in training on a batch of {studies}"):
-        check_last_batch(network_of(job), "hospital-0", studies)
+        check_last_batch(network_of(job_of(habit)), "hospital-0", studies)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="Only some sizes are compared, and the gradients only of small batches.",
+@pytest.mark.parametrize(
+    ("habit", "where"),
+    [
+        ("five studies in eval", "5 than for one of 2, in `eval`"),
+        ("seven studies in eval", "7 than for one of 2, in `eval`"),
+        ("asks a layer", "5 than for one of 2, in `eval`"),
+        ("five studies", "5 than for one of 2, in training"),
+        ("detaches large batches", "5 than for one of 2, in training"),
+        ("hooks large batches", "5 than for one of 2, in training"),
+    ],
 )
-@pytest.mark.parametrize("habit", ["five studies in eval", "detaches large batches"])
-def test_every_traced_branch_on_the_size_of_the_batch_is_refused(habit: str) -> None:
-    with pytest.raises(BadInputError, match="the three parts give other"):
+def test_every_traced_branch_on_the_size_of_the_batch_is_refused(habit: str, where: str) -> None:
+    with pytest.raises(BadInputError, match=f"`Awkward.forward` .* a batch of {where}. Move that"):
         check_network(job_of(habit))
+
+
+def test_a_branch_for_a_last_batch_of_one_study_is_refused_before_it_matters() -> None:
+    with pytest.raises(BadInputError, match="a batch of 1 than for one of 2, in training"):
+        check_last_batch(network_of(job_of("clamps a lone study")), "hospital-0", 1)
+
+
+def test_no_program_is_exported_that_forgets_a_layers_branch_on_the_size_of_the_batch() -> None:
+    trained = Trained(job_of("five studies in a layer"))
+    with pytest.raises(BadInputError, match="cannot be exported"):
+        as_program(trained.model(), trained.shared)
+
+
+def test_adam_counts_only_the_steps_in_which_a_weight_has_had_a_gradient() -> None:
+    part = network_of(job_of("takes turns")).trunk
+    state = {name: weight.clone() for name, weight in part.initial.items()}
+    plain = nn.Parameter(state[name := "trunk.gain.more"].clone())
+    adam, rule = torch.optim.Adam([plain], 0.1), Rule("adam", 0.1, 0.9, share=1)
+    for size in (0, 0, 0, 1, 0, 2):
+        gradients = {each: torch.full_like(state[each], size) for each in part.trained}
+        plain.grad = gradients[name] if size else None
+        adam.step()
+        update(state, gradients, [part], {"trunk": rule}, {})
+    torch.testing.assert_close(state[name], plain.detach())
+
+
+@pytest.mark.parametrize("habit", ["asserts", "takes values by a mask", "lone study"])
+def test_a_model_may_ask_for_the_size_of_the_batch_if_no_batch_takes_a_branch(habit: str) -> None:
+    check_network(job_of(habit))
 
 
 @pytest.mark.parametrize("part", ["bottom", "trunk", "head"])

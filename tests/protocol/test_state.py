@@ -20,6 +20,7 @@ from splitledger.protocol.entries import (
 )
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.rights import may_propose
+from splitledger.protocol.rounds import round_facts
 from splitledger.protocol.state import State
 from tests.protocol.scripts import DIGEST, A, B, close, kinds, land, prepare, save, sealed, step
 
@@ -178,3 +179,10 @@ def test_a_site_that_begins_first_raises_the_bound_only_if_it_is_alone(is_alone:
         entry = prepare(step(number), private_version=number)
         [saved] = land(state, sealed(msgspec.structs.replace(entry, gradient_norm=1e4)))
     assert saved.weight == pytest.approx(1 if is_alone else 1e-4)
+
+
+def test_a_round_knows_what_share_of_the_job_belongs_to_unfinished_hospitals(state: State) -> None:
+    of_a, of_b = (state.accounts[name].batches.total for name in (A, B))
+    steps = land(state, *(save(step(n)) for n in range(of_a)), save(step(0, hospital=B)))
+    assert [each.unfinished for each in steps] == [*[1] * of_a, of_b / (of_a + of_b)]
+    assert round_facts(1, steps, bound=8).unfinished == of_b / (of_a + of_b)

@@ -369,7 +369,10 @@ class Replay:
         progress = index / (index + self._steps_left())
         weight = step_weight(index - save.version_steps, self.job.staleness_steps)
         self._world.seen["late step weighed less"] += weight < 1
-        self.steps.append(Saved(save, index, weight, progress))
+        sites = [of for each, of in self.sites.items() if each not in self.retired]
+        totals = [(len(of.states) - 1 + len(of.untrained), of.untrained) for of in sites]
+        unfinished = sum(steps for steps, left in totals if left) / sum(n for n, _ in totals)
+        self.steps.append(Saved(save, index, weight, progress, unfinished))
         self._gradients.append(trunk_gradient)
         self.needed.add(save.blob)
         site.states.append(site.model.apply(site.states[-1], own, progress))

@@ -72,6 +72,18 @@ def test_transforms_that_were_seeded_alike_still_draw_alike(is_nested: bool) -> 
     assert not np.array_equal(first.scans, second.scans)
 
 
+def test_so_do_the_transforms_of_the_outer_compose() -> None:
+    from monai.transforms import Compose, RandFlipd
+
+    augment = Compose([RandFlipd("image", 0.5), RandFlipd("label", 0.5)])
+    for each in augment.transforms:
+        each.set_random_state(7)
+    images = torch.arange(64.0).view(1, 1, 8, 8).expand(32, -1, -1, -1)
+    first, second = (augmented(augment, images, images.numpy().copy(), key) for key in (0, 1))
+    assert np.array_equal(first.scans, first.labels)
+    assert not np.array_equal(first.scans, second.scans)
+
+
 def test_a_generator_that_cannot_be_seeded_is_refused_however_seldom_it_matters() -> None:
     with pytest.raises(BadInputError, match="`augment` is not deterministic"):
         check_network(job_of(change="closure"))

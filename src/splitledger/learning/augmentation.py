@@ -46,13 +46,11 @@ def _seeded_copy(augment: Augment, key: tuple[draws.Key, ...]) -> Augment:
     """
     copies: dict[int, Any] = {}
     own = copy.deepcopy(augment, copies)
-    inner = [each for each in copies.values() if _needs_a_seed(each) and each is not own]
+    inner = [each for each in copies.values() if _needs_a_seed(each)]
     states = [state_of(each) if isinstance(each, _GENERATORS) else id(each) for each in inner]
     seeds = draws.words(len(inner), "inner transforms", *key)
     for each, state in zip(inner, states, strict=True):
         _seed(each, int(seeds[states.index(state)]))
-    if hasattr(type(own), "set_random_state"):
-        _seed(own, int(draws.words(1, "augmentation", *key)[0]))
     return own
 
 

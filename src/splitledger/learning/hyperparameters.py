@@ -20,6 +20,7 @@ _HEAD_LEARNING_RATES = {"muon": 0.001, "adam": 0.001, "sgd": 0.03}
 # The learning rates were tuned on a job of this size.
 _USUAL_ROUNDS = 3125
 _USUAL_HOSPITAL_STEPS = 2500
+_OFFSET_STEPS = 12_000  # in which a head's usual learning rate can move a logit far enough
 
 _LOOK_AHEAD = 0.75  # the last round's change does not go on undiminished
 
@@ -32,6 +33,8 @@ def trunk_rule(job: Job, facts: RoundFacts, own: Schedule | None = None) -> Rule
     learning_rate = _chosen(training.trunk_learning_rate, usual_learning_rate)
     done = facts.progress + facts.steps / job.total_steps
     share = _schedule(job, own, facts.progress, warmth=done / 0.02, left=(1 - facts.progress) / 0.8)
+    # The head of a hospital that has finished cannot follow the trunk, and its logits would drift.
+    share *= facts.unfinished * facts.unfinished
     learning_rate *= share
     if training.optimiser != "sgd":
         # These take a step of the same length whatever the gradient's norm. So that a round of few
@@ -83,6 +86,19 @@ def hospital_rules(
             is_frozen=head_learning_rate == 0,
         ),
     }
+
+
+def offset_rule(job: Job, of_head: Rule, updates: int) -> Rule:
+    """For the bias of a head's logits, which must reach its own site's prevalences in good time.
+
+    Otherwise the trunk learns them for that site, and so shifts the logits of every other site.
+    """
+    training = job.training
+    is_default = training.optimiser == "muon" and training.head_learning_rate is None
+    if not is_default or job.network.build == STAND_IN:
+        return of_head
+    haste = max(1, min(30, _OFFSET_STEPS / updates))
+    return of_head._replace(learning_rate=of_head.learning_rate * haste)
 
 
 def centring(job: Job) -> float:

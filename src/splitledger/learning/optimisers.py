@@ -29,6 +29,7 @@ from splitledger.learning.tensors import Tensors, decode, encode
 
 _UPDATES = f"{KEPT}updates"
 _SKIPPED = f"{KEPT}skipped"  # how many of the updates changed nothing
+_PASSED_OVER = "passed_over"  # beside a weight: in how many updates it has had no gradient
 _SQUARE_MOMENTUM = 0.999
 _VECTOR_SHARE = 0.15  # of Muon's learning rate, for the biases and gains that it leaves to Adam
 _NEWTON_SCHULZ = (3.4445, -4.7750, 2.0315)  # Keller Jordan's quintic
@@ -53,7 +54,7 @@ def update(
     rules: dict[str, Rule],
     factories: Mapping[PartName, OptimiserFactory],
 ) -> None:
-    """Takes one step in place. Each part follows its rule, unless it has a factory."""
+    """Takes one step in place. Each part or weight follows its rule, unless it has a factory."""
     number = updates_in(state) + 1
     state[_UPDATES] = torch.tensor([number])
     for part in parts:
@@ -62,8 +63,12 @@ def update(
         rule = rules[part.name]
         if part.name not in factories:
             for name, gradient in own.items():
-                if gradient is not None:
-                    _step(state, name, gradient, rule, number)
+                key = f"{KEPT}{_PASSED_OVER}.{name}"
+                if gradient is None:
+                    state[key] = torch.tensor([int(state.get(key, 0)) + 1])
+                else:
+                    own_number = number - int(state.get(key, 0))
+                    _step(state, name, gradient, rules.get(name, rule), own_number)
         elif own and not rule.is_frozen:
             step_with(factories[part.name], state, own, rule.share)
 

@@ -397,6 +397,7 @@ class Saved(Tagged, frozen=True):
     index: int  # how many steps were saved before it
     weight: float  # with which it enters the trunk
     progress: float  # the share of the job that was saved before it
+    unfinished: float = 1.0  # and the share that then belonged to hospitals with steps left
 
     @property
     def staleness(self) -> int:

@@ -70,6 +70,7 @@ class RoundFacts(msgspec.Struct, frozen=True):
     weight: float  # the total of its steps' weights
     mean_staleness: float  # in steps, each counted as no more than the job's bound
     progress: float  # the share of the job that was saved before its last step
+    unfinished: float = 1.0  # and the share that then belonged to hospitals with steps left
 
 
 class Measure(msgspec.Struct, frozen=True):

@@ -89,6 +89,7 @@ def round_facts(version: int, steps: list[Saved], bound: int) -> RoundFacts:
         weight=math.fsum(step.weight for step in steps),
         mean_staleness=sum(min(step.staleness, bound) for step in steps) / len(steps),
         progress=steps[-1].progress,
+        unfinished=steps[-1].unfinished,
     )
 
 

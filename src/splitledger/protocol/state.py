@@ -188,11 +188,12 @@ class State(msgspec.Struct):
         if save.version < self.pruned:
             account.note_need(self.pruned)  # so that its next try is not overtaken as well
             return self._refuse(Refuse(save.step, "pruned"))
+        unfinished = self._unfinished()
         account.move_on()
         account.batches.add(save.step.batch)
         account.note_need(save.version)
         progress = self.saved / (self.saved + self.steps_left)
-        saved = Saved(save, self.saved, self._weigh(save, account), progress)
+        saved = Saved(save, self.saved, self._weigh(save, account), progress, unfinished)
         self.saved += 1
         self.steps_left -= 1
         self.unapplied.append(saved)
@@ -267,6 +268,11 @@ class State(msgspec.Struct):
         )
         by_staleness = step_weight(self.saved - save.version_steps, self.staleness_steps)
         return by_staleness * by_gradient
+
+    def _unfinished(self) -> float:
+        """The share of the job's steps that belongs to hospitals which have some left."""
+        sites = self.batches_by_hospital().values()
+        return sum(each.total for each in sites if each.left) / sum(each.total for each in sites)
 
     def is_next(self, step: StepId) -> bool:
         """It is its hospital's oldest undecided step, the only one that can be decided now."""

@@ -116,7 +116,8 @@ def _program(whole: nn.Module, job: Job, network: BuiltNetwork, about: dict[str,
             program.example_inputs = None  # which would be pickled
             torch.export.save(program, file, extra_files={"about.json": json.dumps(about)})
             loaded = torch.export.load(io.BytesIO(file.getvalue())).module()
-            for studies in sorted({1, 3, job.batch_size}):
+            every_size = range(1, job.batch_size + 1) if _assumes_a_size(program) else ()
+            for studies in sorted({1, 3, job.batch_size, *every_size}):
                 _require_alike(loaded, whole, network.made_up_scans(studies))
     except Exception as error:
         cause = f"{type(error).__name__}: {str(error).strip().partition(chr(10))[0][:200]}"
@@ -126,6 +127,12 @@ def _program(whole: nn.Module, job: Job, network: BuiltNetwork, about: dict[str,
             "values nor depend on the batch's size."
         ) from error
     return file.getvalue()
+
+
+def _assumes_a_size(program: torch.export.ExportedProgram) -> bool:
+    """Of a branch on the batch's size it keeps one arm, which it then takes for every batch."""
+    is_bounded = any(each.upper.is_Integer for each in program.range_constraints.values())
+    return is_bounded or bool(getattr(program, "_guards_code", True))
 
 
 def _require_alike(copy: nn.Module, original: nn.Module, scans: Tensor) -> None:
@@ -178,6 +185,9 @@ def _lengths_left_open(model: nn.Module, choice: NetworkChoice) -> Iterator[None
 def _globals_of(thing: object) -> dict[str, Any]:
     if isinstance(thing, ModuleType):
         return vars(thing)
+    if isinstance(thing, type):
+        methods = (getattr(each, "__func__", each) for each in vars(thing).values())
+        thing = next((each for each in methods if isinstance(each, FunctionType)), None)
     return thing.__globals__ if isinstance(thing, FunctionType) else {}
 
 

@@ -26,7 +26,7 @@ from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.learning import numerics
 from splitledger.monitoring.logs import LogFormat, start_logging
 from splitledger.process import PASS_NICENESS, dying_with_us
-from splitledger.protocol.entries import Begin
+from splitledger.protocol.entries import TRUNK, Begin
 from splitledger.protocol.models import (
     Buffer,
     Cut,
@@ -150,7 +150,7 @@ def _build(job: Job, start: bytes | None) -> tuple["Trunk", Built]:
     gc.enable()
     if slowness := numerics.slowness_of(job.numerics.trunk):
         log.warning("%s", slowness)
-    check_in_child(job)
+    check_in_child(job, node=TRUNK)
     trunk = Trunk(job, start, in_bfloat16=job.numerics.trunk == "bfloat16")
     terms = own_terms(job) if job.numerics == PORTABLE else None
     gc.freeze()  # or a fork's collector would write to, and so copy, every page that it shares

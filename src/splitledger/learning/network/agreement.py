@@ -1,8 +1,9 @@
 """Shows that the three parts which were cut from a model compute what the whole model does.
 
-A recording can miss things: a gradient that `forward` defines by hand, a branch for one size of
-batch, a draw from `random`. So both are run on the same scans, with the same dropout. The weights
-are moved before the trials in `eval`, as training moves them, to show up anything that is stale.
+A recording can miss things: a gradient that `forward` defines by hand, a draw from `random`. So
+both are run on the same scans, with the same dropout. The weights are moved before the trials in
+`eval`, as training moves them, to show up anything that is stale. Only some sizes of batch are run:
+`sizes.py` answers for the others.
 """
 
 import collections

@@ -209,8 +209,10 @@ class BuiltNetwork:
         if not reached and any(part.trained for part in self.parts):
             fix = "Compute the logits without `detach()` or `torch.no_grad()`."
             raise fault(self.choice, f"no gradient reaches any weight. {fix}")
-        for part in self.parts:
-            part.may_lack_gradient |= set(part.trained) - reached
+        for place, part in enumerate(self.parts):
+            # A part that reads values may skip a layer in any step, or detach its input.
+            is_unsure = any(later.reads_values for later in self.parts[place:])
+            part.may_lack_gradient = set(part.trained) - (set() if is_unsure else reached)
 
     def _choose_format(self) -> CutFormat:
         """It follows from the code, so all parties choose alike. The fingerprint shows if not."""
@@ -269,7 +271,7 @@ class BuiltNetwork:
                 f"the {part.name}'s output is not one float32 tensor with a row for each study. "
                 "Return one whose first dimension is the batch.",
             )
-        part.may_lack_gradient = set(part.trained if values.has_read else ())
+        part.reads_values = values.has_read
         for counted in (inputs if part.overwrites_input else given, *part.initial.values()):
             kept.pop(counted.untyped_storage().data_ptr(), None)
         return output.detach(), list(kept.values())

@@ -28,9 +28,11 @@ from splitledger.learning.network.building import (
 from splitledger.learning.network.check_task import check_task
 from splitledger.learning.network.own_files import files_read
 from splitledger.learning.network.parts import Part
+from splitledger.learning.network.sizes import require_same_calls
 from splitledger.learning.network.stateless import kept_by_forward
 from splitledger.learning.studies import Floats
 from splitledger.learning.tensors import Tensors, decode, encode
+from splitledger.protocol.entries import TRUNK
 
 log = logging.getLogger(__name__)
 
@@ -68,6 +70,8 @@ def check_network(job: Job, findings: int | None = None, node: str = "") -> None
             check_agreement(build_network(job.network, network.setting), (fewest, job.batch_size))
     _check_scores_one_study(network)
     _check_keeps_nothing(network)
+    if node != TRUNK:  # a server should start quickly, and every hospital will try this
+        _check_every_size(network, fewest, job.batch_size)
     _check_loss(network, inputs)
     check_task(job, network, inputs)
     if job.data.findings and network.task.label_kind != "mask":
@@ -89,6 +93,8 @@ def check_last_batch(network: BuiltNetwork, hospital: str, studies: int) -> None
         if network.choice.cut_after:
             whole = build_network(network.choice, network.setting)
             require_agreement(whole, studies, training=True)
+            if studies == 1:  # the one size that `check_network` may have left out
+                require_same_calls(whole, network.choice.cut_after, [1], training=True)
 
 
 def _check_files(choice: NetworkChoice) -> None:
@@ -177,6 +183,15 @@ def _check_keeps_nothing(network: BuiltNetwork) -> None:
             f"`forward` changes {kept}, which would not be saved with a step. Let `forward` change "
             "nothing. Of running statistics, only those of torch's own norm layers are supported.",
         )
+
+
+def _check_every_size(network: BuiltNetwork, fewest: int, batch_size: int) -> None:
+    """A batch of one study, on which BatchNorm may fail, is trained only if it is a last batch."""
+    if cut_after := network.choice.cut_after:
+        whole, sizes = as_defined(network.choice, network.setting), range(1, batch_size + 1)
+        with blamed(network.choice, "the model fails on a batch", "Fix its `forward`."):
+            require_same_calls(whole, cut_after, {fewest, *sizes[1:]}, training=True)
+            require_same_calls(whole, cut_after, sizes, training=False)
 
 
 def _check_optimiser(network: BuiltNetwork, part: Part) -> None:

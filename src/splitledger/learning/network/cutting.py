@@ -154,7 +154,7 @@ class InParts(nn.Module):
 
 
 def cut(model: nn.Module, input_shape: tuple[int, ...], after: tuple[str, str]) -> list[Piece]:
-    layers = [_own_name(model, name) for name in after]
+    layers = [own_name(model, name) for name in after]
     opened = enclosing(layers)
     try:
         recordings = [record(model, input_shape, opened, training) for training in (True, False)]
@@ -207,7 +207,7 @@ def _ends(program: Program) -> object:
     return program.sent, [node.meta["shapes"] for node in program.outputs]
 
 
-def _own_name(model: nn.Module, name: str) -> str:
+def own_name(model: nn.Module, name: str) -> str:
     """A layer that a model holds twice has two names."""
     layers = dict([*model.named_modules(remove_duplicate=False)][1:])
     if name not in layers:

@@ -102,7 +102,7 @@ def mapped(change: Callable[[Any], Any], value: Any) -> Any:
 
 
 def tensors_in(value: Any) -> list[Tensor]:
-    return [each for each in _leaves(value) if isinstance(each, Tensor)]
+    return [each for each in leaves(value) if isinstance(each, Tensor)]
 
 
 class _Recorder(TorchFunctionMode):
@@ -235,18 +235,18 @@ class _Recorder(TorchFunctionMode):
 def _merge(node: fx.Node, other: fx.Node, studies: fx.Node) -> None:
     """Makes `node` hold for any size of batch, given its twin from the larger one."""
     fault = UntraceableError(node.meta["caller"], "does something else when given other scans")
-    twins = _leaves((other.args, other.kwargs))
-    if node.target != other.target or len(twins) != len(_leaves((node.args, node.kwargs))):
+    twins = leaves((other.args, other.kwargs))
+    if node.target != other.target or len(twins) != len(leaves((node.args, node.kwargs))):
         raise fault
 
     def merged(own: Any) -> Any:
         twin = twins.pop(0)
         if type(own) is type(twin) is int and own != twin:
             with node.graph.inserting_before(node):
-                counted = node.graph.call_function(_counted, (studies, own, twin))
-            counted.meta |= {key: node.meta[key] for key in ("place", "caller", "grad")}
-            return counted
-        if type(own) is not type(twin) or not _is_same(own, twin):
+                number = node.graph.call_function(counted, (studies, own, twin))
+            number.meta |= {key: node.meta[key] for key in ("place", "caller", "grad")}
+            return number
+        if type(own) is not type(twin) or not is_same(own, twin):
             raise fault
         return own
 
@@ -254,13 +254,13 @@ def _merge(node: fx.Node, other: fx.Node, studies: fx.Node) -> None:
     node.meta.get("shapes", []).extend(other.meta.get("shapes", []))
 
 
-def _is_same(own: Any, twin: Any) -> bool:
+def is_same(own: Any, twin: Any) -> bool:
     if isinstance(own, fx.Node):
         return bool(own.name == twin.name)
     return own.equal(twin) if isinstance(own, Tensor) else repr(own) == repr(twin)
 
 
-def _counted(studies: int, first: int, second: int) -> int:
+def counted(studies: int, first: int, second: int) -> int:
     return first + (second - first) * (studies - BATCHES[0])
 
 
@@ -273,7 +273,7 @@ def _overwritten(tensor: Tensor, _writer: Any) -> Tensor:
     return tensor
 
 
-def _leaves(value: Any) -> list[Any]:
+def leaves(value: Any) -> list[Any]:
     found: list[Any] = []
     mapped(found.append, value)
     return found
