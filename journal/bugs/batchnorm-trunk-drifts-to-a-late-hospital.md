@@ -25,6 +25,7 @@ the mean and the worst of six seeds.
 | | | **now** | 0.23, 0.26 | 0.29, 0.34 |
 | nobody | BatchNorm | **now** | 0.23, 0.24 | 0.26, 0.28 |
 
+One run on real processes, in which another hospital came last, gave losses of 0.24, 0.24 and 0.22.
 A hospital that differs and [finishes before the others begin](a-hospital-that-finishes-first-drifts.md) is still harmed.
 
 **Test.** `tests/learning/test_own_statistics.py::test_a_long_late_finish_leaves_the_probabilities_of_a_hospital_that_differs` and

@@ -15,3 +15,4 @@ Each of these came from reading the code. Those that turned out to be real have 
 | Jobs do not survive `prune`, `recover`, later servers, `drain` and lost disks together. | On real processes a first job and a failed later job were each pruned and recovered, and outlived both their servers and five lost disks. The failed job trained on. Each passed `verify`, had exactly the steps that its hospital was told of, and was the start of another job. |
 | The unit and the Compose file do not work with `SPLITLEDGER_GIVE_UP_STATUS`. | All six drills of `tests/deploy` passed on 1fcde85, under systemd and under Compose. A node with a mistake in its kit said so once and was not restarted, and every killed node was. |
 | Spoiling the header of SQLite's index at each start may disturb a reader, or lose a commit. | We killed a writer 27 times in a minute, while two other processes read and checked its records 8,000 times and held snapshots open. No reader had an error, and no acknowledged commit was missing. |
+| Listing the calls at every size of batch refuses published models. | We ran it on DenseNet, ResNet, SE-ResNet, EfficientNet, ViT, UNETR, SwinUNETR, SegResNet and three U-Nets of MONAI, each opened to three depths. None was refused. |
