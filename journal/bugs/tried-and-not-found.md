@@ -16,3 +16,5 @@ Each of these came from reading the code. Those that turned out to be real have 
 | The unit and the Compose file do not work with `SPLITLEDGER_GIVE_UP_STATUS`. | All six drills of `tests/deploy` passed on 1fcde85, under systemd and under Compose. A node with a mistake in its kit said so once and was not restarted, and every killed node was. |
 | Spoiling the header of SQLite's index at each start may disturb a reader, or lose a commit. | We killed a writer 27 times in a minute, while two other processes read and checked its records 8,000 times and held snapshots open. No reader had an error, and no acknowledged commit was missing. |
 | Listing the calls at every size of batch refuses published models. | We ran it on DenseNet, ResNet, SE-ResNet, EfficientNet, ViT, UNETR, SwinUNETR, SegResNet and three U-Nets of MONAI, each opened to three depths. None was refused. |
+| The ledger's ports may accept less than the pages say of TLS. | We dialled both ports of a real member. They refuse TLS 1.1, a hospital's certificate and no certificate. With a server's certificate they take TLS 1.2 and 1.3, as the pages say. |
+| A damaged revocation list from a server may end a node. | We set each byte of a list to each value, and none raised an error. |
