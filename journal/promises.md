@@ -61,3 +61,23 @@ All 17 scenarios ran, and checked 73 rows. 70 held, and **L1, R3 and P10 were br
 same open bugs as above. All 24 kinds of forged record were caught. The run had 12 cores to itself for most of the time,
 while the test suite ran on the other 20. A run with seed 201 on 31d34d6 was ended before any scenario had finished,
 because the source had changed again.
+
+## The queue with real cut links
+
+The scenario `partitions` moves machines to a second bridge, so that every packet between the two sides is dropped. The
+operator's side has two trunk machines, and the other side has two more, three members and the hospitals. Five jobs run.
+
+1. The operator submits a job while the other side finishes the running job.
+2. The operator cancels the running job. The other side finishes that job, and begins the next.
+3. The operator cancels a job that waits on its side and trains on the other. A server there comes back with the disk that
+   it had before any job was submitted. After the split, the job is tried again.
+4. The network splits eight times at random, while that job ends and the next begins.
+
+Other work shared the cores, at a load of 90 to 190. So in the last two runs we let the scenario take 1,500 s, not 800 s.
+
+| Seed and source | Verdict |
+|---|---|
+| 1 on 1fcde85 | It had not ended after 800 s, and left no record. |
+| 2 on 1fcde85 | **L4 was broken:** in the second split, the next job saved nothing for two minutes. At a load of 185, all four members kept failing to reach even their own addresses. We take the load for the cause, but have not shown that. |
+| 2 on 8bd951e | Nothing was broken, in 40 rows and 1,205 saved steps. It took 1,339 s, and B3's allowance for so long a run hid one forgery. |
+| 3 on a commit between 050f894 and 5432d07 | Nothing was broken, in 40 rows and 1,205 saved steps. It took 782 s. |

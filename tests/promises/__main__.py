@@ -20,7 +20,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.promises import consent, forgeries, membership, repairs, results, scenarios
+from tests.promises import consent, forgeries, membership, partitions, repairs, results, scenarios
 from tests.promises.judge import judge
 from tests.promises.rig import Launcher, Rig, Stuck, enclosed
 
@@ -30,6 +30,7 @@ LONGEST_S = 800  # of one scenario
 SCENARIOS = {
     play.__name__.replace("_", "-"): play
     for play in (
+        partitions.partitions,
         consent.revoked_keys,
         scenarios.queue,
         repairs.new_servers,
@@ -56,6 +57,7 @@ SCENARIOS = {
     )
 }
 ALONE = ("stall-one-step", "stall-two-steps", "stall-several")
+ONLY_BY_NAME = ("partitions",)  # beside others, it may outlast `LONGEST_S`
 
 
 def play_inside(seed, scenario, home):
@@ -118,7 +120,7 @@ def main():
         return play_inside(given.seed, given.scenarios[0], given.inside)
     if given.keep:
         given.keep.mkdir(parents=True, exist_ok=True)
-    chosen = given.scenarios or list(SCENARIOS)
+    chosen = given.scenarios or [each for each in SCENARIOS if each not in ONLY_BY_NAME]
     counts, broken, troubles, caught = (
         collections.Counter(),
         collections.defaultdict(list),
