@@ -36,6 +36,8 @@ In the review, the folder of an idle server grew by 107 to 119 kB in the same ti
 
 ## A slow hospital, at servers with memory for one pass
 
+These rules have since been [replaced](bugs/slow-hospitals-hold-the-memory.md).
+
 **With one server and one pass, nothing can help.** An honest pass on a thin link needs all of the memory for as long as its upload lasts.
 Either that pass is allowed to finish, and every other site waits for that long, or it is never allowed to, and the thin link starves. A
 server could only escape this by writing the upload to its disk, and we promise that it never does. So the warning stays.

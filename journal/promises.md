@@ -26,7 +26,7 @@ scenario ran out of its 800 s, but `faults` and `queue` took 700 s.
 
 | Rows | Scenario | What happened | Bug |
 |---|---|---|---|
-| L1 | `stall-one-step` | Three hospitals waited 10.4 s for the server that a slow one held. The limit is 5 s. | [Open](bugs/slow-hospitals-hold-the-memory.md) |
+| L1 | `stall-one-step` | Three hospitals waited 10.4 s for the server that a slow one held. The limit is 5 s. | [Since fixed](bugs/slow-hospitals-hold-the-memory.md) |
 | R3 | `prune` | `replay` of the operator's kit and of a hospital's could not check the pruned steps, and exited with 3. | [Open](bugs/pruned-steps-cannot-be-replayed.md) |
 | P10 | `prune` | The row allows only the statuses 0, 1 and 2. | The same |
 
@@ -45,7 +45,7 @@ check parts of C10 and R6, which makes 73 rows. They have not been run on the co
 | `new-servers` | 103, with both of those fixes | Nothing was broken. |
 | `full-disks`, `flipped-bit` | 101 on the source of f417301, and 102 on 6d9e05a | Nothing was broken. |
 | `stale-job` | 101 on aec90e4 and on 6d9e05a | Nothing was broken. |
-| `stall-several` | 101 on aec90e4, and 102 on 6d9e05a | **L1 was broken** both times, by [the open bug](bugs/slow-hospitals-hold-the-memory.md). With seed 101 the quick hospital waited 10.1 s. |
+| `stall-several` | 101 on aec90e4, and 102 on 6d9e05a | **L1 was broken** both times, by [a bug that was then open](bugs/slow-hospitals-hold-the-memory.md). With seed 101 the quick hospital waited 10.1 s. |
 
 With seed 102 the load was between 10 and 40, and `stall-one-step` broke L1 again, with gaps of 10.3 s.
 

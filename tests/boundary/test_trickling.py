@@ -53,8 +53,8 @@ def train(alliance: Alliance, hospitals: list) -> dict[str, list[float]]:
     return {name: [*history.saved_s] for name, history in alliance.oracle.histories.items()}
 
 
-def longest_gap_s(saved_s: dict[str, list[float]]) -> float:
-    times = ([FROM_S, *(at for at in saved_s[name] if at > FROM_S), UNTIL_S] for name in QUICK)
+def longest_gap_s(saved_s: dict[str, list[float]], quick: list[str] = QUICK) -> float:
+    times = ([FROM_S, *(at for at in saved_s[name] if at > FROM_S), UNTIL_S] for name in quick)
     return max(later - at for each in times for at, later in itertools.pairwise(each))
 
 
@@ -87,6 +87,8 @@ def test_a_thin_link_neither_stalls_the_others_nor_starves(monkeypatch) -> None:
     assert len(saved_s[SLOW]) >= 5  # of the 7 that its link could carry
 
 
-def test_beside_as_many_slow_sites_as_servers_the_others_still_get_their_turns(monkeypatch) -> None:
+def test_as_many_slow_sites_as_servers_neither_stall_the_others_nor_starve(monkeypatch) -> None:
     with slowed(monkeypatch, 2, {QUICK[-1]: 4.0, SLOW: 4.0}) as alliance:
-        assert longest_gap_s(train(alliance, alliance.hospitals)) < JOB.lease_s
+        saved_s = train(alliance, alliance.hospitals)
+    assert longest_gap_s(saved_s, QUICK[:-1]) < 2
+    assert min(len(saved_s[QUICK[-1]]), len(saved_s[SLOW])) >= 2  # of the 7 that one server can run

@@ -50,6 +50,8 @@ class Report(NamedTuple):
     entries: list
     hospitals: list[str]
     absences: dict | None
+    memory: list
+    turned_away: list
 
     @property
     def durable(self) -> int:
@@ -64,6 +66,7 @@ class Heartbeat(NamedTuple):
     addresses: dict
     facts_hash: str
     absences: dict | None
+    slowness: list
 
 
 def _kind_of(der: bytes, hospital: str) -> str:

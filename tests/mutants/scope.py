@@ -43,7 +43,6 @@ SCOPES = {
     "protocol/notices.py": Scope(
         QUEUE, only=("signed", "warranted", "author_of", "holder_of", "key_of", "rank_of")
     ),
-    "protocol/occupancy.py": Scope(RULES),
     "protocol/queue.py": Scope(QUEUE),
     "protocol/rights.py": Scope(RULES),
     "protocol/roster.py": Scope(RULES),

@@ -4,18 +4,24 @@ import pytest
 
 from splitledger.config.timing import timing
 from splitledger.protocol.budget import Budget, Claim
-from splitledger.protocol.occupancy import NAMED_TIMES, Occupancy
+from splitledger.protocol.messages import Slowness
 
 IN_FLIGHT = 4
 
 
-def for_passes(passes: int, site_share: float = 1.0) -> Budget:
-    return Budget(40 * passes + 20, site_share, IN_FLIGHT)
+def for_passes(passes: int, site_share: float = 1.0, slow: str = "") -> Budget:
+    """Each letter of `slow` is a site."""
+    return Budget(40 * passes + 20, site_share, IN_FLIGHT, 40, slowness=Slowness(0.0, [*slow]))
 
 
 def ask(budget: Budget, hospital: str = "a", silent_s: float = 0) -> Claim:
     budget.waiting.append(claim := Claim(hospital, 40, lambda: silent_s))
     return claim
+
+
+def reclaimed(budget: Budget, now_s: float) -> list[Claim]:
+    budget.grant(now_s)
+    return budget.to_reclaim(now_s)
 
 
 def test_held_bytes_never_pass_the_budget() -> None:
@@ -69,18 +75,19 @@ def test_a_hung_hospital_loses_its_memory_only_to_another_site() -> None:
     hung, own = ask(budget), ask(budget)
     budget.grant(now_s=1)
     hung.awaited_since_s = 1
-    assert budget.to_reclaim(now_s=100) == []
-    budget.release(own)
+    assert reclaimed(budget, now_s=1 + 0.9 * timing().reclaim_s) == []
     ask(budget, "b")
-    assert budget.to_reclaim(now_s=1 + 0.9 * timing().reclaim_s) == []
-    assert budget.to_reclaim(now_s=1 + 1.1 * timing().reclaim_s) == [hung]
+    assert reclaimed(budget, now_s=1 + 0.9 * timing().reclaim_s) == []
+    assert reclaimed(budget, now_s=1 + 1.1 * timing().reclaim_s) == [hung]
+    budget.release(budget.waiting[-1])
+    assert reclaimed(budget, now_s=100) == [] and budget.waiting == [own]
 
 
 def test_a_pass_that_waits_for_the_server_is_never_reclaimed() -> None:
     budget = for_passes(1)
     ask(budget), ask(budget, "b")
     budget.grant(now_s=1)
-    assert budget.to_reclaim(now_s=100) == []
+    assert reclaimed(budget, now_s=100) == []
 
 
 def test_a_silent_pass_gives_way_to_its_own_site_which_need_not_sit_out() -> None:
@@ -93,80 +100,103 @@ def test_a_silent_pass_gives_way_to_its_own_site_which_need_not_sit_out() -> Non
 
 def test_a_site_that_has_kept_another_waiting_sits_out_for_as_long() -> None:
     budget = for_passes(1)
-    hung, queued = ask(budget), ask(budget)
+    silent, queued = ask(budget, silent_s=timing().reclaim_s), ask(budget)
     budget.grant(now_s=1)
-    hung.awaited_since_s = 1
     ask(budget, "b")
-    assert budget.to_reclaim(now_s=10) == [hung, queued]
+    assert reclaimed(budget, now_s=10) == [silent, queued]
     assert not budget.may_ask("a", now_s=10 + 0.9 * timing().reclaim_s)
     assert budget.may_ask("a", now_s=10 + timing().reclaim_s)
     assert budget.may_ask("b", now_s=10)
 
 
-def test_a_site_occupies_a_server_only_if_there_is_no_other_room_and_it_is_still_served() -> None:
-    def occupant(passes: int, held_s: float, is_answered: bool = False) -> str:
-        budget = for_passes(passes, site_share=0.5)
-        ask(budget).is_answered = is_answered
-        budget.grant(now_s=0)
-        return Occupancy(budget, 40, "trunk-0", dict).occupant(held_s)
-
-    assert occupant(1, timing().reclaim_s) == "a"
-    assert not occupant(1, 0.9 * timing().reclaim_s)
-    assert not occupant(2, 100)
-    assert not occupant(1, 100, is_answered=True)  # it waits for a replica at a stalled server
-
-
-def test_an_occupant_is_named_for_a_while_after_its_pass() -> None:
-    budget, long_s = for_passes(1, site_share=0.5), 2 * timing().reclaim_s
-    occupancy, claim = Occupancy(budget, 40, "trunk-0", dict), ask(budget)
-    budget.grant(now_s=100)
-    assert [occupancy.occupant(100), occupancy.occupant(100 + long_s)] == ["", "a"]
-    budget.release(claim)
-    named_until_s = 100 + long_s + NAMED_TIMES * timing().reclaim_s
-    assert [occupancy.occupant(named_until_s + more_s) for more_s in (-0.01, 0)] == ["a", ""]
+def test_a_site_that_has_hung_is_slow_before_any_heartbeat_says_so() -> None:
+    budget = for_passes(1)
+    hung, _ = ask(budget), ask(budget)
+    budget.grant(now_s=1)
+    hung.awaited_since_s = 1
+    budget.grant(now_s=10)
+    budget.release(hung)
+    budget.grant(now_s=10 + 0.9 * timing().reclaim_s)
+    assert not budget.held
+    budget.grant(now_s=10 + timing().reclaim_s)
+    assert budget.held
 
 
-@pytest.mark.parametrize(("limit_bytes", "site_share"), [(80, 0.5), (60, 1.0)])
-def test_nobody_occupies_a_server_with_room_for_two_or_with_one_site(
-    limit_bytes, site_share
-) -> None:
-    ask(budget := Budget(limit_bytes, site_share, IN_FLIGHT))
+@pytest.mark.parametrize(("passes", "holders"), [(2, "a"), (3, "a"), (4, "ab"), (8, "aabb")])
+def test_slow_sites_are_granted_half_and_each_of_them_half_of_that(passes: int, holders: str):
+    budget = for_passes(passes, site_share=0.5, slow="ab")
+    for hospital in "aaaabbbb":
+        ask(budget, hospital)
+    budget.grant(now_s=1)
+    assert "".join(sorted(claim.hospital for claim in budget.held)) == holders
+    assert budget.slow_passes == len(holders) and not budget.is_occupied
+
+
+def test_the_youngest_slow_passes_make_way_for_quick_ones_and_the_oldest_never_do() -> None:
+    budget = for_passes(4)
+    slow = [ask(budget, hospital) for hospital in "abcd"]
+    budget.grant(now_s=1)
+    for claim in slow:
+        claim.awaited_since_s = 1
+    budget.slowness = Slowness(0.0, ["e"])
+    ask(budget, "e")
+    assert reclaimed(budget, now_s=5) == []
+    for taken in [slow[3]], [slow[3], slow[2]], [slow[3], slow[2]]:
+        ask(budget, "q")
+        assert reclaimed(budget, now_s=5) == taken
+
+
+def test_nobody_loses_memory_where_all_sites_are_as_slow() -> None:
+    budget = for_passes(1)
+    budget.slowness = Slowness(quickest_s=4.0)
+    ask(budget).awaited_since_s = 1
+    ask(budget, "b")
+    budget.grant(now_s=1)
+    assert reclaimed(budget, now_s=8.9) == [] and reclaimed(budget, now_s=9.1) == budget.held
+
+
+def test_a_server_for_the_slow_with_room_for_one_pass_sends_a_quick_site_away() -> None:
+    budget = for_passes(1, slow="ab")
+    budget.is_for_the_slow = True
+    slow, _, quick = ask(budget), ask(budget, "b"), ask(budget, "q")
+    budget.grant(now_s=1)
+    slow.awaited_since_s = 1
+    assert reclaimed(budget, now_s=5) == [] and budget.to_turn_away(now_s=5) == [quick]
+    assert budget.slow_passes == 1 and budget.is_occupied
+    slow.is_answered = True  # so it may be waiting for a replica at the server to which others go
+    assert not budget.is_occupied
+
+
+def test_any_other_server_with_room_for_one_pass_sends_a_slow_site_away() -> None:
+    budget = for_passes(1, slow="a")
+    rebuilding, step = ask(budget), ask(budget)
+    step.lease_s = 10
     budget.grant(now_s=0)
-    assert not Occupancy(budget, 40, "trunk-0", dict).occupant(100)
+    assert not budget.held and not budget.slow_passes
+    assert budget.to_turn_away(now_s=0) == [rebuilding]
+    assert budget.to_turn_away(now_s=3 * timing().reclaim_s) == [rebuilding, step]
 
 
-@pytest.mark.parametrize(
-    ("named", "asks", "turned_away"),
-    [
-        ("a.c", "aab", [0, 1]),  # this is its second server of three
-        ("a.c", "aa", [1]),  # and no other site waits
-        ("c.a", "aab", [2]),  # the other server must give it up
-        ("c.-", "aab", [2]),  # a server is free
-        ("c.c", "aab", []),
-        ("c.b", "aab", [2]),  # which has its share elsewhere
-        ("a.cc", "aab", []),  # this is its second server of four
-        ("c.-", "aa", []),
-        ("c.a", "", []),
-        (".", "aab", []),
-    ],
-)
-def test_a_slow_site_keeps_half_of_the_servers(named: str, asks: str, turned_away: list) -> None:
-    """Each letter of `named` is a server's occupant, with - for none. This server is the dot."""
-    budget = for_passes(1, site_share=0.5)
-    claims = [ask(budget, site) for site in asks]
+def test_a_slow_pass_makes_way_for_another_after_its_lease_and_then_has_twice_as_long() -> None:
+    budget = for_passes(2, slow="ab")
+    for from_s, lasts_s in (0, 20), (100, 40):
+        slow, other = ask(budget), ask(budget, "b")
+        slow.lease_s, other.lease_s, other.asked_s = 3600, 20, from_s
+        budget.grant(from_s)
+        assert budget.overstayed(from_s + lasts_s - 1, usual_lease_s=10) == []
+        assert budget.overstayed(from_s + lasts_s, usual_lease_s=10) == [slow]
+        assert not budget.may_ask("a", from_s + 2 * lasts_s - 1)
+        assert budget.may_ask("a", from_s + 2 * lasts_s)
+        budget.release(slow)
+        budget.release(other)
+
+
+def test_a_site_that_is_almost_slow_waits_longer_for_its_turn() -> None:
+    budget = for_passes(1)
+    ask(budget).awaited_s = 0.7
     budget.grant(now_s=0)
-    elsewhere = {f"trunk-{n}": site.strip("-") for n, site in enumerate(named) if site != "."}
-    occupancy = Occupancy(budget, 40, f"trunk-{named.index('.')}", lambda: elsewhere)
-    assert occupancy.to_turn_away(100) == [claims[number] for number in turned_away]
-
-
-def test_a_site_that_has_its_share_elsewhere_is_granted_nothing_at_a_free_server() -> None:
-    occupancy = Occupancy(budget := for_passes(1, 0.5), 40, "trunk-0", lambda: {"trunk-1": "a"})
-    slow, _ = ask(budget), ask(budget, "b")
-    assert occupancy.to_turn_away(0) == [slow]
-
-
-def test_nobody_is_sent_to_a_free_server_from_one_that_has_no_occupant() -> None:
-    occupancy = Occupancy(budget := for_passes(1, 0.5), 40, "trunk-0", lambda: {"trunk-1": ""})
+    budget.release(budget.held[0])
     ask(budget)
-    assert not occupancy.to_turn_away(0)
+    (quick := ask(budget, "q")).asked_s = 1.5
+    budget.grant(now_s=2)
+    assert budget.held == [quick]

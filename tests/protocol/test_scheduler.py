@@ -10,7 +10,8 @@ from splitledger.config.job import Job
 from splitledger.config.timing import LONGEST_SPACING_S
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Begin, Join
-from splitledger.protocol.messages import Health, Report, Request
+from splitledger.protocol.lags import Lags
+from splitledger.protocol.messages import Health, Memory, Report, Request, Slowness
 from splitledger.protocol.scheduler import (
     FEWEST_RUNNING,
     OVERDUE_TIMES,
@@ -213,9 +214,9 @@ class Server:
         self.scheduler = Scheduler(in_flight=4, staleness_steps=100)
         self.credits = 1
 
-    def report(self, now_s: float, waiting=(), running=()) -> list[Request]:
+    def report(self, now_s: float, waiting=(), running=(), **more) -> list[Request]:
         """Returns the requests that are answered."""
-        report = Report(Health(0, True), self.credits, list(waiting), list(running), [], [])
+        report = Report(Health(0, True), self.credits, list(waiting), list(running), [], [], **more)
         self.scheduler.note("here", report, now_s)
         return [step.request for step in self.scheduler.decide(self.state, now_s)]
 
@@ -247,6 +248,26 @@ def test_fewer_steps_run_while_rounds_are_behind(unapplied: int, running: int) -
     waiting = list(map(request, JOB.hospitals))
     scheduler.note("here", Report(Health(0, True), 100, waiting, [], [], []), NOW_S)
     assert len(scheduler.decide(state, NOW_S)) == running
+
+
+def test_a_step_that_finds_no_room_has_not_used_up_its_sites_turn() -> None:
+    server = Server()
+    for now_s, name in enumerate(JOB.hospitals[:3]):
+        server.run_a_step(now_s, 0.1, name)
+    first, *others = map(request, JOB.hospitals[:3])
+    assert server.report(5.0, [first, *others]) == [first]
+    again = request(JOB.hospitals[0])
+    assert server.report(5.1, [*others, again], turned_away=[first.ticket]) == [again]
+
+
+def test_slow_and_quick_sites_have_credits_of_their_own() -> None:
+    server, slow = Server(), JOB.hospitals[1:]
+    server.scheduler = Scheduler(4, 100, Lags(Slowness(0.1, [*slow])))
+    first, second, quick = request(slow[0]), request(slow[1]), request(A)
+    assert server.report(0.0, [first]) == []
+    assert server.report(0.0, [first], memory=Memory(slow_passes=1)) == [first]
+    assert server.report(0.1, [second, quick], [first], memory=Memory(1, is_occupied=True)) == []
+    assert server.report(0.1, [second, quick], [first], memory=Memory(1)) == [quick]
 
 
 def test_a_new_coordinator_counts_the_steps_that_run_already() -> None:

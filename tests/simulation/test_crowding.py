@@ -78,7 +78,6 @@ def test_steps_are_saved_when_the_ledger_is_what_limits_their_rate(monkeypatch) 
         assert outcomes(alliance)["refused"] < outcomes(alliance)["saved"] / 10
 
 
-@open_bug("slow hospitals together can hold all of the servers' memory")
 @pytest.mark.parametrize(
     ("slow", "servers", "passes"), [(3, 2, 2), (1, 1, 1)], ids=["three-slow", "room-for-one"]
 )
@@ -97,7 +96,6 @@ def test_slow_uploads_leave_room_for_a_quick_hospital(monkeypatch, slow, servers
         assert longest_gap_s(alliance, quick, from_s=3, until_s=30) < 2
 
 
-@open_bug("hospitals with slow heads take each other's memory for ever")
 def test_hospitals_whose_heads_are_slow_still_finish(monkeypatch) -> None:
     job, run = Job(studies=(320,) * 6, trunk_servers=2, lease_s=20.0), FakeWorkers.run
 

@@ -27,7 +27,7 @@ from splitledger.ledger.gateway import Gateway
 from splitledger.ledger.member import member_ids, rules
 from splitledger.ledger.member.disk import Disk
 from splitledger.protocol.accounts import Account
-from splitledger.protocol.budget import Budget
+from splitledger.protocol.budget import Budget, Claim
 from splitledger.protocol.entries import Join, Refuse, Refused, Saved, Waive
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.machines import Machines
@@ -538,7 +538,7 @@ def silent_hospital_keeps_its_memory(patch: Patch) -> None:
 
 @breaks("stall", seeds=STALL_SEEDS)
 def hung_hospital_keeps_its_memory(patch: Patch) -> None:
-    patch.setattr(Budget, "_is_hung", lambda self, claim, now_s: False)
+    patch.setattr(Claim, "lag_s", lambda self, now_s: 0.0)
 
 
 @breaks("progress")

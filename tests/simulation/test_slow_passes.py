@@ -9,7 +9,6 @@ from collections.abc import Iterator
 import pytest
 from msgspec.structs import replace
 
-from splitledger.config import timing
 from splitledger.config.job import Job
 from splitledger.protocol.messages import Ask, Recompute
 from tests.simulation.machines import Alliance, FakeWorkers
@@ -103,13 +102,13 @@ def test_two_slow_sites_do_not_cut_each_other_short_for_ever(upload_s: Uploads) 
 
 
 @pytest.mark.usefixtures("_memory_for_one_pass")
-def test_slow_scoring_keeps_a_step_waiting_for_one_lease_at_most(upload_s: Uploads) -> None:
+def test_slow_scoring_keeps_a_step_waiting_for_two_seconds_at_most(upload_s: Uploads) -> None:
     """The small site ends an epoch, and so is scored, while the large one has far to go."""
     upload_s[Recompute] = 1000
-    with running(replace(JOB, studies=(32, 32_000), epochs=2, lease_s=5.0)) as alliance:
+    with running(replace(JOB, studies=(32, 320_000), epochs=2, lease_s=5.0)) as alliance:
         world, steps = alliance.world, alliance.oracle.replay.steps
-        for _ in range(10):
-            before, until_s = len(steps), world.now_s + 5.0 + 1
+        for _ in range(30):
+            before, until_s = len(steps), world.now_s + 2
             world.run(lambda: world.now_s > until_s)  # noqa: B023
             assert len(steps) > before and not world.failure
 
@@ -142,8 +141,8 @@ def test_a_hospital_that_has_trained_outlasts_ten_minutes_of_a_slow_link(upload_
 
 
 @pytest.mark.usefixtures("_memory_for_one_pass")
-def test_sites_whose_heads_are_slow_are_told_how_long_servers_must_wait(monkeypatch) -> None:
-    """Each loses its memory to the other while it computes its head."""
+def test_sites_whose_heads_are_slow_finish_with_no_change_of_settings(monkeypatch) -> None:
+    """Each once lost its memory to the other whenever it computed its head."""
     job, run = replace(JOB, studies=(320, 320), in_flight=1, lease_s=20.0), FakeWorkers.run
 
     async def slow_in_the_head(self: FakeWorkers, function, *args):
@@ -152,11 +151,6 @@ def test_sites_whose_heads_are_slow_are_told_how_long_servers_must_wait(monkeypa
         return await run(self, function, *args)
 
     monkeypatch.setattr(FakeWorkers, "run", slow_in_the_head)
-    with running(job) as alliance:
-        assert not finishes(alliance, within_s=60)
-        said = " ".join(each.says() for each in alliance.hospitals)
-    reclaim_s = min(map(float, re.findall(r"the latter to (\d+)", said)))
-    monkeypatch.setattr(timing, "_adopted", timing.Timing(reclaim_s=reclaim_s))
     with running(job) as alliance:
         assert finishes(alliance, within_s=300)
 

@@ -64,9 +64,6 @@ class Attempts:
     _changed: Signal
     _waits: Waits
 
-    def __post_init__(self) -> None:
-        self.head_s = 0.0  # how long the last turn through the head took, for which a server waits
-
     async def make(self, attempt: Attempt, its_turn: asyncio.Event) -> None:
         """`its_turn` is set once the attempt before no longer asks."""
         try:
@@ -165,7 +162,9 @@ class Attempts:
             self._link.note_sent(crossing)
             features = await exchange.features()
         with declined_if_non_finite():
-            feature_gradient, head_s = await self._turn(own, features), self.head_s
+            turning_s = now_s()
+            feature_gradient = await self._workers.run(own.turn, features)
+            head_s = now_s() - turning_s
             async with self._link.downlink(crossing):
                 activation_gradient = await exchange.turn_back(feature_gradient)
             self._link.note_crossed(crossing, exchange.upload_s, exchange.download_s)
@@ -180,10 +179,3 @@ class Attempts:
         read = exchange.said.version, attempt.private_version
         vote = Vote(attempt.step, *read, exchange.said.trunk_digest, digest)
         await exchange.vote(self._store.signer.signed(vote))
-
-    async def _turn(self, own: HospitalPass, features: memoryview) -> bytes:
-        began_s = now_s()
-        try:
-            return await self._workers.run(own.turn, features)
-        finally:  # also if the step is refused meanwhile, as a thread's work is waited out
-            self.head_s = now_s() - began_s

@@ -138,7 +138,7 @@ class Hospital:
         self._rebuilder = Rebuilder(job, state, recomputer, waits)
         self._gauge = LeaseGauge(job.lease_s)
         self._overruns = Overruns(job, state, recomputer)
-        self._refusals = Refusals(changed, waits, lambda: self._attempts.head_s, self._overruns)
+        self._refusals = Refusals(changed, waits, self._overruns)
         measuring = functools.partial(Measurement, model, workers, boundary)
         self._parts = OwnParts(name, ports.parts, store, home, changed, waits, measuring)
         self._mirror = Mirror(

@@ -1,11 +1,9 @@
 """Says why a hospital saves no step, so that it never tries for ever in silence."""
 
 import collections
-import math
 from collections.abc import Callable
 
 from splitledger.concurrency import Signal, Waits, now_s
-from splitledger.config.timing import SERVER_SILENCE_S, timing
 from splitledger.errors import FatalError
 from splitledger.hospital.link import Link
 from splitledger.hospital.overruns import Overruns
@@ -28,11 +26,8 @@ class UntrainableError(FatalError):
 
 
 class Refusals:
-    def __init__(
-        self, changed: Signal, waits: Waits, head_s: Callable[[], float], overruns: Overruns
-    ) -> None:
+    def __init__(self, changed: Signal, waits: Waits, overruns: Overruns) -> None:
         self._overruns = overruns
-        self._head_s = head_s
         self._changed = changed
         self._waits = waits
         self._saved = 0
@@ -83,13 +78,10 @@ class Refusals:
     def _fix_for(self, reason: Reason) -> str:
         if reason == "lease-expired" and (advice := self._overruns.advice):
             return f": {advice}"
-        # After fewer refusals, its head may not have been timed yet.
-        if reason == "hospital-silent" and len(self._in_a_row) == _REMEMBERED:
-            needed_s = min(math.ceil(2 * max(self._head_s(), timing().reclaim_s)), SERVER_SILENCE_S)
+        if reason == "hospital-silent":
             return (
                 ": this hospital is slow to answer a server that is short of memory. Raise "
-                "`trunk_memory_mib` or `timing.reclaim_s` in every job file, the latter to "
-                f"{needed_s:g}"
+                "`trunk_memory_mib` or `timing.reclaim_s` in every job file"
             )
         if reason == "model-failed":
             return ": the trunk fails on this batch, and the servers' logs say why"

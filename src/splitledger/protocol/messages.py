@@ -17,6 +17,7 @@ is followed by a payload of raw bytes. A step is this conversation:
 `Done` is not the outcome. A hospital learns outcomes in one way only, as `News` in log order.
 """
 
+import math
 from typing import Annotated, Literal
 
 import msgspec
@@ -205,7 +206,6 @@ class Attach(Tagged, frozen=True):
 class Health(msgspec.Struct, frozen=True, array_like=True):
     durable: Number  # how much of the log is on its disk
     ready: bool
-    occupant: str = ""  # a site that leaves no memory for the others: see `occupancy.py`
     has_room: bool = True  # on its disk: see `trunk/membership/reserve.py`
 
 
@@ -228,6 +228,30 @@ class Absence(msgspec.Struct, frozen=True, array_like=True, order=True):
 Absences = dict[str, Absence]
 
 
+class Lag(msgspec.Struct, frozen=True, array_like=True):
+    """How long a pass has waited for its hospital: see `lags.py`."""
+
+    hospital: str
+    for_s: float
+    is_over: bool = False
+    is_whole: bool = False  # it is over, and has gone forward and backward
+
+
+class Memory(msgspec.Struct, frozen=True, array_like=True):
+    """What a server's memory has room for, and who has used it: see `budget.py`."""
+
+    slow_passes: Number = 0  # how many passes of slow sites it may hold
+    is_occupied: bool = False  # those that it holds leave no room for a quick site's
+    lags: list[Lag] = []  # of its passes, and of those that have ended since its last report
+
+
+class Slowness(msgspec.Struct, frozen=True, array_like=True):
+    """Which sites are slow, and beside what: see `lags.py`."""
+
+    quickest_s: float = math.inf  # the lag of the quickest site, if two sites or more are at work
+    slow: list[str] = []
+
+
 class Report(Tagged, frozen=True):
     """Tells the coordinator a server's health, its steps, and the entries that it proposes."""
 
@@ -238,6 +262,8 @@ class Report(Tagged, frozen=True):
     entries: list[Save | Seal]  # for the next group commit. The only answer is in the log.
     hospitals: list[str]  # that have lately been here
     absences: Absences | None = None  # as it last heard, if it has since it started
+    memory: Memory = Memory()
+    turned_away: list[int] = []  # the tickets of steps that had a credit, but found no room
 
 
 class Credits(Tagged, frozen=True):
@@ -254,6 +280,7 @@ class Heartbeat(Tagged, frozen=True):
     addresses: dict[str, str]  # of the servers that were added to the run
     facts_hash: bytes = b""  # of all that it has concluded by `position`, if anything
     absences: Absences | None = None
+    slowness: Slowness = Slowness()
 
 
 class PreVote(Tagged, frozen=True):

@@ -18,7 +18,11 @@ coordinator runs `schedule`, which hands them out by four rules:
    constant use runs at full speed. A server at which steps take longer than most is full sooner.
 
 A step that takes far longer than most is *overdue*. It holds no credit, and its site sets no
-pace in rule 3. So nobody waits for a site that is stalled or slow.
+pace in rule 3. So nobody waits for a site that is stalled.
+
+The slow sites (`lags.py`) and the quick ones are scheduled apart, each kind by these rules. The
+quick ones are scheduled as if there were no others. The slow ones have a credit for each pass that
+the servers may hold for them. A step that then finds no room has not used up its site's turn.
 
 What is *usual* is what the median site does. Each site has one voice in that, however many steps it
 runs, so no site can lengthen the time for which it may hold a credit, or the others' spacings.
@@ -35,12 +39,13 @@ more things:
 import collections
 import math
 import statistics
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from splitledger.config.timing import GUESSED_STEP_S, LONGEST_SPACING_S
 from splitledger.protocol.accounts import Batches
-from splitledger.protocol.messages import Report, Request
+from splitledger.protocol.lags import Lags
+from splitledger.protocol.messages import Report, Request, Slowness
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import StepId
 
@@ -64,6 +69,7 @@ class Running(NamedTuple):
     server: str
     step: StepId
     since_s: float
+    before_s: float = -math.inf  # when its site had last started a step
 
     @property
     def hospital(self) -> str:
@@ -83,6 +89,9 @@ class Situation(NamedTuple):
     step_s: float  # how long a credit is usually held
     step_s_at: Mapping[str, float]  # the same, at each server
     cycle_s: float  # how often the largest site could start a step, by its link and `in_flight`
+    turns: Mapping[str, float] = {}  # that each site's steps count as, if more than one
+    on_trial: Collection[str] = ()  # the sites that may yet prove slow, and so set no pace
+    are_slow: bool = False  # the sites are, so that a queue at a server would be long
 
 
 class Means(NamedTuple):
@@ -116,8 +125,8 @@ def schedule(now: Situation, now_s: float) -> dict[Waiting, str]:
     loads = collections.Counter(step.server for step in now.running)
     # A server that is idle gets another chance, however slow it was.
     shares, starts = {**now.credits, **{server: _share_of(server, now) for server in loads}}, {}
-    for step in _due(now, {step.hospital for step in overdue}, now_s)[:free]:
-        starts[step] = server = _place(step, loads, shares)
+    for step in _due(now, {*now.on_trial, *(step.hospital for step in overdue)}, now_s)[:free]:
+        starts[step] = server = _place(step, loads, shares, 1 if now.are_slow else FULL)
         loads[server] += 1
     return starts
 
@@ -136,7 +145,7 @@ def _due(now: Situation, slow: set[str], now_s: float) -> list[Waiting]:
         spacing_s = min(longest_s, HEADROOM * now.cycle_s * largest_left / left)
         waited_s = now_s - now.started_s.get(hospital, -math.inf)
         if (waited_s >= spacing_s or left >= largest_left) and running[hospital] < now.in_flight:
-            spacings[step] = waited_s / spacing_s
+            spacings[step] = waited_s / spacing_s / now.turns.get(hospital, 1)
     return sorted(spacings, key=spacings.__getitem__, reverse=True)
 
 
@@ -152,9 +161,11 @@ def _share_of(server: str, now: Situation) -> float:
     return now.credits[server] * (now.step_s / now.step_s_at.get(server, now.step_s)) ** 2
 
 
-def _place(step: Waiting, loads: Mapping[str, int], shares: Mapping[str, float]) -> str:
+def _place(
+    step: Waiting, loads: Mapping[str, int], shares: Mapping[str, float], full: float
+) -> str:
     here, share = step.server, shares[step.server]
-    if share and (loads[here] < FULL * share or not step.request.may_move):
+    if share and (loads[here] < full * share or not step.request.may_move):
         return here
     willing = (server for server in (here, *shares) if shares[server])
     return min(willing, key=lambda server: (loads[server] + 1) / shares[server])
@@ -182,7 +193,8 @@ class _Usual:
 
 
 class Scheduler:
-    def __init__(self, in_flight: int, staleness_steps: int) -> None:
+    def __init__(self, in_flight: int, staleness_steps: int, lags: Lags | None = None) -> None:
+        self._lags = lags or Lags(Slowness())
         self._in_flight, self._staleness_steps = in_flight, staleness_steps
         self._reports: dict[str, Report] = {}
         # By server and ticket: the requests that have been answered. None if one holds no credit.
@@ -195,8 +207,10 @@ class Scheduler:
     def note(self, server: str, report: Report, now_s: float) -> None:
         self._reports[server], answered = report, self._answered[server]
         for ticket in answered.keys() - {each.ticket for each in report.waiting + report.running}:
-            if ended := answered.pop(ticket):
+            if (ended := answered.pop(ticket)) and ticket not in report.turned_away:
                 self._note_duration(ended, now_s)
+            elif ended and self._started_s.get(ended.hospital) == ended.since_s:
+                self._started_s[ended.hospital] = ended.before_s
         for request in report.running:
             answered.setdefault(request.ticket, Running(server, request.step, now_s))
 
@@ -207,12 +221,17 @@ class Scheduler:
 
     def decide(self, state: State, now_s: float) -> dict[Waiting, str]:
         batches = state.batches_by_hospital()
-        self._step_s = self._steps.among(batches)
-        starts = schedule(self._situation(state, batches), now_s)
+        slow = set(self._lags.slowness.slow)
+        quick = self._of_the_quick(state, {n: of for n, of in batches.items() if n not in slow})
+        self._step_s, starts = quick.step_s, schedule(quick, now_s)
+        if slow:
+            starts |= schedule(self._of_the_slow(quick, batches), now_s)
         for (asked_at, request), server in starts.items():
             hospital, running = request.step.hospital, None
             if server == asked_at:
-                running, self._started_s[hospital] = Running(server, request.step, now_s), now_s
+                before_s = self._started_s.get(hospital, -math.inf)
+                running = Running(server, request.step, now_s, before_s)
+                self._started_s[hospital] = now_s
                 self._cycles.note(hospital, request.cycle_us / 1e6)
             self._answered[asked_at][request.ticket] = running
         return starts
@@ -220,35 +239,68 @@ class Scheduler:
     def _note_duration(self, ended: Running, now_s: float) -> None:
         """One step says little of its server, since its site may be what is slow."""
         self._steps.note(ended.hospital, took_s := max(_LEAST_S, now_s - ended.since_s))
+        if ended.hospital in self._lags.slowness.slow:
+            return
         usual_s = self._step_s_at.get(ended.server, max(took_s, self._step_s))
         self._step_s_at[ended.server] = usual_s + (min(took_s, 2 * usual_s) - usual_s) / 8
 
-    def _situation(self, state: State, batches: Mapping[str, Batches]) -> Situation:
-        waiting = [
-            Waiting(server, request)
-            for server, report in self._reports.items()
-            for request in report.waiting
-            if request.ticket not in self._answered[server] and request.step.hospital in batches
-        ]
-        answered = (step for steps in self._answered.values() for step in steps.values())
+    def _of_the_quick(self, state: State, batches: Mapping[str, Batches]) -> Situation:
+        waiting, running = self._steps_of(batches)
+        asking, on_trial = (each.request.step.hospital for each in waiting), self._lags.on_trial
+        proven = {name: of for name, of in batches.items() if name not in on_trial}
         # A step starts out stale by those that are in the log, but in no version yet.
         unsummed = len(state.unapplied) + sum(len(of.prepared) for of in state.accounts.values())
         return Situation(
             waiting,
-            running=[step for step in answered if step and step.hospital in batches],
-            credits={server: report.credits for server, report in self._reports.items()},
+            running,
+            credits={
+                server: 0 if report.memory.is_occupied else report.credits
+                for server, report in self._reports.items()
+            },
             most_running=max(FEWEST_RUNNING, self._staleness_steps - unsummed),
             in_flight=self._in_flight,
             batches=batches,
             started_s=self._started_s,
-            step_s=self._step_s,
+            step_s=(step_s := self._steps.among(proven)),
             step_s_at=self._step_s_at,
-            cycle_s=self._cycle_s(batches),
+            cycle_s=self._cycle_s(proven, step_s),
+            turns={name: self._lags.turns(name) for name in asking},
+            on_trial=on_trial,
         )
 
-    def _cycle_s(self, batches: Mapping[str, Batches]) -> float:
+    def _of_the_slow(self, quick: Situation, everyone: Mapping[str, Batches]) -> Situation:
+        """They may run as many steps as the quick sites leave of the job's cap, and half anyway."""
+        batches = {name: of for name, of in everyone.items() if name not in quick.batches}
+        waiting, running = self._steps_of(batches)
+        return quick._replace(
+            waiting=waiting,
+            running=running,
+            credits={
+                server: min(report.credits, report.memory.slow_passes)
+                for server, report in self._reports.items()
+            },
+            most_running=max(quick.most_running // 2, quick.most_running - len(quick.running)),
+            batches=batches,
+            step_s=self._steps.among(batches),
+            step_s_at={},
+            cycle_s=self._cycle_s(everyone, self._steps.among(everyone)),
+            turns={},
+            are_slow=True,
+        )
+
+    def _steps_of(self, sites: Collection[str]) -> tuple[list[Waiting], list[Running]]:
+        waiting = [
+            Waiting(server, request)
+            for server, report in self._reports.items()
+            for request in report.waiting
+            if request.ticket not in self._answered[server] and request.step.hospital in sites
+        ]
+        answered = (step for steps in self._answered.values() for step in steps.values())
+        return waiting, [step for step in answered if step and step.hospital in sites]
+
+    def _cycle_s(self, batches: Mapping[str, Batches], step_s: float) -> float:
         """No longer than is usual, or a largest site that is slow could hold up all the others."""
         largest = max(batches, key=lambda name: batches[name].total, default="")
-        usual_s = max(self._cycles.among(batches), self._step_s / self._in_flight)
+        usual_s = max(self._cycles.among(batches), step_s / self._in_flight)
         own_s = max(self._cycles.at(largest), self._steps.at(largest) / self._in_flight)
         return min(usual_s, own_s)

@@ -47,7 +47,7 @@ def check_budget(job: Job, path: Path, pass_bytes: int, weights_bytes: int) -> N
     """`pass_bytes` is for a full batch, however small the sites are: a larger one may be admitted.
 
     No site may hold more than half of the budget, but it may always hold one pass. With less than
-    two passes, only a second server keeps a slow site from holding up the others.
+    two passes, slow sites get half of the servers, which is none if there is only one.
     """
     whole_bytes = pass_bytes + beside_a_pass(weights_bytes)
     rounds = weights_bytes, ROUNDS_FORK_BYTES
@@ -63,8 +63,8 @@ def check_budget(job: Job, path: Path, pass_bytes: int, weights_bytes: int) -> N
         )
     if job.trunk_memory_mib < advised_mib and len(job.hospitals) > 1:
         log.warning(
-            "%s, so a trunk server may hold only one step at a time. Hospitals that send slowly "
-            "can then keep the others waiting for a whole lease. %s",
+            "%s, so a trunk server may hold only one step at a time. Slow hospitals then get "
+            "only half of the servers, and may have to wait until the others have finished. %s",
             setting,
             fix,
         )

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 
-from splitledger.concurrency import now_s, race
+from splitledger.concurrency import race
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
 from splitledger.config.timing import (
@@ -27,7 +27,6 @@ from splitledger.protocol.entries import (
 )
 from splitledger.protocol.messages import Done, Message, Propose
 from splitledger.protocol.models import TrunkModel
-from splitledger.protocol.occupancy import Occupancy
 from splitledger.protocol.ports import (
     Channel,
     DeclinedError,
@@ -79,7 +78,7 @@ class TrunkServer(Keeper):
         # The coordinator. Each part is given only parts that are made before it.
         self._attendance = Attendance(state)
         self._attachment = attachment = Attachment(
-            *(archive, reader, peers, self._attendance, self._credits_to_offer, self._occupant),
+            *(archive, reader, peers, self._attendance, self._credits_to_offer, self._memory),
             self._has_room,
         )
         self._election = Election(state, reader, peers, attachment, network)
@@ -102,11 +101,13 @@ class TrunkServer(Keeper):
         limit_bytes = bytes_for_passes(
             job.trunk_memory_mib << 20, pass_bytes, weights_bytes, ports.rounds_bytes
         )
-        self._budget = Budget(limit_bytes, 0.5 if len(job.hospitals) > 1 else 1.0, job.in_flight)
+        site_share = 0.5 if len(job.hospitals) > 1 else 1.0
+        self._budget = Budget(limit_bytes, site_share, job.in_flight, pass_bytes)
         self._credits = credits
         self._most_passes = limit_bytes // pass_bytes
-        self._occupancy = occupancy = Occupancy(self._budget, pass_bytes, name, peers.occupants)
-        self._admission = admission = Admission(self._budget, job.usual_lease_s, occupancy)
+        self._admission = admission = Admission(
+            self._budget, job.usual_lease_s, lambda: peers.slowness, peers.is_for_the_slow
+        )
         self._shares = shares = Shares(job.in_flight)
         proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)
         self._statistics = Statistics(state, replicas)
@@ -181,6 +182,7 @@ class TrunkServer(Keeper):
             attendance,
             self._network,
             lambda: rounds.keeps_up,
+            self._peers.slowness,
         )
         await race(
             self.archive.until(lambda: self._state.elections != election),
@@ -301,8 +303,8 @@ class TrunkServer(Keeper):
     def _has_room(self) -> bool:
         return self._reserve.has_room()
 
-    def _occupant(self) -> str:
-        return self._occupancy.occupant(now_s())
+    def _memory(self) -> messages.Memory:
+        return self._admission.report()
 
     def _load(self) -> float:
         return len(self._attachment.steps) / min(self._credits, self._most_passes + 1)

@@ -23,6 +23,7 @@ from splitledger.protocol.messages import (
     Credits,
     Health,
     Heartbeat,
+    Memory,
     Message,
     Report,
     Request,
@@ -44,7 +45,7 @@ class Attachment:
     _peers: Peers
     _attendance: Attendance
     _credits: Callable[[], int]  # how many this server offers just now
-    _occupant: Callable[[], str] = str  # of its memory, if there is one
+    _memory: Callable[[], Memory] = Memory
     _has_room: Callable[[], bool] = lambda: True  # on its disk
 
     def __post_init__(self) -> None:
@@ -55,6 +56,7 @@ class Attachment:
         self._requests: dict[int, Request] = {}
         self._answers: dict[int, asyncio.Future[str]] = {}  # by ticket: where the step may start
         self._entries: dict[Save | Seal, None] = {}
+        self._turned_away: list[int] = []  # tickets, since the last report
         self._to_read: tuple[Heartbeat, float] | None = None  # one that was ahead of us, and when
         self._offered = 0
         self._has_compared = False  # its log with a coordinator's, since it was last out of touch
@@ -95,6 +97,9 @@ class Attachment:
         self.report_soon()
         try:
             yield answer
+        except DeclinedError as declined:
+            self._turned_away += [ticket] * (declined.reason == "no-room")
+            raise
         finally:
             del self._requests[ticket], self._answers[ticket]
             self.report_soon()
@@ -200,12 +205,15 @@ class Attachment:
                 waiting.append(request)
             elif answer.result() == self._peers.name:
                 running.append(request)
+        turned_away, self._turned_away = self._turned_away, []
         return Report(
-            Health(archive.durable, ready, self._occupant(), self._has_room()),
+            Health(archive.durable, ready, self._has_room()),
             credits=self._offered,
             waiting=waiting,
             running=running,
             entries=entries,
             hospitals=self._attendance.lately_here(),
             absences=self._attendance.absences,
+            memory=self._memory(),
+            turned_away=turned_away,
         )

@@ -4,7 +4,7 @@ It dials every server, hears their reports, and makes three things of them:
 
 - **credits,** by `protocol/scheduler.py`;
 - **group commits,** because every write to the ledger wakes every server;
-- **heartbeats,** which say who is live, and how much of the log each has.
+- **heartbeats,** which say who is live, how much of the log each has, and which sites are slow.
 
 It keeps nothing that the servers' next reports would not tell a successor.
 """
@@ -14,7 +14,7 @@ import collections
 import logging
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from splitledger.concurrency import Signal, now_s, race
@@ -27,7 +27,8 @@ from splitledger.config.timing import (
     timing,
 )
 from splitledger.protocol.entries import GroupCommit, Save, Seal
-from splitledger.protocol.messages import Attach, Credits, Heartbeat, Report
+from splitledger.protocol.lags import Lags
+from splitledger.protocol.messages import Attach, Credits, Heartbeat, Report, Slowness
 from splitledger.protocol.ports import LinkError, Network
 from splitledger.protocol.scheduler import Scheduler
 from splitledger.trunk.coordination.attachment import Attachment
@@ -49,11 +50,13 @@ class Coordinator:
     _attendance: Attendance
     _network: Network
     _closes_rounds: Callable[[], bool]
+    _slowness: Slowness = field(default_factory=Slowness)  # by its predecessor's last heartbeat
 
     def __post_init__(self) -> None:
         self._state = state = self._archive.state
         self._election = state.elections
-        self._scheduler = Scheduler(state.in_flight, state.staleness_steps)
+        self._lags = Lags(self._slowness, state.accounts)
+        self._scheduler = Scheduler(state.in_flight, state.staleness_steps, self._lags)
         self._posts: dict[str, Callable[[Heartbeat | Credits], None]] = {}
         self._heard: dict[str, Report] = {}  # the last from each live server
         self._silences: collections.Counter[str] = collections.Counter()  # in looks
@@ -120,6 +123,7 @@ class Coordinator:
             self._attendance.compare(report.absences)
         self._heard[server], self._silences[server] = report, 0
         self._scheduler.note(server, report, now_s())
+        self._lags.note(report, now_s())
         self._attendance.seen(report.hospitals)
         own = (each for each in report.entries if isinstance(each, Seal) or each.server == server)
         self._entries |= dict.fromkeys(own)
@@ -212,4 +216,5 @@ class Coordinator:
             addresses=state.roster.addresses,
             facts_hash=self._archive.facts_hash,
             absences=self._attendance.absences,
+            slowness=self._lags.judge(state.accounts, now_s()),
         )

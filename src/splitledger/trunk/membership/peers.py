@@ -18,7 +18,7 @@ from collections.abc import Collection, Iterable, Mapping
 from splitledger.concurrency import now_s
 from splitledger.config.timing import ABSENT_S, SUSPECT_S, timing
 from splitledger.protocol.machines import FEWEST_MACHINES, Machines
-from splitledger.protocol.messages import Health, Heartbeat
+from splitledger.protocol.messages import Health, Heartbeat, Slowness
 from splitledger.protocol.ports import Network
 from splitledger.protocol.roster import Roster
 from splitledger.protocol.steps import digest
@@ -31,6 +31,7 @@ class Peers:
         self.name = name
         self.coordinator = ""  # the sender of the last heartbeat
         self.ready: list[str] = []  # the servers that take steps, in the order of the ring
+        self.slowness = Slowness()  # of the hospitals
         self._roster = roster
         self._network = network
         self._healths: dict[str, Health] = {}
@@ -52,7 +53,7 @@ class Peers:
 
     def note(self, coordinator: str, heartbeat: Heartbeat) -> None:
         self.coordinator, self._healths = coordinator, heartbeat.servers
-        self._heard_s = now_s()
+        self._heard_s, self.slowness = now_s(), heartbeat.slowness
         self._network.learn(heartbeat.addresses)  # for a server that has yet to read of them
         ready = [server for server, health in self._healths.items() if health.ready]
         self.ready = [server for server in ready if not self.is_draining(server)]
@@ -120,9 +121,11 @@ class Peers:
 
         return sorted(dict.fromkeys(servers), key=rank)
 
-    def occupants(self) -> dict[str, str]:
-        """Of the other servers that take steps: see `protocol/occupancy.py`."""
-        return {name: self._healths[name].occupant for name in self.ready if name != self.name}
+    def is_for_the_slow(self) -> bool:
+        """This server is in the slow sites' half of the servers: see `protocol/budget.py`."""
+        # Every other one, so that a hospital that tries them in order soon finds one.
+        even_first = sorted(self.ready, key=lambda server: ord(server[-1]) % 2)
+        return self.name in even_first[: len(even_first) // 2]
 
     @property
     def lack_room(self) -> bool:

@@ -2,26 +2,30 @@
 
 Each pass runs under one deadline, which is moved to the lease's end at the grant, and to the
 present if its memory is reclaimed. A pass that is no step has no deadline once it is granted.
+
+The time for which a pass waits for its hospital is its lag, which goes into the server's reports.
 """
 
 import asyncio
+import collections
 import contextlib
 import logging
 import math
 import traceback
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.timing import MEMORY_WAIT_S, timing
 from splitledger.protocol.budget import Budget, Claim
-from splitledger.protocol.messages import ActivationGradient, Grant
-from splitledger.protocol.occupancy import Occupancy
+from splitledger.protocol.messages import ActivationGradient, Grant, Lag, Memory, Slowness
 from splitledger.protocol.points import reach
-from splitledger.protocol.ports import Channel, DeclinedError, M
+from splitledger.protocol.ports import Channel, DeclinedError
 from splitledger.protocol.steps import Reason
 
 log = logging.getLogger(__name__)
+
+_MOST_UNREPORTED = 256  # lags, while no coordinator listens
 
 
 @dataclass
@@ -30,7 +34,7 @@ class Granted:
 
     channel: Channel
     expires_s: float
-    _claim: Claim
+    claim: Claim
     upload_s: float = 0.0  # what its activations took to arrive
 
     async def send_grant(self) -> None:
@@ -38,36 +42,51 @@ class Granted:
         reach("trunk.granted")
 
     async def send_last(self, said: ActivationGradient, gradient: memoryview) -> None:
-        await self.channel.send(said, gradient)
-        self._claim.is_answered = True
+        with self.hospitals_turn():
+            await self.channel.send(said, gradient)
+        self.claim.is_answered = True
 
-    async def receive(self, expected: type[M]) -> M:
-        """The hospital's next message. If it is long in coming, the memory may be reclaimed."""
-        self._claim.awaited_since_s = now_s()
-        message = await self.channel.receive(expected)
-        self._claim.awaited_since_s = None
-        return message
+    @contextlib.contextmanager
+    def hospitals_turn(self) -> Iterator[None]:
+        """If its turns take long, the memory may be reclaimed."""
+        claim = self.claim
+        claim.awaited_since_s = now_s()
+        try:
+            yield
+        finally:
+            claim.awaited_s, claim.awaited_since_s = claim.lag_s(now_s()), None
 
 
 @dataclass
 class Admission:
     budget: Budget
     _usual_lease_s: float
-    _occupancy: Occupancy | None = None
+    _slowness: Callable[[], Slowness] = Slowness
+    _is_for_the_slow: Callable[[], bool] = bool
 
     def __post_init__(self) -> None:
         self._changed = Signal()
         self._deadlines: dict[Claim, asyncio.Timeout] = {}  # of all but those that are reclaimed
+        self._voting: list[Claim] = []
+        self._ended = collections.deque[Lag](maxlen=_MOST_UNREPORTED)
+
+    def report(self) -> Memory:
+        """A silent hospital is not slow, and may be as quick as ever when it returns."""
+        self._grant()
+        budget, ended = self.budget, list(self._ended)
+        self._ended.clear()
+        heard = (each for each in budget.held + budget.waiting + self._voting if not each.is_silent)
+        lags = [Lag(claim.hospital, claim.lag_s(now_s())) for claim in heard]
+        return Memory(budget.slow_passes, budget.is_occupied, ended + lags)
 
     async def run(self) -> None:
+        budget = self.budget
         while True:
-            await self._changed.until(lambda: self.budget.waiting)
+            await self._changed.until(lambda: budget.waiting)
             await asyncio.sleep(timing().reclaim_s / 8)
-            overstayed = self.budget.overstayed(now_s(), self._usual_lease_s)
-            overstayed += self.budget.outlasting(now_s(), self._usual_lease_s)
-            dropped = self.budget.to_reclaim(now_s()) + overstayed
-            if self._occupancy and not dropped:
-                dropped = self._occupancy.to_turn_away(now_s())
+            self._grant()
+            dropped = budget.to_reclaim(now_s()) or budget.overstayed(now_s(), self._usual_lease_s)
+            dropped += budget.to_turn_away(now_s())
             for claim in dropped:
                 if (deadline := self._deadlines.pop(claim, None)) and not deadline.expired():
                     if claim in self.budget.held:
@@ -83,9 +102,9 @@ class Admission:
         self, channel: Channel, size_bytes: int, lease_s: float | None = None
     ) -> AsyncIterator[Granted]:
         """Only a step has `lease_s`."""
-        budget, claim = self.budget, Claim(channel.peer, size_bytes, channel.silent_s, lease_s)
-        is_welcome = not self._occupancy or self._occupancy.is_welcome(channel.peer, now_s())
-        if not is_welcome or not budget.may_ask(channel.peer, now_s()):
+        budget = self.budget
+        claim = Claim(channel.peer, size_bytes, channel.silent_s, lease_s, asked_s=now_s())
+        if not budget.may_ask(channel.peer, now_s()):
             raise DeclinedError("no-room")
         budget.waiting.append(claim)
         # Beyond a lease, or it could give up just before its turn, and the holder go again.
@@ -109,10 +128,31 @@ class Admission:
         finally:
             self._deadlines.pop(claim, None)
             budget.release(claim)
+            if not (claim.is_step and claim.is_answered):
+                self._note_end(claim, claim.is_answered)
             self._grant()
 
+    @contextlib.contextmanager
+    def awaiting_vote(self, granted: Granted) -> Iterator[None]:
+        """A step holds no memory by now, but it holds a credit, so this is a part of its lag."""
+        has_voted = False
+        self._voting.append(granted.claim)
+        try:
+            with granted.hospitals_turn():
+                yield
+            has_voted = True
+        finally:
+            self._voting.remove(granted.claim)
+            self._note_end(granted.claim, has_voted)
+
+    def _note_end(self, claim: Claim, is_whole: bool) -> None:
+        if not claim.is_silent:
+            self._ended.append(Lag(claim.hospital, claim.awaited_s, True, is_whole))
+
     def _grant(self) -> None:
-        self.budget.grant(now_s())
+        budget = self.budget
+        budget.slowness, budget.is_for_the_slow = self._slowness(), self._is_for_the_slow()
+        budget.grant(now_s())
         self._changed.notify()
 
     def _why_ended(self, claim: Claim) -> Reason:

@@ -144,7 +144,8 @@ class Passes:
                     kept = await self._while_open(step, self._pass(granted, step, studies))
                 reach("trunk.recorded")
                 lease = Lease(step, granted.expires_s)
-                vote = await self._while_open(step, _receive_vote(channel, lease))
+                with self._admission.awaiting_vote(granted):
+                    vote = await self._while_open(step, _receive_vote(channel, lease))
                 save = self._save_of(channel, studies, kept, vote)
                 if not self._log.state.is_from(hospital, save):
                     raise DeclinedError("forbidden")
@@ -233,7 +234,7 @@ class Passes:
         del activations
         activation_gradient, gradient = await self._backward(granted, studies, trunk_pass)
         said = ActivationGradient(served.version, digest(gradient), trunk_pass.gradient_norm)
-        await granted.channel.send(said, activation_gradient)
+        await granted.send_last(said, activation_gradient)
 
     async def _measure(
         self, granted: Granted, served: Served, request: Recompute, so_far: bytes
@@ -248,16 +249,19 @@ class Passes:
     ) -> None:
         activations = await self._receive_activations(granted, request.studies)
         features = await self._compute(self._model.infer, served.weights, activations, statistics)
-        await granted.channel.send(Features(), features)
+        with granted.hospitals_turn():
+            await granted.channel.send(Features(), features)
 
     async def _receive_activations(self, granted: Granted, studies: int) -> Buffer:
         await granted.send_grant()
-        cut, announced = self._model.cut, await granted.receive(Activations)
+        with granted.hospitals_turn():
+            cut, announced = self._model.cut, await granted.channel.receive(Activations)
         size_bytes = studies * cut.activation_bytes - announced.spared_bytes
         if not cut.may_weigh(studies, size_bytes):
             raise DeclinedError("forbidden")
         room, began_s = self._model.room(size_bytes), now_s()
-        activations = await granted.channel.receive_payload(size_bytes, into=room)
+        with granted.hospitals_turn():
+            activations = await granted.channel.receive_payload(size_bytes, into=room)
         granted.upload_s = now_s() - began_s
         if len(cut.split(activations)) != studies:
             raise DeclinedError("forbidden")
@@ -266,7 +270,9 @@ class Passes:
 
     async def _forward(self, granted: Granted, served: Served, activations: Buffer) -> TrunkPass:
         trunk_pass = await self._compute(self._model.forward, served.weights, activations)
-        await granted.channel.send(Features(microseconds(granted.upload_s)), trunk_pass.features)
+        said = Features(microseconds(granted.upload_s))
+        with granted.hospitals_turn():
+            await granted.channel.send(said, trunk_pass.features)
         reach("trunk.forwarded")
         return trunk_pass
 
@@ -274,8 +280,9 @@ class Passes:
         self, granted: Granted, studies: int, trunk_pass: TrunkPass
     ) -> tuple[memoryview, bytes]:
         size_bytes = studies * self._model.cut.feature_bytes
-        await granted.receive(FeatureGradient)
-        feature_gradient = await granted.channel.receive_payload(size_bytes)
+        with granted.hospitals_turn():
+            await granted.channel.receive(FeatureGradient)
+            feature_gradient = await granted.channel.receive_payload(size_bytes)
         gradients = await self._compute(trunk_pass.backward, feature_gradient)
         reach("trunk.backwarded")
         return gradients

@@ -1,0 +1,147 @@
+"""However many hospitals are slow, and in whatever way, the quick ones do not wait for them."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Iterator
+
+import pytest
+
+from splitledger.concurrency import now_s
+from splitledger.config.job import Job
+from splitledger.hospital.boundary import Exchange
+from splitledger.protocol.messages import ActivationGradient, Ask, Redirect
+from splitledger.protocol.ports import DeclinedError
+from tests.signing import signing_by_hashes
+from tests.simulation.machines import Alliance, FakeWorkers
+from tests.simulation.network import End
+from tests.simulation.shape import Shape
+from tests.simulation.test_crowding import give_memory_for, longest_gap_s
+from tests.simulation.test_slow_passes import finishes
+from tests.simulation.world import World
+
+QUICK, STUDIES = "hospital-0", 320_000
+Delay = Callable[[str, float], float]  # of a site, at a time
+
+
+def all_but_the_first(by_s: float, from_s: float = 0.0) -> Delay:
+    return lambda site, at_s: by_s * (site != QUICK and at_s >= from_s)
+
+
+@contextlib.contextmanager
+def slowed(monkeypatch, job: Job, passes: int, stage: str, delay_s: Delay) -> Iterator[Alliance]:
+    alliance = Alliance(World(seed=0), Shape(job, 4, 0.01, 0.002, 0.03, 0, 0, "hospital", {}))
+    receive_payload, send, run = End.receive_payload, End.send, FakeWorkers.run
+
+    async def delay(site: str, at: str) -> None:
+        if at == stage and site in job.hospitals:
+            await asyncio.sleep(delay_s(site, alliance.world.now_s))
+
+    async def receiving(end: End, size: int | None = None, into=None) -> memoryview:
+        await delay(end.peer, "" if end.payload_bytes_received else "upload")
+        return await receive_payload(end, size, into)
+
+    async def sending(end: End, message, payload=b"") -> None:
+        await delay(end.peer, "download" if isinstance(message, ActivationGradient) else "")
+        await send(end, message, payload)
+
+    async def computing(workers: FakeWorkers, function, *args):
+        await delay(workers._machine.name, function.__name__)
+        return await run(workers, function, *args)
+
+    monkeypatch.setattr(End, "receive_payload", receiving)
+    monkeypatch.setattr(End, "send", sending)
+    monkeypatch.setattr(FakeWorkers, "run", computing)
+    give_memory_for(passes, job, monkeypatch)
+    for machine in alliance.servers + alliance.hospitals:
+        machine.start()
+    try:
+        with signing_by_hashes():
+            yield alliance
+        if alliance.world.failure:
+            raise RuntimeError(alliance.world.failure)
+    finally:
+        alliance.end()
+
+
+@pytest.mark.parametrize("stage", ["upload", "turn", "download", "finish"])
+@pytest.mark.parametrize(("servers", "passes"), [(1, 2), (2, 2), (3, 1)])
+def test_three_sites_turn_slow_and_only_they_take_longer(monkeypatch, stage, servers, passes):
+    job = Job(studies=(STUDIES,) * 4, trunk_servers=servers)
+    with slowed(monkeypatch, job, passes, stage, all_but_the_first(4, from_s=6)) as alliance:
+        calm_s = longest_gap_s(alliance, QUICK, from_s=3, until_s=6)
+        assert longest_gap_s(alliance, QUICK, from_s=6, until_s=35) < calm_s + 2
+        assert all(history.saved_s[-1] > 12 for history in alliance.oracle.histories.values())
+
+
+@pytest.mark.parametrize(("servers", "passes"), [(2, 2), (3, 1)])
+def test_twelve_slow_sites_do_not_add_up(monkeypatch, servers: int, passes: int) -> None:
+    job = Job(studies=(STUDIES,) * 13, trunk_servers=servers)
+    with slowed(monkeypatch, job, passes, "upload", all_but_the_first(8)) as alliance:
+        assert longest_gap_s(alliance, QUICK, from_s=4, until_s=60) < 2
+
+
+def test_twelve_sites_that_are_almost_slow_do_not_add_up(monkeypatch) -> None:
+    job = Job(studies=(STUDIES,) * 13, trunk_servers=3)
+    with slowed(monkeypatch, job, 1, "upload", all_but_the_first(0.6, from_s=8)) as alliance:
+        calm_s = longest_gap_s(alliance, QUICK, from_s=4, until_s=8)
+        assert longest_gap_s(alliance, QUICK, from_s=20, until_s=50) < calm_s + 2
+
+
+@pytest.mark.parametrize(("servers", "passes"), [(1, 1), (2, 1), (2, 2)])
+def test_the_slow_sites_finish_too(monkeypatch, servers: int, passes: int) -> None:
+    job = Job(studies=(3200, 160, 160, 160), trunk_servers=servers)
+    with slowed(monkeypatch, job, passes, "upload", all_but_the_first(12)) as alliance:
+        assert finishes(alliance, within_s=600)
+
+
+def test_a_site_that_was_late_once_does_not_queue_behind_the_slow_ones(monkeypatch) -> None:
+    def delay_s(site: str, at_s: float) -> float:
+        return 1.5 * (20 < at_s < 21) if site == QUICK else 25
+
+    job = Job(studies=(STUDIES,) * 4, trunk_servers=2)
+    with slowed(monkeypatch, job, 2, "upload", delay_s) as alliance:
+        assert longest_gap_s(alliance, QUICK, from_s=15, until_s=45) < 5
+
+
+def test_a_small_site_is_not_passed_over_where_each_server_holds_one_step(monkeypatch) -> None:
+    """It was sent to the slow site's server, was turned away, and then waited a whole turn more."""
+    sizes = tuple(32_000 * (1 + number % 9) for number in range(12))
+    job = Job(studies=sizes, trunk_servers=4, in_flight=8)
+    slow, ask, turned_away_s, lost_s = job.hospitals[8], Exchange.ask, {}, [0.0]
+
+    async def asking(exchange: Exchange, request: Ask) -> Redirect | None:
+        try:
+            redirect = await ask(exchange, request)
+        except DeclinedError as declined:
+            if declined.reason == "no-room" and request.step.id.hospital != slow:
+                turned_away_s.setdefault(request.step, now_s())
+            raise
+        if not redirect and request.step in turned_away_s and alliance.world.now_s > 10:
+            lost_s.append(now_s() - turned_away_s[request.step])
+        return redirect
+
+    monkeypatch.setattr(Exchange, "ask", asking)
+    with slowed(monkeypatch, job, 1, "upload", lambda site, _: 2.2 * (site == slow)) as alliance:
+        alliance.world.run(lambda: alliance.world.now_s > 60)
+    print(f"{len(turned_away_s)} steps were turned away, and lost up to {max(lost_s):.1f} s")
+    assert max(lost_s) < 2
+
+
+def test_sites_that_are_all_as_slow_are_not_kept_to_half_of_the_memory(monkeypatch) -> None:
+    job = Job(studies=(STUDIES,) * 6, trunk_servers=2)
+    with slowed(monkeypatch, job, 2, "turn", lambda *_: 4) as alliance:
+        world, steps = alliance.world, alliance.oracle.replay.steps
+        world.run(lambda: world.now_s > 60)
+        before = len(steps)
+        world.run(lambda: world.now_s > 100)
+        assert len(steps) - before > 25  # half of the memory could carry 19
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="each site is given memory before it is found slow"
+)
+def test_twelve_sites_that_turn_slow_at_the_same_moment_do_not_add_up(monkeypatch) -> None:
+    job = Job(studies=(STUDIES,) * 13, trunk_servers=1)
+    with slowed(monkeypatch, job, 2, "turn", all_but_the_first(8, from_s=8)) as alliance:
+        calm_s = longest_gap_s(alliance, QUICK, from_s=4, until_s=8)
+        assert longest_gap_s(alliance, QUICK, from_s=8, until_s=25) < calm_s + 2
