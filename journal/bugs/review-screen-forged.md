@@ -17,4 +17,5 @@ characters out. A finding's name and an offered file's name may have none.
 review. Such a list is now malformed, an address has only printable ASCII, and every command's warnings are escaped, as
 are `log`, `snapshot`, `prune` and the console's log. A line break in a server's failure forged a line of a node's log,
 and is now spelt out. The review also failed to say that the servers know pretrained weights. The tests are
-`test_an_offer_has_no_text_in_its_list_of_servers` and the two that follow it.
+`test_an_offer_has_no_text_in_its_list_of_servers` and the two that follow it, and the last four of
+`tests/boundary/test_printed_words.py`.
