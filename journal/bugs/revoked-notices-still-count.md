@@ -15,6 +15,7 @@ revoked. The counters in notices could be pushed to their bound, and one notice 
   exists, has begun or is over, but they give way to all others, and no node waits for a position that they name.
 - A server opens a job whose end is doubted, and says again what the log shows. If the end is false, the server
   says `Denied`, and the job goes on.
+- A hospital signs its answers again with its new key, as a thief's may have replaced them at the servers.
 - A counter is read as at most a ceiling. The ceiling rises with each revocation, but not for the revoked certificate.
 - Each notice is decoded by itself, none that cannot be read is signed, and a long queue is told in pages. A server's
   answer says how long its revocation lists are, so that a command fetches them too.

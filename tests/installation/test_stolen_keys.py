@@ -13,7 +13,7 @@ from splitledger.concurrency import Waits
 from splitledger.config.folder import OPERATOR, RunFolder, node_file_in
 from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
-from splitledger.installation import commands, desk, duties, leaving, serving, steward
+from splitledger.installation import commands, consent, desk, duties, leaving, serving, steward
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.protocol.entries import encode
@@ -160,6 +160,21 @@ def test_a_site_that_refills_a_falsely_ended_job_trains_when_it_goes_on(
         await site._finish(refill, is_retired=False)
         [training] = site._duties()
         assert training != refill
+
+
+def test_a_site_signs_its_answers_again_once_its_old_key_is_revoked(
+    lonely: Lonelies, alliance: RunFolder, tmp_path: Path
+) -> None:
+    @played
+    async def _() -> None:
+        node = lonely(SITE)
+        job = await node.hears_that_a_job_has_begun()
+        await node.copy.say(answer := consent.answer(node.copy, job, "approved"))
+        node.copy.take_lists(revoking(SITE, alliance, tmp_path))
+        Authorities(tmp_path / "authorities").issue(SITE, node.copy.credentials.folder)
+        await serving._Site(node.copy, node.contacts, "text", None)._answer()
+        assert [each.statement for each in node.copy.held.values()].count(answer) == 2
+        assert not node.copy.queue.by_run[job.run].doubted_answers
 
 
 def test_an_operator_without_the_authority_removes_nothing(lonely: Lonelies) -> None:

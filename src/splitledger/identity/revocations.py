@@ -27,7 +27,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from splitledger.concurrency import Signal
+from splitledger.concurrency import Signal, now_s
 from splitledger.config.node import role_of
 from splitledger.config.timing import REVOCATIONS_DELAY_S
 from splitledger.errors import BadInputError
@@ -132,7 +132,7 @@ class Revocations:
         self._saved = Signal()
         self._saving = asyncio.Lock()
         self._unsaved: dict[RevokedList | SignedGeneration, int] = {}  # with the failed writes
-        self.told_by: set[str] = set()  # the nodes whose lists this process has taken
+        self.told_by: dict[str, float] = {}  # when this process last took each node's lists
 
     @property
     def lists(self) -> Revoked:
@@ -188,7 +188,7 @@ class Revocations:
                 await asyncio.sleep(REVOCATIONS_DELAY_S)
             case SwapRevoked(core, edge) if role_of(channel.peer) in CORE_ROLES:
                 await self.take(Revoked(core, edge))
-                self.told_by.add(channel.peer)
+                self.told_by[channel.peer] = now_s()
             case Revoked() if role_of(channel.peer) == "operator":
                 await self.take(opening)
                 if self._unsaved:

@@ -181,9 +181,17 @@ class _Site(Party):
         self._lacking.setdefault(job.run, REFILL_TURN_S)
         return FAILED_APART_S
 
+    async def _repeat_answers(self) -> None:
+        """At the servers a thief's may have replaced them, and a new disk would then lack them."""
+        for job in self._copy.queue.jobs:
+            for site, answer in job.doubted_answers:
+                if site == self._name and not self._contacts.network.trust.is_revoked:
+                    await self._contacts.say(answer)
+
     async def _answer(self) -> None:
         """One job at a time, as each answer bears on the privacy that is left for the next."""
         await self._copy.until_taken()
+        await self._repeat_answers()
         for job in self._copy.queue.jobs:
             if self._name not in job.unanswered or job.is_over:
                 continue

@@ -81,6 +81,7 @@ class Queued:
     last_ended: Ended | None = None
     # And these come of doubted notices.
     may_have_grown: bool = False
+    doubted_answers: list[tuple[str, Answer]] = field(default_factory=list)  # with their sites
     doubted_ends: list[Ended] = field(default_factory=list)  # that say that it is finished
     last_denied: Denied | None = None
 
@@ -228,7 +229,9 @@ class Queued:
         for about, statement in doubted:
             match statement:
                 case Answer():
-                    self._note(about, statement)
+                    known = self.approved if statement.says == "approved" else self.declined
+                    self.doubted_answers += [] if about in known else [(about, statement)]
+                    known.add(about)
                 case Began():
                     begun = replace(statement, attempt=min(statement.attempt, self.attempt))
                     self.last_begun = max(self.last_begun or begun, begun, key=rank_of)

@@ -6,7 +6,8 @@ closes the connection, so the next never reads what is left of it.
 
 An *order* is a notice for the queue, or an entry that an operator or a server proposes. It takes
 effect at every node, and for good. So a server that may have missed a revocation, while it was down
-or cut off, asks the other servers for their lists before it takes one.
+or cut off, asks the other servers for their lists before it takes one. An
+order to prune deletes, so it also waits for the lists of the members, which it needs in any case.
 """
 
 import asyncio
@@ -31,6 +32,7 @@ from splitledger.config.timing import (
 )
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
+from splitledger.protocol.entries import Prune
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import (
     AskRevoked,
@@ -147,7 +149,7 @@ class TlsNetwork:
                 async with asyncio.timeout(timing().silence_s):
                     lists = await self.swap_lists(server)
                 await revocations.take(lists)
-                revocations.told_by.add(server)
+                revocations.told_by[server] = now_s()
 
         async with self._swapping:
             if now_s() > self._swapped_s + CORE_REVOCATIONS_EVERY_S:
@@ -304,13 +306,13 @@ class TlsNetwork:
                         await self.trust.revocations.answer(channel, opening)
                         continue
                     if self._takes_orders and _is_order(channel.peer, opening):
-                        await self._require_unrevoked(channel)
+                        await self._require_unrevoked(channel, opening)
                     await handler(channel, opening)
                 except DeclinedError as declined:
                     await channel.send(Failure(declined.reason))
                     return
 
-    async def _require_unrevoked(self, channel: TlsChannel) -> None:
+    async def _require_unrevoked(self, channel: TlsChannel, order: Message) -> None:
         await self.swap_lists_with_all()
         if not self.trust.holds(channel):
             raise DeclinedError("revoked")
@@ -319,6 +321,11 @@ class TlsNetwork:
         servers = {self.trust.own.name, *told_by} & {*self._servers}
         members = [name for name in told_by if role_of(name) == "ledger"]
         if not (machines.survive_a_loss(servers, among=self._servers) or len(members) > 1):
+            raise DeclinedError("not-ready")
+        # The servers that know may all be away, and a thief could first retire them.
+        since_s = now_s() - 2 * (CORE_REVOCATIONS_EVERY_S + timing().silence_s)
+        is_pruning = isinstance(order, Propose) and isinstance(order.entry, Prune)
+        if is_pruning and sum(told_by[member] > since_s for member in members) < 2:
             raise DeclinedError("not-ready")
 
 
