@@ -18,3 +18,4 @@ Each of these came from reading the code. Those that turned out to be real have 
 | Listing the calls at every size of batch refuses published models. | We ran it on DenseNet, ResNet, SE-ResNet, EfficientNet, ViT, UNETR, SwinUNETR, SegResNet and three U-Nets of MONAI, each opened to three depths. None was refused. |
 | The ledger's ports may accept less than the pages say of TLS. | We dialled both ports of a real member. They refuse TLS 1.1, a hospital's certificate and no certificate. With a server's certificate they take TLS 1.2 and 1.3, as the pages say. |
 | A damaged revocation list from a server may end a node. | We set each byte of a list to each value, and none raised an error. |
+| Listing the calls at every size of batch refuses published models. | We ran it on DenseNet, ResNet, SE-ResNet, EfficientNet, ViT, UNETR, SwinUNETR, SegResNet and three U-Nets of MONAI, each opened to three depths. None was refused. DynUNet with deep supervision was refused at one depth, at which a recording refuses it too. |
