@@ -30,6 +30,7 @@ def tried(record, verdicts):
                 IndexError,
                 KeyError,
                 StopIteration,
+                ValueError,
             ):  # this record has nothing to forge in that way
                 continue
             yield forge.__name__, promise, bool(judge(forged)[promise][1])
