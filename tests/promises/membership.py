@@ -127,7 +127,8 @@ def absences(rig):
     rig.write_job("first", [64000] * 3, 2, top, tables)
     rig.launch(mirrors=True, mbit_s=4)
     strikes, chance = Faults(rig), rig.chance
-    absent, stranded, slow = chance.sample(rig.hospitals, 3)
+    absent = rig.hospitals[2]  # the forgeries need hospital-0 to stay
+    stranded, slow = chance.sample(rig.hospitals[:2], 2)
 
     def all_train():
         staying = [name for name in rig.hospitals if name not in rig.dismissed]
