@@ -36,7 +36,7 @@ identical](bugs/pruned-replay-checked-nothing.md). The rows and their checks sta
 ## Five new scenarios
 
 Random faults had found almost none of the bugs, so these are shaped like bugs that were found by reading. They also
-check parts of C10 and R6, which makes 73 rows. They have not been run on the code that had those bugs.
+check parts of C10 and R6, which makes 73 rows.
 
 | Scenario | Seed and commit | Verdict |
 |---|---|---|
@@ -52,8 +52,6 @@ With seed 102 the load was between 10 and 40, and `stall-one-step` broke L1 agai
 One earlier run of `stale-job` does not count. Its checkout was updated while it ran, so two nodes failed on an import,
 and a hospital then rightly refused the run's numerics. That showed that the scenario took any error for a refusal of
 the job file. It now requires the right message.
-
-Rows C11, L7, P9, V2 and V3 are known to have been broken at e50d3e7, and still have no scenario.
 
 ## aa157fa, seed 202
 
@@ -81,3 +79,39 @@ Other work shared the cores, at a load of 90 to 190. So in the last two runs we 
 | 2 on 1fcde85 | **L4 was broken:** in the second split, the next job saved nothing for two minutes. At a load of 185, all four members kept failing to reach even their own addresses. We take the load for the cause, but have not shown that. |
 | 2 on 8bd951e | Nothing was broken, in 40 rows and 1,205 saved steps. It took 1,339 s, and B3's allowance for so long a run hid one forgery. |
 | 3 on a commit between 050f894 and 5432d07 | Nothing was broken, in 40 rows and 1,205 saved steps. It took 782 s. |
+
+## 1fcde85, seed 303
+
+All 17 scenarios ran, in 19 minutes on 8 cores that other scenarios shared. Of 73 rows, 70 held, and **L1, R3 and P10 were
+broken** as before. All 24 kinds of forged record were caught. The list and the checker were also compared with their
+frozen copies of e50d3e7. No row had been dropped or weakened, and no scenario eased.
+
+## Six more scenarios, and proof that eleven can fail
+
+The new ones check C11, L7, P9, V2 and V3, which makes 78 rows, and what a revocation or a withdrawal leaves behind. All
+eleven that were written after e50d3e7 were played on its source, with seed 304.
+
+| Scenario | Broken at e50d3e7 | What happened |
+|---|---|---|
+| `replaced-member` | C11, L6 | 113 steps were saved on the old machine's vote. It showed in two runs of four, as the window is narrow. |
+| `absences` | L7 | A hospital was retired while it could not rebuild, and an absent one was not retired in 109 s. |
+| `newcomers` | P9, S3 and five more | Neither added server took a step. |
+| `scores` | V2, V3 | Ten epochs of the report left a hospital out. 71 patients were on both sides, and 108 after `[start]`. |
+| `revoked-keys` | L4, P2 | The revoked operator cancelled a job. The scenario now names Q7 for that. |
+| `old-consent` | Q4 | The hospital sent 12 batches to the job that it had declined. |
+| `new-servers` | S3, Q6, Q8, P4 | A finished job lost all its saved steps. For this run, a warning about the drained server was ignored. |
+| `full-disks` | C10, L3 | No server held the trunk's state any more. That source has no `whole`, so three `ready` servers stood for it. |
+| `flipped-bit` | C7 | All members waited for `recover`. The first four blackouts broke nothing, so two with an early flip were added. `ready` stood for `whole`. |
+| `stale-job` | P8, C5 | A server reported 597 saved steps of 1,800, and never settled. |
+| `stall-several` | L1 | The quick hospital waited 10.1 s. |
+
+## Seed 305, on 8bd951e with those scenarios
+
+All 23 ran, four at a time, in 24 minutes on 8 shared cores. Of 78 rows, 73 held. L1, R3 and P10 were broken as before.
+
+| Row | Scenario | What happened |
+|---|---|---|
+| R1 | `newcomers` | `replay` of the gathered kits said "identical at every party" without reading the part at a server that was enrolled after the job. The part was right. |
+| C6 | `replaced-member` | The new member had no vote after 150 s, in which the scenario let it run for only 2 ms at a time. We take that for the cause: a member that was held for 12 s met the same timeout, and joined within a second. The scenario now lets it run freely after 30 s, and demands the vote then. |
+
+On the source of 74200c7, nothing was broken in `replaced-member` with seed 305, or in `revoked-keys` with seed 306.
