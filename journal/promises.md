@@ -114,7 +114,7 @@ All 23 ran, four at a time, in 24 minutes on 8 shared cores. Of 78 rows, 73 held
 | R1 | `newcomers` | `replay` of the gathered kits said "identical at every party" without reading the part at a server that was enrolled after the job. The part was right. |
 | C6 | `replaced-member` | The new member had no vote after 150 s, in which the scenario let it run for only 2 ms at a time. We take that for the cause: a member that was held for 12 s met the same timeout, and joined within a second. The scenario now lets it run freely after 30 s, and demands the vote then. |
 
-On the source of 74200c7, nothing was broken in `replaced-member` with seed 305, or in `revoked-keys` with seed 306.
+On the source of 100defe, nothing was broken in `replaced-member` with seed 305, or in `revoked-keys` with seed 306.
 
 On the source of 3a5bbd7, `replay` reads the later servers' parts, and slow hospitals are kept to half of the memory.
 Nothing was broken there in `newcomers` with seed 305, or in `stall-one-step` and `stall-several` with seed 307.
