@@ -86,6 +86,7 @@ class Awkward(nn.Module):
         self.deep = nn.Sequential(nn.Conv2d(4, 4, 3, padding=1), nn.Tanh())
         self.norm = nn.BatchNorm2d(8) if habit == "batch norm" else nn.Identity()
         self.out, self.is_five = nn.Conv2d(8, findings, 1), IsFive()
+        self.floor = nn.Hardtanh(-9.0, 9.0)
 
     def forward(self, scans):
         habit = self.habit
@@ -138,6 +139,17 @@ class Awkward(nn.Module):
             case "asserts":
                 assert len(maps) == maps.size(0) > 0 and maps.device.type == "cpu"
                 maps = maps.mT.contiguous().mT + torch.zeros(len(maps), 1, 1, 1).to(maps.device)
+            case "asserts as torchvision's ViT does":
+                torch._assert(maps.dim() == 4, f"Expected four dimensions, got {maps.shape}")
+            case "stops the gradients of large batches":
+                with torch.set_grad_enabled(torch.is_grad_enabled() and len(maps) <= 4):
+                    maps = maps * 1
+            case "rounds five studies in eval":
+                with torch.autocast("cpu", enabled=len(maps) == 5 and not self.training):
+                    maps = torch.conv2d(maps, torch.full((4, 4, 1, 1), 0.3)).float()
+            case "sets a layer up for five studies":
+                self.floor.min_val = 0.0 if len(maps) == 5 and not self.training else -9.0
+                maps = self.floor(maps)
             case "takes values by a mask":
                 maps = maps + 0 * maps[maps > 0].sum() / maps.shape[1]
             case "clamps a lone study" if self.training and len(maps) == 1:

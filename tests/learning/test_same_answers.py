@@ -235,6 +235,9 @@ def test_a_branch_for_one_size_is_refused_where_a_last_batch_has_it(
         ("five studies in eval", "5 than for one of 2, in `eval`"),
         ("seven studies in eval", "7 than for one of 2, in `eval`"),
         ("asks a layer", "5 than for one of 2, in `eval`"),
+        ("rounds five studies in eval", "5 than for one of 2, in `eval`"),
+        ("sets a layer up for five studies", "5 than for one of 2, in `eval`"),
+        ("stops the gradients of large batches", "5 than for one of 2, in training"),
         ("five studies", "5 than for one of 2, in training"),
         ("detaches large batches", "5 than for one of 2, in training"),
         ("hooks large batches", "5 than for one of 2, in training"),
@@ -269,7 +272,10 @@ def test_adam_counts_only_the_steps_in_which_a_weight_has_had_a_gradient() -> No
     torch.testing.assert_close(state[name], plain.detach())
 
 
-@pytest.mark.parametrize("habit", ["asserts", "takes values by a mask", "lone study"])
+@pytest.mark.parametrize(
+    "habit",
+    ["asserts", "asserts as torchvision's ViT does", "takes values by a mask", "lone study"],
+)
 def test_a_model_may_ask_for_the_size_of_the_batch_if_no_batch_takes_a_branch(habit: str) -> None:
     check_network(job_of(habit))
 

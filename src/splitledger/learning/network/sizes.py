@@ -92,6 +92,7 @@ class _Lister(TorchFunctionMode):
         self._names.update({each: name for name, each in tensors_of(model).items()})
         self._opened, self._given, self._keeps_answers = {"", *opened}, answers, False
         self._running: list[str] = []
+        self._have_run: set[str] = set()
         for name, module in self._model.named_modules():
             vars(module)["_call_impl"] = functools.partial(self._enter, name, module)
 
@@ -110,7 +111,7 @@ class _Lister(TorchFunctionMode):
     def __torch_function__(
         self, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None
     ) -> Any:
-        if self._is_closed:
+        if self._is_closed or func is torch._assert:  # whose message may spell out a shape
             return func(*args, **(kwargs or {}))
         return self._note((func, args, kwargs), lambda: func(*args, **(kwargs or {})))
 
@@ -124,7 +125,10 @@ class _Lister(TorchFunctionMode):
             return self._within(name, call)
         answer = functools.partial(next, self._given) if self._given else call
         with torch._C.DisableTorchFunction():
-            words = name, module.training, args, kwargs
+            # A layer that has run may have noted something of its batch.
+            settings = module.training if name in self._have_run else _settings(module)
+            self._have_run.add(name)
+            words = name, settings, args, kwargs
             result = self._note(words, functools.partial(self._within, name, answer))
             if self._keeps_answers:
                 self.answers.append(tree_map(lambda each: each, result))  # lists may be emptied
@@ -147,7 +151,7 @@ class _Lister(TorchFunctionMode):
             result = result.view_as(result)  # as `contiguous` may copy for some sizes only
         for place, tensor in enumerate(tensors_in(result)):
             self._names[tensor] = f"{place} of call {len(self.calls)}"
-        self.calls.append(_Call(self._running[-1], words))
+        self.calls.append(_Call(self._running[-1], [*words, torch.is_autocast_enabled("cpu")]))
         return result
 
     def _words(self, call: Any) -> list[Any]:
@@ -157,6 +161,12 @@ class _Lister(TorchFunctionMode):
             return getattr(each, "__qualname__", type(each)) if callable(each) else each
 
         return [*map(word, leaves(call))]
+
+
+def _settings(layer: nn.Module) -> list[Any]:
+    """A `forward` that changes one of these changes what the layer does."""
+    values = (value for each in layer.modules() for value in vars(each).values())
+    return [value for value in values if isinstance(value, int | float | str | None)]
 
 
 def _same_weights(model: nn.Module) -> nn.Module:
