@@ -9,7 +9,7 @@ the trunk's part. `verify` of the gathered kits said that every promise holds.
 server may lack any of them, but what it has must be right.
 
 At first only `verify` was mended. The scenario `newcomers` then showed that `replay` still left such a server's part
-out. It now compares that part too.
+out. It now compares that part too. Both also passed over a server that had lost its records and kept its other files.
 
 **Test.** `test_a_damaged_copy_at_a_later_server_is_found_and_a_missing_one_is_allowed` in
 `tests/installation/test_gathered_kits.py`.

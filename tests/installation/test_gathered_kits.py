@@ -57,6 +57,11 @@ def test_a_damaged_copy_at_a_later_server_is_found_and_a_missing_one_is_allowed(
     for path in state.glob(f"{records_path(state).name}*"):
         path.write_bytes(b"damaged" * 1000)
     assert str(records_path(state)) in "\n".join(verify(folder)[1].problems)
+    for path in state.glob(f"{records_path(state).name}*"):
+        path.unlink()
+    assert not verify(folder)[1].problems
+    part_path(state, 0).write_bytes(b"damaged")
+    assert verify(folder)[1].problems and replayed().differences
 
 
 def test_an_earlier_job_passes_its_checks_without_a_drained_servers_disk(tmp_path: Path) -> None:

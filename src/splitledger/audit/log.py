@@ -25,7 +25,7 @@ from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import first_chain_hash, next_chain_hash
 from splitledger.storage.files import files_in, is_in_use
-from splitledger.storage.records import records_path, records_to_check
+from splitledger.storage.records import records_to_check
 from splitledger.trunk.log.archive import Logged
 
 F = TypeVar("F")
@@ -124,9 +124,7 @@ def _kept_by(installation: Installation, log: Log, folder: RunFolder) -> Log:
     }
     if gone := installation.gone.intersection(log.keepers):
         return replace(log, gone=frozenset(gone), spares=later)
-    return replace(
-        log, extras=[name for name in later if records_path(folder.state(name)).exists()]
-    )
+    return replace(log, extras=[name for name in later if folder.state(name).exists()])
 
 
 def decide(job: Job, run: str, rows: list[Logged], is_at_rest: bool = False) -> Log:
