@@ -31,7 +31,7 @@ A hospital that differs and [finishes before the others begin](a-hospital-that-f
 **Test.** `tests/learning/test_own_statistics.py::test_a_long_late_finish_leaves_the_probabilities_of_a_hospital_that_differs` and
 `tests/protocol/test_state.py::test_a_round_knows_what_share_of_the_job_belongs_to_unfinished_hospitals`.
 
-**Cost.** A late hospital teaches the trunk less. `Saved` and `RoundFacts` have one more field, and older logs replay to other weights. The
+**Cost.** A late hospital [teaches the trunk less](a-late-hospital-cannot-teach-the-trunk.md). `Saved` and `RoundFacts` have one more field, and older logs replay to other weights. The
 measurements of accuracy in the documentation were made before this change.
 
 **Tried and failed.** The statistics from the hospital's own last steps gave 0.51 to 1.21. Leaving out the weight decay changed nothing. Centring

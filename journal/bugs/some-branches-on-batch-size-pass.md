@@ -11,6 +11,9 @@ and in `eval`. Each list must be the recorded one. Otherwise the model is refuse
 is first rehearsed on tensors that hold no values, and only a real pass can refuse it. Code that asks a tensor for nothing
 cannot branch, and is spared all this.
 
+A branch that only switched `autocast` on, or changed a setting of a layer, made the same calls and still passed. Each
+call is now listed with the state of `autocast`, and a layer's first call with that layer's numbers and strings.
+
 A rehearsal assumes that the shapes which an untraced layer returns follow the batch's size in a straight line.
 
 **Test.** `tests/learning/test_same_answers.py`: `test_every_traced_branch_on_the_size_of_the_batch_is_refused`,

@@ -15,7 +15,7 @@ Each of these came from reading the code. Those that turned out to be real have 
 | Jobs do not survive `prune`, `recover`, later servers, `drain` and lost disks together. | On real processes a first job and a failed later job were each pruned and recovered, and outlived both their servers and five lost disks. The failed job trained on. Each passed `verify`, had exactly the steps that its hospital was told of, and was the start of another job. |
 | The unit and the Compose file do not work with `SPLITLEDGER_GIVE_UP_STATUS`. | All six drills of `tests/deploy` passed on 1fcde85, under systemd and under Compose. A node with a mistake in its kit said so once and was not restarted, and every killed node was. |
 | Spoiling the header of SQLite's index at each start may disturb a reader, or lose a commit. | We killed a writer 27 times in a minute, while two other processes read and checked its records 8,000 times and held snapshots open. No reader had an error, and no acknowledged commit was missing. |
-| Listing the calls at every size of batch refuses published models. | We ran it on DenseNet, ResNet, SE-ResNet, EfficientNet, ViT, UNETR, SwinUNETR, SegResNet and three U-Nets of MONAI, each opened to three depths. None was refused. |
 | The ledger's ports may accept less than the pages say of TLS. | We dialled both ports of a real member. They refuse TLS 1.1, a hospital's certificate and no certificate. With a server's certificate they take TLS 1.2 and 1.3, as the pages say. |
 | A damaged revocation list from a server may end a node. | We set each byte of a list to each value, and none raised an error. |
-| Listing the calls at every size of batch refuses published models. | We ran it on DenseNet, ResNet, SE-ResNet, EfficientNet, ViT, UNETR, SwinUNETR, SegResNet and three U-Nets of MONAI, each opened to three depths. None was refused. DynUNet with deep supervision was refused at one depth, at which a recording refuses it too. |
+| Listing the calls at every size of batch refuses MONAI's models. | We ran it on DenseNet, ResNet, SE-ResNet, EfficientNet, ViT, UNETR, SwinUNETR, SegResNet and three U-Nets of MONAI, each opened to three depths. None was refused. DynUNet with deep supervision was refused at one depth, at which a recording refuses it too. |
+| The slower trunk and the faster bias may cost ordinary jobs their accuracy. | We trained a small network on PneumoniaMNIST in one process, with and without both, on three seeds: at one hospital, and at eight that finish together, small ones first, large ones first, or one late. The mean AUROC changed by between −0.004 and +0.005. The loss on the test X-rays, of which fewer show pneumonia than in training, rose by up to 0.035. |

@@ -119,3 +119,10 @@ def test_a_run_ends_only_after_its_last_pruning(tmp_path: Path) -> None:
 
     asyncio.run(finish())
     assert not old_sum.exists()
+
+
+def test_so_does_a_short_run_of_real_processes(tmp_path: Path) -> None:
+    """Its last steps are waived as the hospital ends, however long the job has taken."""
+    short = "batch_size = 2\nstudies = [200]\ntraining.round_steps = 1"
+    run = train(tmp_path, short, "disks = {history_mib = 66, prune_unmirrored = true}")
+    assert len(sums_in(run.folder)) < 40
