@@ -13,6 +13,12 @@ closed jobs. It took a server that had left for one whose drain was complete.
 **Fix.** `drain` also waits until a running job that does not name the server is whole, and drains the server from that
 job if the server has enlisted meanwhile. For a server that has left, the command waits until every job is whole.
 
-**Test.** `tests/installation/test_duties.py`, `test_a_drain_waits_for_a_running_job_that_the_server_is_not_in`.
+That fix looked at the running job only before it waited for the closed jobs, which can take hours. The command still
+succeeded too early if, during that wait, the server enlisted in the running job, or a job that had been overtaken took
+the ledger back, or (for a server that had left) a failed job went on. It now looks at the running job afterwards too,
+and begins again if any job has begun or ended meanwhile.
+
+**Test.** In `tests/installation/test_duties.py`: `test_a_drain_waits_for_a_running_job_that_the_server_is_not_in` and
+`test_a_drain_looks_at_the_running_job_again_after_the_closed_jobs_are_repaired`.
 
 **Cost.** A second `drain` of a server that has already left can now wait, or fail while another server is down.

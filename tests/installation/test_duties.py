@@ -504,3 +504,54 @@ def test_a_drain_waits_for_a_running_job_that_the_server_is_not_in(
         await leaving.drain(node.copy, "trunk-2", 600, lambda: None)
         assert not shortfalls and repaired.called
         assert drained.called == (meanwhile == "it enlists")
+
+
+@pytest.mark.parametrize("meanwhile", ["a failed job goes on", "it enlists", "a job comes back"])
+def test_a_drain_looks_at_the_running_job_again_after_the_closed_jobs_are_repaired(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, meanwhile: str
+) -> None:
+    """A job that has the ledger is on no server's list, so those lists say nothing for it."""
+    status, steps = ready(), list[str]()
+
+    def noting(step: str) -> mock.AsyncMock:
+        return mock.AsyncMock(side_effect=lambda *_, **__: steps.append(step))
+
+    monkeypatch.setattr(leaving, "LOOK_S", 0)
+    monkeypatch.setattr(leaving, "_until_whole", noting("counted"))
+    monkeypatch.setattr(leaving.commands, "authorities_of", mock.Mock())
+    monkeypatch.setattr(leaving, "_begin_to_drain", mock.AsyncMock())
+    monkeypatch.setattr(leaving.orders, "until_drained", noting("drained"))
+    monkeypatch.setattr(leaving.commands, "say", mock.AsyncMock())
+    monkeypatch.setattr(leaving.Operator, "newest", mock.AsyncMock(return_value=status))
+
+    @played
+    async def _() -> None:
+        node = lonely(SITE)
+        node.contacts.waiting |= dict.fromkeys(SERVERS, "")
+        monkeypatch.setattr(commands, "up_to_date", lambda _: contextlib.nullcontext(node.contacts))
+
+        async def is_overtaken(*_: object) -> None:
+            monkeypatch.setattr(leaving, "_begin_to_drain", mock.AsyncMock())
+            await node.hears_that_a_job_has_begun()
+            await asyncio.Future()
+
+        async def until_repaired(*_: object) -> None:
+            if "repaired" not in steps:
+                steps[:] = ["repaired"]
+                if meanwhile == "it enlists":
+                    status.roster.places["trunk-2"] = Place()
+                else:
+                    job = await node.hears(OPERATOR, Offer(node.first, attempt, None))
+                    await node.hears("trunk-0", Began(job.run, attempt, 9))
+
+        attempt = 0
+        if meanwhile == "a failed job goes on":
+            await node.hears("trunk-0", Ended(node.first, 0, "broken", (SITE,)))
+            await node.hears(OPERATOR, Dismissed(node.first, "trunk-2", has_left=True))
+            attempt = 1
+        elif meanwhile == "a job comes back":
+            status.roster.places["trunk-2"] = Place()
+            monkeypatch.setattr(leaving, "_begin_to_drain", is_overtaken)
+        monkeypatch.setattr(leaving, "_until_repaired", until_repaired)
+        await leaving.drain(node.copy, "trunk-2", 600, lambda: None)
+        assert ("counted" if attempt else "drained") in steps

@@ -5,12 +5,27 @@ from pathlib import Path
 
 import pytest
 
-from splitledger.config.job import Job
+from splitledger.config.job import MEMBERS, Job
 from splitledger.errors import BadInputError
 from splitledger.protocol.budget import ROUND_COPIES, bytes_for_passes
 from splitledger.trunk.forks import FORK_BYTES, ROUNDS_FORK_BYTES, beside_a_pass
 from splitledger.trunk.process import check_budget
 from tests.clusters import splitledger, write_job
+
+WIDE = """
+from torch import nn
+
+from splitledger import SplitNetwork
+
+
+def build(setting):
+    return SplitNetwork(
+        bottom=nn.Sequential(nn.Conv2d(1, 4, 3, stride=2, padding=1), nn.ReLU()),
+        trunk=nn.Sequential(nn.Flatten(), nn.Linear(4 * 32 * 32, 1024), nn.ReLU()),
+        head=nn.Linear(1024, setting.findings),
+        input_shape=(1, 64, 64),
+    )
+"""
 
 
 def test_a_job_of_small_sites_needs_room_for_a_later_site_s_full_batch(tmp_path: Path) -> None:
@@ -49,3 +64,26 @@ def test_a_budget_covers_the_rounds_of_a_large_trunk_or_is_refused(weights_mib: 
         except BadInputError as refusal:
             [advised_mib] = re.findall(r"`trunk_memory_mib`.*Raise it to (\d+)", str(refusal))
             check(int(advised_mib))
+
+
+@pytest.mark.parametrize("command", ["provision", "submit"])
+def test_no_site_is_asked_to_take_part_in_a_job_whose_budget_every_server_would_refuse(
+    tmp_path: Path, command: str
+) -> None:
+    """The default budget is too small for a trunk of 16 MiB."""
+    (tmp_path / "code").mkdir()
+    (tmp_path / "code" / "wide.py").write_text(WIDE)
+    wide = '[network]\nbuild = "wide:build"\npath = "code"'
+    job = write_job(tmp_path, "studies = [64]\ntrunk_servers = 2", wide * (command == "provision"))
+    hosts = [
+        f'{name} = "127.251.0.{n + 1}"' for n, name in enumerate([*MEMBERS, "trunk-0", "trunk-1"])
+    ]
+    (tmp_path / "alliance.toml").write_text("\n".join(['job = "job.toml"', "[hosts]", *hosts]))
+    providing = "provision", tmp_path / "alliance.toml", "--dir", tmp_path / "alliance", "--trial"
+    if command == "provision":
+        done = splitledger(*providing, status=2)
+    else:
+        splitledger(*providing)
+        write_job(tmp_path, "studies = [64]", wide)
+        done = splitledger("submit", tmp_path / "alliance", job, "--name", "wide", status=2)
+    assert re.search(r"job.toml: `trunk_memory_mib` is 512.*Raise it to \d+", done.stderr)

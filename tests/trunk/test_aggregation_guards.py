@@ -405,3 +405,21 @@ async def test_an_old_version_that_hangs_makes_way_and_a_slow_one_is_made(server
         with pytest.raises(DeclinedError, match="not-ready"):
             await versions.served_at(1)
         assert await versions.served_at(1) == Served(1, 1, MODEL.served(first))
+
+
+@alone
+async def test_a_sum_that_cannot_be_had_keeps_no_other_old_version_waiting(server: Lone) -> None:
+    server.reads(*OPENING)
+    first = another_closes(server, INITIAL)
+    second = another_closes(server, first)
+    another_closes(server, second)
+    versions, blobs = versions_of(server), server.others[T1].blobs
+    del blobs[away := server.archive.closed(2).round.sum_blob]
+    stuck = await started(every([versions.prepare(2, True), versions.served_at(2)]), 0.1)
+    versions._states.clear()  # as the versions of other hospitals would
+    assert (await started(every([versions.prepare(1, True), versions.served_at(1)]), 1)).done()
+    with pytest.raises(DeclinedError, match="not-ready"):
+        await stuck
+    stuck = await started(versions.served_at(2), 1)
+    blobs[away] = TOTAL
+    assert await stuck == Served(2, 2, MODEL.served(second))

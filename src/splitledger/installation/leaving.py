@@ -72,11 +72,7 @@ async def drain(copy: Copy, server: str, wait_s: float, has_begun: Callable[[], 
         awaited: dict[str, str] = {}
         try:
             async with asyncio.timeout(ORDER_PATIENCE_S + wait_s):
-                if has_left:  # if it was retired, its replicas are only now being made again
-                    await _order(copy, contacts, lambda _: _until_whole(copy, awaited), None)
-                    await _until_repaired(copy, contacts, awaited)
-                else:
-                    await _hand_over(copy, contacts, server, awaited, has_begun)
+                await _hand_over(copy, contacts, server, awaited, has_begun)
         except TimeoutError:
             why = "".join(f" {name} is waiting for {words}." for name, words in awaited.items())
             how = "is still needed, so keep its machine on"
@@ -93,21 +89,36 @@ async def _hand_over(
     awaited: dict[str, str],
     has_begun: Callable[[], None],
 ) -> None:
+    """The servers list only closed jobs, so a look counts only if no job has begun or ended."""
+    has_left, drained_at = server in copy.queue.gone, None
+
+    def standing() -> object:
+        return copy.queue.next_place, _running(copy)
+
+    async def is_in(operator: Operator) -> bool:
+        return not has_left and (await operator.newest()).roster.counts(server)
+
     async def from_the_job(operator: Operator) -> None:
-        if not (await operator.newest()).roster.counts(server):
-            await _until_whole(copy, awaited)  # the server may have kept it while it was closed
-        if (await operator.newest()).roster.counts(server):
+        nonlocal drained_at
+        if drained_at == (now := standing()):
+            return
+        if not await is_in(operator):  # it may have been retired, or have kept the closed job
+            await _until_whole(copy, awaited)
+        if await is_in(operator):
             await _begin_to_drain(operator, server)
             has_begun()
             await orders.until_drained(operator, server, wait_s=None)
+            drained_at = now
 
     while True:
-        drained_from = _running(copy)
+        before = standing()
         await _order(copy, contacts, from_the_job, patience_s=None)
-        await commands.say(copy, contacts, Dismissed(copy.config.run, server, has_left=False))
-        has_begun()
+        if not has_left:
+            await commands.say(copy, contacts, Dismissed(copy.config.run, server, has_left=False))
+            has_begun()
         await _until_repaired(copy, contacts, awaited)
-        if _running(copy) in (drained_from, None):
+        await _order(copy, contacts, from_the_job, patience_s=None)  # it may have enlisted by now
+        if standing() == before:
             return
 
 

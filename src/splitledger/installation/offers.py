@@ -47,7 +47,7 @@ def read_job(copy: Copy, path: Path, name: str, draft: Path) -> tuple[Job, str]:
     if "trunk_servers" not in tomllib.loads(path.read_text("utf-8")):
         job = replace(job, trunk_servers=len(config.servers))
     _check_fit(copy, path, job)
-    job = tried(job)
+    job = tried(job, path)
     if warning := length_warning(job.total_steps, job.trunk_servers):
         log.warning(warning)
     if job.scans:

@@ -47,7 +47,7 @@ def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[st
     if not is_trial:
         _check_machines(alliance_file, alliance, job)
         _check_addresses(alliance_file, alliance, folder)
-    job = tried(job)
+    job = tried(job, Path(alliance.job))
     code = _same_code(folder, job, alliance)
     if warning := length_warning(job.total_steps, job.trunk_servers):
         log.warning(warning)
@@ -126,13 +126,14 @@ def write_node_file(folder: RunFolder, config: NodeConfig, job: Job, is_trial: b
     write_toml(path, config)
 
 
-def tried(job: Job) -> Job:
-    """Builds the network, to find the files that it reads and whether it can be exported."""
+def tried(job: Job, path: Path) -> Job:
+    """Builds the network, to find its files, and whether it fits a server and can be exported."""
     if job.network.build == STAND_IN:
         return job
     from splitledger.crashes import in_child
-    from splitledger.learning.network.building import listing_files
+    from splitledger.learning.network.building import listing_files, network_of
     from splitledger.results.export import export_warning
+    from splitledger.trunk.process import check_budget
 
     try:
         job = in_child(listing_files, job)
@@ -143,6 +144,8 @@ def tried(job: Job) -> Job:
             error,
         )
         return job
+    network = network_of(job)
+    check_budget(job, path, network.held_bytes(job.batch_size), network.trunk.weights_bytes)
     if job.network.files:
         log.warning(
             "The network reads %s, which will be copied with the code.",

@@ -13,21 +13,21 @@ import asyncio
 import collections
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
-from splitledger.concurrency import Signal, Waits, race
-from splitledger.config.timing import REMAKE_S
+from splitledger.concurrency import Signal, Waits, now_s, race
+from splitledger.config.timing import REMAKE_S, REPAIR_S
 from splitledger.errors import FatalError
 from splitledger.protocol.messages import Done, FetchVersion, Version
 from splitledger.protocol.models import ModelError, RoundFacts, TrunkModel
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network, Workers
 from splitledger.protocol.rounds import checkpoint_of
-from splitledger.protocol.steps import digest
+from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.membership.peers import Peers
-from splitledger.trunk.replicas.placement import Replicas, patience_s
+from splitledger.trunk.replicas.placement import Replicas, holder_of, patience_s
 
 log = logging.getLogger(__name__)
 
@@ -36,6 +36,13 @@ SCORERS_KEPT = 8
 LATELY_KEPT = 5  # versions before the newest. A step has seldom read an older one when it is saved.
 _STATES_KEPT = 4
 _OFFERS_KEPT = 2
+
+T = TypeVar("T")
+_Fetch = Callable[[Blob], Awaitable[bytes]]
+
+
+class _AwayError(Exception):
+    """No server that can be reached has a blob."""
 
 
 class Served(NamedTuple):
@@ -153,7 +160,7 @@ class Versions:
                     await self._log.until(lambda: self._state.version >= said.version)
                     self._offered.notify()
                     await asyncio.sleep(self._patience_s / 10)  # for it to be taken, if it is good
-        return await self._make_served(self._state.version)
+        return await self._make_served(self._state.version, self._replicas.until_fetched)
 
     # Any version, from a checkpoint and the sums since.
 
@@ -168,14 +175,12 @@ class Versions:
         """Does the slow part of `served_at` or `to_score_on`, and keeps nothing for the caller."""
         is_at_hand = version == self.newest.version or (is_to_score_on and self._at_hand(version))
         if not is_at_hand and (version not in self._states or version < self._state.pruned):
-            async with self._turn(self._preparing):
-                await self._unless_pruned(version)
+            await self._in_turn(self._preparing, self._unless_pruned, version)
 
     async def served_at(self, version: int) -> Served:
         if version == self.newest.version:
             return self.newest
-        async with self._turn(self._serving):
-            return await self._make_served(version)
+        return await self._in_turn(self._serving, self._make_served, version)
 
     async def to_score_on(self, hospital: str, version: int) -> Served:
         """A hospital asks for one version batch after batch, while the others ask for theirs.
@@ -191,9 +196,30 @@ class Versions:
         at_hand = (*self._lately, *self._scored_on.values())
         return next((each for each in at_hand if each.version == version), None)
 
+    async def _in_turn(
+        self, lock: asyncio.Lock, make: Callable[[int, _Fetch], Awaitable[T]], version: int
+    ) -> T:
+        """A blob whose holders are away is awaited between turns, and so keeps nobody else out."""
+        awaited, until_s = "", now_s() + REMAKE_S
+
+        async def fetch(blob: Blob) -> bytes:
+            nonlocal awaited
+            if data := await self._replicas.fetch(blob):
+                return data
+            awaited = holder_of(blob)
+            raise _AwayError
+
+        with self._waits.on(lambda: awaited):
+            while now_s() < until_s:
+                with contextlib.suppress(_AwayError):
+                    async with self._turn(lock):
+                        return await make(version, fetch)
+                await asyncio.sleep(REPAIR_S)
+        raise DeclinedError("not-ready")
+
     @contextlib.asynccontextmanager
     async def _turn(self, lock: asyncio.Lock) -> AsyncIterator[None]:
-        """A fork that hangs, or a sum that cannot be had, must not keep the others out for good."""
+        """A fork or a disk that hangs must not keep the others out for good."""
         async with lock:
             try:
                 async with asyncio.timeout(self._longest_turn_s):
@@ -202,42 +228,43 @@ class Versions:
                 self._longest_turn_s *= 2  # in case it is only slow
                 raise DeclinedError("not-ready") from None
 
-    async def _make_served(self, version: int) -> Served:
-        weights = await self._workers.run(self._model.served, await self._unless_pruned(version))
+    async def _make_served(self, version: int, fetch: _Fetch) -> Served:
+        state = await self._unless_pruned(version, fetch)
+        weights = await self._workers.run(self._model.served, state)
         return Served(version, self._log.closed(version).round.steps if version else 0, weights)
 
-    async def _unless_pruned(self, version: int) -> bytes:
+    async def _unless_pruned(self, version: int, fetch: _Fetch) -> bytes:
         if version < self._state.pruned:
-            return await self._of_a_snapshot(version)
-        return await race(self.state_at(version), self._until_pruned(version))
+            return await self._of_a_snapshot(version, fetch)
+        return await race(self.state_at(version, fetch), self._until_pruned(version, fetch))
 
-    async def _until_pruned(self, version: int) -> bytes:
+    async def _until_pruned(self, version: int, fetch: _Fetch) -> bytes:
         await self._log.until(lambda: version < self._state.pruned)
-        return await self._of_a_snapshot(version)
+        return await self._of_a_snapshot(version, fetch)
 
-    async def _of_a_snapshot(self, version: int) -> bytes:
+    async def _of_a_snapshot(self, version: int, fetch: _Fetch) -> bytes:
         """These are the only versions that outlast pruning."""
         for snapshot in self._state.snapshots:
             if snapshot.version == version and (blob := snapshot.trunk_blob):
-                state = self._states.get(version) or await self._replicas.until_fetched(blob)
+                state = self._states.get(version) or await fetch(blob)
                 self.remember(version, state)
                 return state
         raise DeclinedError("pruned")
 
-    async def state_at(self, version: int) -> bytes:
-        checkpoint = checkpoint_of(version)
+    async def state_at(self, version: int, fetch: _Fetch | None = None) -> bytes:
+        checkpoint, fetch = checkpoint_of(version), fetch or self._replicas.until_fetched
         start = max((each for each in self._states if checkpoint <= each <= version), default=None)
         if start is not None:
             state = self._states[start]
         elif checkpoint:
             blob = self._log.closed(checkpoint).round.state_blob
             assert blob is not None
-            start, state = checkpoint, await self._replicas.until_fetched(blob)
+            start, state = checkpoint, await fetch(blob)
         else:
             start, state = 0, self._initial
         self.remember(start, state)
         for number in range(start + 1, version + 1):
-            state = await self._remake(number, state)
+            state = await self._remake(number, state, fetch)
             self.remember(number, state)
         return state
 
@@ -256,9 +283,9 @@ class Versions:
                     log.warning("the trunk fails in round %d (%s)", facts.number, error)
                 await asyncio.sleep(Waits.NOTICE_S)
 
-    async def _remake(self, version: int, before: bytes) -> bytes:
+    async def _remake(self, version: int, before: bytes, fetch: _Fetch) -> bytes:
         closed = self._log.closed(version)
-        total = await self._replicas.until_fetched(closed.round.sum_blob)
+        total = await fetch(closed.round.sum_blob)
         state, served = await self.advance(before, total, closed.facts)
         if digest(served) != closed.round.served_digest:
             raise FatalError(

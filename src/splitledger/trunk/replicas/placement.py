@@ -34,6 +34,11 @@ def patience_s(size_bytes: int) -> float:
     return SLOW_S * max(1.0, size_bytes / _SLOW_BYTES)
 
 
+def holder_of(blob: Blob) -> str:
+    """The words for a wait."""
+    return f"a trunk server that holds the {blob.kind} of round {blob.label}"
+
+
 def first_of_shard(server: str, ready: list[str], coordinator: str, machines: Machines) -> str:
     """Where `server` sends its gradients first, and so where they are added up (`sums.py`).
 
@@ -125,7 +130,7 @@ class Replicas:
 
     async def until_fetched(self, blob: Blob) -> bytes:
         """A version's sum or state, however long it takes for a server that holds it to answer."""
-        with self._waits.on(f"a trunk server that holds the {blob.kind} of round {blob.label}"):
+        with self._waits.on(holder_of(blob)):
             while not (data := await self.fetch(blob)):
                 await asyncio.sleep(RETRY_S)
         return data
