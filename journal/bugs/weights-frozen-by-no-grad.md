@@ -13,7 +13,7 @@ since that part may skip a layer in any step. A network in which no gradient rea
 
 A later review found two gaps. A part that reads values may also detach its input, so the parts before it are now treated
 in the same way. And our Adam counted the steps in which a weight was passed over, which PyTorch's does not.
-[A third gap](weight-left-out-for-some-batch-sizes.md) is open.
+[A third gap](weight-left-out-for-some-batch-sizes.md) ended this guessing: each gradient now says whether it is missing.
 
 **Test.** `tests/learning/test_same_answers.py`:
 `test_a_weight_that_gets_no_gradient_is_passed_over_as_in_plain_pytorch`,
@@ -22,7 +22,6 @@ in the same way. And our Adam counted the steps in which a weight was passed ove
 `test_the_usual_optimiser_does_not_decay_a_trunk_that_gets_no_gradient`, and
 `test_every_way_to_a_prediction_gives_the_same` with the habits that freeze or detach.
 
-**Cost.** Each process builds the network once more, and runs two studies through it. In a part that reads values, a
-gradient that is exactly zero by chance is taken for none, so that weight misses one step's decay and momentum.
+**Cost.** Each process builds the network once more, and runs two studies through it.
 
 **Tried and failed.** A trial of each part by itself cannot see that a later part detaches its input.

@@ -52,6 +52,10 @@ class Gain(nn.Module):
                 gains = gains.detach()
             case "detaches by the values" if maps.isfinite().all() and len(maps) > 4:
                 maps = maps.detach()
+            case "detaches by the size" if len(maps) > 4:
+                maps = maps.detach()
+            case "reads values and gives zeros" if maps.isfinite().all():
+                maps = maps * 0
             case "counts its calls":
                 self.calls += 1
                 gains = gains * (1 if self.calls < 1000 else 2)

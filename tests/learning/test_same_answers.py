@@ -3,6 +3,7 @@ refused before it is trained."""
 
 import asyncio
 import io
+import typing
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -15,9 +16,11 @@ from torch import nn
 from splitledger import Setting, load_model
 from splitledger.audit.models import held_out_results, train_step
 from splitledger.config.job import Data, Job
-from splitledger.config.network import NetworkChoice
+from splitledger.config.network import CutFormat, NetworkChoice
 from splitledger.config.training import Training
 from splitledger.errors import BadInputError
+from splitledger.learning import tensors
+from splitledger.learning.adding import MISSING, Adding
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.check import check_last_batch, check_network
@@ -25,6 +28,7 @@ from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.optimisers import Rule, update
 from splitledger.learning.studies import Batch, Studies
 from splitledger.learning.trunk import Trunk
+from splitledger.learning.wire import wire_of
 from splitledger.protocol.models import RoundFacts
 from splitledger.results import predict
 from splitledger.results.export import as_program, as_weights, export_warning
@@ -195,17 +199,48 @@ def test_a_weight_that_gets_no_gradient_is_passed_over_as_in_plain_pytorch(habit
     np.testing.assert_allclose(trained.predicted(), trained.in_plain_pytorch(), atol=2e-5)
 
 
-def test_so_is_a_weight_before_a_part_that_may_detach_its_input() -> None:
-    trained = Trained(job_of("detaches by the values", is_whole=False))
+@pytest.mark.parametrize("habit", ["detaches by the values", "detaches by the size"])
+def test_so_is_a_weight_before_a_part_that_may_detach_its_input(habit: str) -> None:
+    trained = Trained(job_of(habit, is_whole=False))
     np.testing.assert_allclose(trained.predicted(), trained.in_plain_pytorch(), atol=2e-5)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Which weights are reached is tried on two studies."
-)
 def test_so_is_a_weight_that_a_layer_leaves_out_for_some_sizes_of_batch() -> None:
     trained = Trained(job_of("detaches large batches in a layer"))
     np.testing.assert_allclose(trained.predicted(), trained.in_plain_pytorch(), atol=2e-5)
+
+
+@pytest.mark.parametrize("cut", typing.get_args(CutFormat))
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_a_cut_tells_a_missing_gradient_from_one_of_zero(cut: CutFormat, is_missing: bool) -> None:
+    wire, activations = wire_of(cut, (2, 3, 3)), torch.arange(-9.0, 27).view(2, 2, 3, 3).relu()
+    bitmaps = wire.bitmaps_in(wire.pack(activations))
+    sent = wire.pack_gradient(torch.full_like(activations, MISSING if is_missing else 0), bitmaps)
+    received = wire.unpack_gradient(sent, bitmaps)
+    assert tensors.is_missing(received) == is_missing and not received.any()
+
+
+def test_a_gradient_whose_zeros_all_have_a_minus_sign_is_not_taken_for_a_missing_one() -> None:
+    used, unused = torch.ones(3, requires_grad=True), torch.ones(3, requires_grad=True)
+    found = tensors.pull_back([(-used, torch.zeros(3))], {"used": used, "unused": unused})
+    assert [tensors.is_missing(each) for each in found.values()] == [False, True]
+
+
+def test_a_rounds_gradient_is_missing_only_if_that_of_every_step_is() -> None:
+    def step(**values: float) -> tuple[float, bytes]:
+        return 0.5, tensors.encode({name: torch.full([2], each) for name, each in values.items()})
+
+    first, second = step(a=MISSING, b=MISSING, c=0.0), step(a=MISSING, b=0.0, c=MISSING)
+    add = Adding().add
+    for total in add(None, [first, second]), add(add(None, [first]), [second]):
+        missing = [name for name, each in tensors.decode(total).items() if tensors.is_missing(each)]
+        assert missing == ["a"]
+
+
+def test_a_gradient_of_zero_still_decays_a_weight_in_a_part_that_reads_values() -> None:
+    trained = Trained(job_of("reads values and gives zeros", is_whole=False))
+    first, last = weights_in(*trained.first), weights_in(trained.own, trained.shared)
+    assert all(not first[name].equal(last[name]) for name in first if first[name].any())
 
 
 def test_the_usual_optimiser_does_not_decay_a_trunk_that_gets_no_gradient() -> None:
@@ -265,7 +300,7 @@ def test_adam_counts_only_the_steps_in_which_a_weight_has_had_a_gradient() -> No
     plain = nn.Parameter(state[name := "trunk.gain.more"].clone())
     adam, rule = torch.optim.Adam([plain], 0.1), Rule("adam", 0.1, 0.9, share=1)
     for size in (0, 0, 0, 1, 0, 2):
-        gradients = {each: torch.full_like(state[each], size) for each in part.trained}
+        gradients = {each: torch.full_like(state[each], size or MISSING) for each in part.trained}
         plain.grad = gradients[name] if size else None
         adam.step()
         update(state, gradients, [part], {"trunk": rule}, {})

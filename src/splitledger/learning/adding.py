@@ -4,11 +4,19 @@ Every processor rounds that alike, and NumPy can do it. So it belongs to no nume
 trunk server does it in its own process, which has no PyTorch.
 """
 
+import json
+from collections.abc import Iterator
+from typing import Any
+
 import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
 KEPT = "optimiser."  # begins the name of all in a state that is not a weight
+
+# PyTorch's optimisers pass over a weight with no gradient, but decay one whose gradient is zero.
+# So a gradient that is missing has this for every value, and no other gradient has.
+MISSING = -0.0
 
 Arrays = dict[str, NDArray[np.float32]]
 
@@ -22,10 +30,27 @@ class Adding:
     def add(self, total: bytes | None, gradients: list[tuple[float, bytes]]) -> bytes:
         header, first = split(total or gradients[0][1])
         sums = first.copy() if total else np.zeros_like(first)
+        missing = [span for span in _spans_in(header) if marks_missing(first[span])]
         for weight, gradient in gradients:
             _, terms = split(gradient)
             sums += terms if weight == 1 else terms * np.float32(weight)
+            missing = [span for span in missing if marks_missing(terms[span])]
+        for span in missing:
+            sums[span] = MISSING
         return header + sums.data
+
+
+def marks_missing(values: NDArray[Any]) -> bool:
+    """The first value nearly always shows that they do not."""
+    if not values.size or (first := values.flat[0]) or not np.signbit(first):
+        return False
+    return not values.any() and bool(np.signbit(values).all())
+
+
+def _spans_in(header: bytes) -> Iterator[slice]:
+    """Where each tensor lies in the array that `split` gives."""
+    for described in json.loads(header[8:]).values():
+        yield slice(*(offset_bytes // 4 for offset_bytes in described["data_offsets"]))
 
 
 def ahead(state: Arrays) -> Arrays:

@@ -25,7 +25,7 @@ from splitledger.errors import BadInputError
 from splitledger.learning.adding import KEPT
 from splitledger.learning.network.definition import OptimiserFactory, PartName
 from splitledger.learning.network.parts import Part
-from splitledger.learning.tensors import Tensors, decode, encode
+from splitledger.learning.tensors import Tensors, decode, encode, is_missing
 
 _UPDATES = f"{KEPT}updates"
 _SKIPPED = f"{KEPT}skipped"  # how many of the updates changed nothing
@@ -58,8 +58,7 @@ def update(
     number = updates_in(state) + 1
     state[_UPDATES] = torch.tensor([number])
     for part in parts:
-        absent = {name for name in part.may_lack_gradient if not gradients[name].any()}
-        own = {name: None if name in absent else gradients[name] for name in part.trained}
+        own = {n: None if is_missing(gradients[n]) else gradients[n] for n in part.trained}
         rule = rules[part.name]
         if part.name not in factories:
             for name, gradient in own.items():

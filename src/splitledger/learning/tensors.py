@@ -9,6 +9,7 @@ import safetensors.numpy
 import torch
 from torch import Tensor
 
+from splitledger.learning.adding import MISSING, marks_missing
 from splitledger.protocol.models import Buffer, NonFiniteError
 
 Tensors = dict[str, Tensor]
@@ -66,11 +67,24 @@ def pull_back(outputs: list[tuple[Tensor, Tensor]], inputs: Tensors) -> Tensors:
     """The gradients of `inputs`, given each output with its own. Frees what autograd kept."""
     if not inputs:
         return {}
-    seeded = [_Seed.apply(*pair) for pair in outputs]  # type: ignore[no-untyped-call]
+    present = (pair for pair in outputs if not is_missing(pair[1]))
+    seeded = [_Seed.apply(*pair) for pair in present]  # type: ignore[no-untyped-call]
     if not (seeded := [each for each in seeded if each.requires_grad]):  # a part may be frozen
-        return {name: torch.zeros_like(each) for name, each in inputs.items()}
-    gradients = torch.autograd.grad(seeded, list(inputs.values()), materialize_grads=True)
-    return dict(zip(inputs, gradients, strict=True))
+        return {name: torch.full_like(each, MISSING) for name, each in inputs.items()}
+    found = torch.autograd.grad(seeded, list(inputs.values()), allow_unused=True)
+    return {name: _marked(each, inputs[name]) for name, each in zip(inputs, found, strict=True)}
+
+
+def is_missing(gradient: Tensor) -> bool:
+    """Whether it stands for no gradient at all, which is not the same as one of zero."""
+    values = gradient.detach()
+    return marks_missing((values.float() if values.dtype == torch.bfloat16 else values).numpy())
+
+
+def _marked(gradient: Tensor | None, of: Tensor) -> Tensor:
+    if gradient is None:
+        return torch.full_like(of, MISSING)
+    return torch.zeros_like(gradient) if is_missing(gradient) else gradient
 
 
 class _Seed(torch.autograd.Function):

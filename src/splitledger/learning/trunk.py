@@ -37,6 +37,7 @@ from splitledger.learning.tensors import (
     encode,
     first_non_finite,
     from_wire,
+    is_missing,
     require_finite,
     to_wire,
 )
@@ -183,7 +184,7 @@ class _Pass:
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
         received, forward, bitmaps = self._held.pop()
         pulled = from_wire(feature_gradient, self._network.feature_shape)
-        if self._centring:
+        if self._centring and not is_missing(pulled):
             pulled = pulled.sub(pulled.mean(0), alpha=self._centring)
         gradients = forward.gradients(forward.output, pulled, activations=received)
         activation_gradient = gradients.pop("activations")

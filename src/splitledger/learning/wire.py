@@ -16,7 +16,8 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from splitledger.config.network import CutFormat
-from splitledger.learning.tensors import flat_tensor, from_wire, to_wire
+from splitledger.learning.adding import MISSING, marks_missing
+from splitledger.learning.tensors import flat_tensor, from_wire, is_missing, to_wire
 from splitledger.protocol.models import Buffer, Cut
 
 Bitmaps = list[NDArray[np.uint8]]  # one for each study
@@ -91,6 +92,8 @@ class _Int8(Wire):
             rows = study.movedim(0, -1).reshape(self._rows, -1)
             scales.copy_(rows.abs().amax(1, keepdim=True).clamp_(min=1e-30) / 127)
             levels.copy_((rows / scales).round_())
+        if is_missing(tensor):  # no level has a sign
+            self._fields(packed)[0].fill_(MISSING)
         return packed.numpy().data.cast("B")
 
     def unpack(self, buffer: Buffer) -> Tensor:
@@ -143,7 +146,9 @@ class _Sparse(Wire):
         return self._thinned(tensor, bitmaps, is_sent=False)
 
     def unpack_gradient(self, buffer: Buffer, bitmaps: Bitmaps) -> Tensor:
-        return self._filled(buffer, bitmaps, bitmap_bytes=0)
+        gradient, size_bytes = self._filled(buffer, bitmaps, bitmap_bytes=0), self._kind.itemsize
+        is_none = size_bytes > 1 and marks_missing(np.frombuffer(buffer, f"f{size_bytes}"))
+        return gradient.fill_(MISSING) if is_none else gradient
 
     def _thinned(self, tensor: Tensor, bitmaps: Bitmaps, is_sent: bool) -> memoryview:
         """`is_sent` says whether the bitmaps are."""

@@ -25,8 +25,7 @@ from splitledger.errors import BadInputError, is_passing
 from splitledger.learning import draws
 from splitledger.learning.network.cutting import CutError, cut
 from splitledger.learning.network.definition import Setting, SplitNetwork
-from splitledger.learning.network.frozen import ValuesRead, reached_weights
-from splitledger.learning.network.joined import start_in_training
+from splitledger.learning.network.joined import layers_of, start_in_training
 from splitledger.learning.network.own_files import watched, with_files
 from splitledger.learning.network.parts import Part, Skips
 from splitledger.learning.network.pretrained import load_weights
@@ -142,7 +141,7 @@ class BuiltNetwork:
         features, kept = self._try(self.trunk, as_received(activations), "the bottom's output")
         logits, in_head = self._try(self.head, as_received(features), "the trunk's output")
         if choice.build != STAND_IN:  # whose nodes should start quickly
-            self._find_frozen(scans)
+            self._require_a_gradient(scans)
         self.logit_shape = tuple(logits.shape[1:])
         # Not the setting's, if that is made up and the head is of a fixed size.
         self.findings = findings if self.fits(findings) else self.logit_shape[0]
@@ -175,7 +174,6 @@ class BuiltNetwork:
         network = build_network(self.choice, Setting(self.setting.findings, (self.seed, secret)))
         bottom = Part("bottom", network.parts["bottom"])
         bottom.trained, bottom.is_random = self.bottom.trained, self.bottom.is_random
-        bottom.may_lack_gradient = self.bottom.may_lack_gradient
         bottom.overwrites_input = self.bottom.overwrites_input
         bottom.takes_channels_last = self.bottom.takes_channels_last
         return bottom
@@ -203,16 +201,17 @@ class BuiltNetwork:
             return ()
         return self.bottom.skips(self.bottom.initial, self.made_up_scans(studies))
 
-    def _find_frozen(self, scans: Tensor) -> None:
-        with blamed(self.choice, "the model fails on a batch", "Fix its `forward`."):
-            reached = reached_weights(as_defined(self.choice, self.setting), scans)
-        if not reached and any(part.trained for part in self.parts):
+    def _require_a_gradient(self, scans: Tensor) -> None:
+        with (
+            blamed(self.choice, "the model fails on a batch", "Fix its `forward`."),
+            KeyedDraws("any gradient"),
+            torch.enable_grad(),
+        ):
+            forward = nn.Sequential(layers_of(as_defined(self.choice, self.setting)))
+            logits = forward(scans.clone(memory_format=torch.contiguous_format))
+        if not logits.requires_grad and any(part.trained for part in self.parts):
             fix = "Compute the logits without `detach()` or `torch.no_grad()`."
             raise fault(self.choice, f"no gradient reaches any weight. {fix}")
-        for place, part in enumerate(self.parts):
-            # A part that reads values may skip a layer in any step, or detach its input.
-            is_unsure = any(later.reads_values for later in self.parts[place:])
-            part.may_lack_gradient = set(part.trained) - (set() if is_unsure else reached)
 
     def _choose_format(self) -> CutFormat:
         """It follows from the code, so all parties choose alike. The fingerprint shows if not."""
@@ -258,7 +257,6 @@ class BuiltNetwork:
             blamed(self.choice, problem, fix),
             torch.autograd.graph.saved_tensors_hooks(keep, lambda tensor: tensor),
             KeyedDraws() as chance,
-            ValuesRead() as values,
         ):
             forward = part.train(part.initial, given, skips=skips)
         output, part.is_random = forward.output, chance.has_drawn
@@ -271,7 +269,6 @@ class BuiltNetwork:
                 f"the {part.name}'s output is not one float32 tensor with a row for each study. "
                 "Return one whose first dimension is the batch.",
             )
-        part.reads_values = values.has_read
         for counted in (inputs if part.overwrites_input else given, *part.initial.values()):
             kept.pop(counted.untyped_storage().data_ptr(), None)
         return output.detach(), list(kept.values())

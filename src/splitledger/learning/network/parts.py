@@ -47,8 +47,6 @@ class Part:
         self.name = name
         parameters = dict(module.named_parameters(name))
         self.trained = [each for each, weight in parameters.items() if weight.requires_grad]
-        self.may_lack_gradient: set[str] = set()  # of those: see `frozen.py`
-        self.reads_values = False  # of tensors, in Python
         self.momenta = _take_over_statistics(name, module)
         buffers = dict(module.named_buffers(name))
         weights = parameters | {each: buffers[each] for each in self.momenta}

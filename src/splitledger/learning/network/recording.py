@@ -29,7 +29,7 @@ from splitledger.learning.network.torch_draws import KeyedDraws
 BATCHES = (2, 3)  # BatchNorm may need more than one study
 
 _MIXES = re.compile(r"conv|linear|matmul|mm$|einsum|tensordot|multi_head|lstm|gru|rnn")
-READS_VALUES = re.compile(
+_READS_VALUES = re.compile(
     r"__(bool|int|float|index|array|contains)__|item|tolist|numpy|equal|allclose|is_nonzero"
 )
 
@@ -156,7 +156,7 @@ class _Recorder(TorchFunctionMode):
         self._mark(name, given, tensors_in(result), written)
         if self._closed_call:
             return result
-        if READS_VALUES.fullmatch(name):
+        if _READS_VALUES.fullmatch(name):
             raise UntraceableError(self._running[-1], f"reads a tensor's values, with `{name}`")
         return self._note("call_function", func, (args, kwargs), versions, result)
 

@@ -17,7 +17,7 @@ from torch import Tensor
 
 from splitledger.learning import draws
 from splitledger.learning.network.parts import Part
-from splitledger.learning.tensors import Tensors, encode
+from splitledger.learning.tensors import Tensors, encode, is_missing
 
 _PICKING = {
     *("Alias", "Cat", "Clone", "Permute", "ReshapeAlias", "Select", "Slice", "Split", "Squeeze"),
@@ -49,7 +49,7 @@ def _is_dropout(product: Any) -> bool:
 
 
 def without_minus_zero(gradients: Tensors) -> Tensors:
-    return {name: each + 0.0 for name, each in gradients.items()}
+    return {name: each if is_missing(each) else each + 0.0 for name, each in gradients.items()}
 
 
 def why_zeros_matter(bottom: Part, scans: Tensor) -> str | None:
