@@ -26,7 +26,8 @@ the mean and the worst of six seeds.
 | nobody | BatchNorm | **now** | 0.23, 0.24 | 0.26, 0.28 |
 
 One run on real processes, in which another hospital came last, gave losses of 0.24, 0.24 and 0.22.
-A hospital that differs and [finishes before the others begin](a-hospital-that-finishes-first-drifts.md) is still harmed.
+A hospital that differs and [finishes before the others begin](a-hospital-that-finishes-first-drifts.md) is still harmed, and with Adam so are
+the others if it comes last.
 
 **Test.** `tests/learning/test_own_statistics.py::test_a_long_late_finish_leaves_the_probabilities_of_a_hospital_that_differs` and
 `tests/protocol/test_state.py::test_a_round_knows_what_share_of_the_job_belongs_to_unfinished_hospitals`.

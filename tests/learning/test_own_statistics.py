@@ -14,7 +14,7 @@ from splitledger.audit import models
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Data, Job
 from splitledger.config.network import NetworkChoice
-from splitledger.config.training import Training
+from splitledger.config.training import Optimiser, Training
 from splitledger.console.report.scores import final_scores, read_notes
 from splitledger.data.opening import open_hospital
 from splitledger.errors import BadInputError
@@ -155,31 +155,35 @@ def striped(seed: int, share_ill: float, gain: float, offset: float) -> Studies:
     return Studies(("stripes",), read, lambda rows: read(1280 + rows), held_out_count=512)
 
 
-def losses_of(*turns: tuple[int, ...]) -> tuple[list[float], list[float]]:
+def losses_of(
+    *turns: tuple[int, ...], optimiser: Optimiser = "muon", studies: tuple[int, ...] = (1280,) * 3
+) -> tuple[list[float], list[float]]:
     """Each site's at its own end, and at the job's. Site 1 differs. The groups train in turn."""
     network = NetworkChoice(build=f"{normed.__name__}:as_in_the_readme", cut="float32")
-    job = Job(studies=(1280,) * 3, epochs=10, network=network, data=Data(findings=("stripes",)))
+    training, data = Training(optimiser=optimiser), Data(findings=("stripes",))
+    job = Job(studies=studies, epochs=10, network=network, training=training, data=data)
     kinds = striped(0, 0.3, 1, 0), striped(1, 0.8, 1.3, 0.4), striped(2, 0.3, 1, 0)
     sites = [
         BottomAndHead(job, n, n.encode(), own) for n, own in zip(job.hospitals, kinds, strict=True)
     ]
     trunk, own = Trunk(job), [site.initial_state() for site in sites]
     shared, at_own_end = trunk.initial_state(), dict[int, float]()
-    steps = [(n, batch) for turn in turns for batch in range(400) for n in turn]
+    of, total = [job.steps_of(name) for name in job.hospitals], job.total_steps
+    steps = [(n, batch) for turn in turns for batch in range(400) for n in turn if batch < of[n]]
 
     def loss(n: int) -> float:
         return models.evaluate(sites[n], own[n], trunk, trunk.served(shared)).loss
 
-    for number, first in enumerate(range(0, 1200, size := job.round_steps), start=1):
+    for number, first in enumerate(range(0, total, size := job.round_steps), start=1):
         served, terms = trunk.served(shared), []
         for n, batch in steps[first : first + size]:
             gradient, of_trunk = models.train_step(sites[n], own[n], batch, trunk, served)
-            own[n] = sites[n].apply(own[n], gradient, first / 1200)
+            own[n] = sites[n].apply(own[n], gradient, first / total)
             terms.append((1.0, of_trunk))
-        unfinished = len({n for n, _ in steps[first + size - 1 :]}) / 3
-        facts = RoundFacts(number, len(terms), len(terms), 0.0, first / 1200, unfinished)
+        unfinished = sum(of[n] for n in {n for n, _ in steps[first + len(terms) - 1 :]}) / total
+        facts = RoundFacts(number, len(terms), len(terms), 0.0, first / total, unfinished)
         shared = trunk.advance(shared, trunk.add(None, terms), facts)
-        at_own_end |= {n: loss(n) for n, batch in steps[first : first + size] if batch == 399}
+        at_own_end |= {n: loss(n) for n, batch in steps[first : first + size] if batch == of[n] - 1}
     return [at_own_end[n] for n in range(3)], [loss(n) for n in range(3)]
 
 
@@ -203,3 +207,16 @@ def test_a_long_late_finish_leaves_the_probabilities_of_a_hospital_that_differs(
     """And those of the others. With GroupNorm and nobody late, each loss is 0.2 to 0.3."""
     for at_its_own_end, at_the_end in zip(*losses_of(*turns), strict=True):
         assert at_the_end < min(0.33, 1.25 * at_its_own_end)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The trunk moves on without a head.")
+@pytest.mark.parametrize(
+    ("turns", "changes"),
+    [
+        pytest.param([(0, 2), (1,)], {"optimiser": "adam"}, id="it comes last, with Adam"),
+        pytest.param([(0, 1, 2)], {"studies": (1280, 320, 1280)}, id="it is small and as fast"),
+    ],
+)
+def test_so_does_any_other_uneven_finish(turns: list[tuple[int, ...]], changes: dict) -> None:
+    for at_its_own_end, at_the_end in zip(*losses_of(*turns, **changes), strict=True):
+        assert at_the_end < 1.25 * at_its_own_end
