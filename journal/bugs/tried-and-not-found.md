@@ -21,3 +21,5 @@ Each of these came from reading the code. Those that turned out to be real have 
 | The slower trunk and the faster bias may cost ordinary jobs their accuracy. | We trained a small network on PneumoniaMNIST in one process, with and without both, on three seeds: at one hospital, and at eight that finish together, small ones first, large ones first, or one late. The mean AUROC changed by between −0.004 and +0.005. The loss on the test X-rays, of which fewer show pneumonia than in training, rose by up to 0.035. |
 | Counting rounds in the budget may refuse the project's own jobs. | We ran the check on the job files in `examples/`, `deploy/`, the README and the pages, and on the large networks of the benchmarks. None was refused. |
 | Rebuilds from many versions at once may outgrow the budget. | 40 hospitals asked a real server for passes on over 30 versions of a trunk of 9 MiB, with Adam. The server grew by 763 MiB with a budget of 768 MiB, which allows 960 MiB. |
+| Listing the calls at every size of batch refuses published models. | We ran it on DenseNet, ResNet, SE-ResNet, EfficientNet, ViT, UNETR, SwinUNETR, SegResNet and three U-Nets of MONAI, each opened to three depths. None was refused. DynUNet with deep supervision was refused at one depth, at which a recording refuses it too. |
+| Routine revocations lose a job, or a hospital takes a cancelled job for one that a lying server has ended. | On real processes we finished one job, cancelled one and declined one. We then renewed and revoked the keys of all three servers and of the hospital, and replaced the disks of the hospital and of a server. All three jobs stood as before, the hospital rebuilt both models, and a job that started from the cancelled one finished. |

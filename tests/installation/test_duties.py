@@ -208,7 +208,8 @@ def test_a_removal_deletes_only_what_is_that_jobs(
             path.touch()
         await node.hears_that_first_has_finished()
         await node.hears(OPERATOR, Removed(node.first, 0))
-        await node.hears("trunk-1", Removed(node.first, 0, is_final=True))
+        for server in SERVERS[:2]:
+            await node.hears(server, Removed(node.first, 0, is_final=True))
         await duties.Node(node.copy, node.contacts, "text")._see_to_duties()
         assert all(map(Path.exists, strangers)) and model.exists() != is_its_own
 

@@ -119,6 +119,7 @@ def test_a_job_is_deleted_only_once_no_server_can_begin_it_again(
         for each in others:
             await each.hears("trunk-0", Ended(node.first, 0, "broken", (SITE,)))
             await each.hears(OPERATOR, Removed(node.first, 0))
+            await each.hears("trunk-1", Removed(node.first, 0, is_final=True))
             await compares(node, each)
         await compares(node, cut_off)
         assert await is_kept()

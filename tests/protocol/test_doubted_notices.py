@@ -70,7 +70,7 @@ def test_nothing_vanishes_or_runs_again_when_every_certificate_has_been_revoked(
         old("mercy", Answer(A.run, "declined", bytes(16))),
         old("trunk-0", finishes(FIRST, 0), Began(A.run, 1, 1), finishes(A.run, 1)),
         old("trunk-2", Began(B.run, 2, 2), Enrolled(FIRST, "c:1")),
-        old("trunk-2", Removed(FIRST, 0, is_final=True)),
+        *(old(server, Removed(FIRST, 0, is_final=True)) for server in ("trunk-0", "trunk-2")),
     )
     for queue in queue_of(*said, revoked=()), queue_of(*said):
         assert states(queue) == ["first finished", "a finished", "b running"]
@@ -152,7 +152,8 @@ def test_nothing_brings_a_deleted_job_back(offer: Offer) -> None:
     said = new("operator", Removed(FIRST, 1), replace(offer, attempt=2))
     said += old("trunk-1", Began(offer.run, 2, 1))
     assert not queue_of(said).by_run[FIRST].is_removed
-    queue = queue_of(said, old("trunk-0", Removed(FIRST, 0, is_final=True)))
+    final = Removed(FIRST, 0, is_final=True)
+    queue = queue_of(said, old("trunk-0", final), old("trunk-2", final))
     assert queue.by_run[FIRST].is_removed and queue.by_run[FIRST] not in queue.closed
 
 
@@ -175,3 +176,14 @@ def test_only_a_server_makes_a_removal_final_and_only_one_that_was_ordered() -> 
     ordered = warranted(Removed(FIRST, 0), signing.key_of("edge"))
     assert counts(ordered, "trunk-0", "core") and not counts(ordered, "operator", "edge")
     assert not counts(Removed(FIRST, 0), "trunk-0", "core")
+
+
+@pytest.mark.parametrize("revoked", [(), (OLD,)])
+@pytest.mark.parametrize("offer", [Offer(FIRST, 2, None), Offer(HEIR.run, 2, HEIR)])
+def test_no_stolen_key_carries_out_a_removal_that_came_too_late(
+    offer: Offer, revoked: tuple[int, ...]
+) -> None:
+    said = new("operator", Removed(FIRST, 1), offer), new("trunk-0", Began(offer.run, 2, 1))
+    final = Removed(FIRST, 1, is_final=True)
+    queue = queue_of(*said, old("trunk-1", final), new("trunk-1", final), revoked=revoked)
+    assert not queue.by_run[FIRST].is_removed

@@ -6,6 +6,7 @@ another's, and a damaged file is merely missing until a trunk server tells of it
 
 import asyncio
 import contextlib
+import errno
 import itertools
 import logging
 import time
@@ -17,13 +18,13 @@ import msgspec
 from splitledger.concurrency import Signal
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import load_job
-from splitledger.config.node import load_node
+from splitledger.config.node import load_node, role_of
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
 from splitledger.identity.revocations import lists_of
 from splitledger.protocol import notices
-from splitledger.protocol.belief import Signed, belief_in
+from splitledger.protocol.belief import Signed, belief_in, capped
 from splitledger.protocol.entries import encode
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Revoked
@@ -33,6 +34,7 @@ from splitledger.protocol.notices import (
     LeftOut,
     Notice,
     Offer,
+    Removed,
     Statement,
     key_of,
     rank_of,
@@ -63,6 +65,7 @@ class Copy:
         self.count = 0  # of those that have come, the replaced among them
         self._numbers: dict[Slot, int] = {}
         self._files: set[str] = set()  # that have been looked at
+        self._unwritten: list[Notice] = []  # removals, by which a full disk gets room again
         self._read_at_s: float | None = None  # the folder's time, when it was last read
         self._taking = asyncio.Lock()
         self._first_job = load_job(Path(config.job)).grown(config.admitted)
@@ -133,6 +136,7 @@ class Copy:
     ) -> Notice | None:
         """Signs it and keeps it, if it `is_due` at that moment. Others have yet to be told."""
         own = Certificate.read(self.credentials.certificate)
+        statement = capped(statement, self.revoked[0 if role_of(own.name) == "trunk" else 1])
         notice = notices.signed(statement, own.der, read_key(self.credentials.key_of(own)))
         if not readable([content := encode(notice)]) or len(content) > _MOST_NOTICE_BYTES:
             raise BadInputError(f"No node could read this notice: {statement!r:.200}")
@@ -143,15 +147,25 @@ class Copy:
         return notice
 
     async def take(self, told: list[Notice]) -> None:
-        """A notice is on the disk before this node acts on it, or tells of it."""
+        """A notice is on the disk before this node acts on it, or tells of it.
+
+        Only a removal counts even if the disk is full, although this raises all the same.
+        """
         async with self._taking:  # or what every server tells would be written for each
             await self._take(told)
 
     async def _take(self, told: list[Notice]) -> None:
-        for alike in _offers_first(told):
-            if news := list(filter(self._is_news, alike)):
-                await asyncio.to_thread(self._write, news)
+        try:
+            for alike in _offers_first(told):
+                if news := [e for e in alike if e in self._unwritten or self._is_news(e)]:
+                    await asyncio.to_thread(self._write, news)
+                    self._adopt(news)
+        except OSError as error:
+            if error.errno == errno.ENOSPC:
+                news = [e for e in told if isinstance(e.statement, Removed) and self._is_news(e)]
+                self._unwritten += news
                 self._adopt(news)
+            raise
 
     def take_lists(self, lists: Revoked) -> None:
         """It goes by them at once, whether or not they can be written."""
@@ -167,6 +181,9 @@ class Copy:
         """Takes up what another process has put in the folder, or in the revocation lists."""
         if self._lists[0].read_again() | self._lists[1].read_again():
             self._read_anew()
+        with contextlib.suppress(OSError):
+            self._write(self._unwritten)
+            self._unwritten = []
         found, looked_at = [], []
         # A folder's time is coarse, so it proves nothing while it is recent.
         changed_s = make_folder(self._folder).stat().st_mtime

@@ -153,7 +153,7 @@ def _node_file(copy: Copy, job: Queued, plan: Plan, folder: RunFolder) -> NodeCo
 
 def _servers_of(copy: Copy, job: Queued, plan: Plan) -> dict[str, str]:
     """Every server keeps a closed job, and may be the last to do so."""
-    is_closed = any(each.run == job.run for each in copy.queue.closed)
+    is_closed = job.is_removed or any(each.run == job.run for each in copy.queue.closed)
     names = [name for name in copy.servers if is_closed or copy.runs_on(job, name)]
     return plan.servers | {name: copy.servers[name] for name in names}
 

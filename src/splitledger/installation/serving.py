@@ -37,7 +37,6 @@ from splitledger.installation.duties import Duty, LostStartError, Member, Party
 from splitledger.installation.folders import folder_of, is_mirrored, lay_out, policy_of
 from splitledger.installation.steward import check_the_end, keep_jobs_going, tell_how_far
 from splitledger.installation.wishes import Wishes
-from splitledger.protocol.machines import Machines
 from splitledger.protocol.notices import MOST_WORDS, Enrolled, ServerReport, SiteReport
 from splitledger.protocol.queue import Queued
 from splitledger.storage.files import exclusive
@@ -242,8 +241,8 @@ class _Server(Party):
             await self._contacts.say(Enrolled(config.run, address))
 
     async def _settle_removals(self) -> None:
-        """Makes a removal final once no server can begin a job that would take it back."""
-        for job in self._copy.queue.jobs:
+        """Calls a removal final once no server can begin a job that would take it back."""
+        for job in (each for each in self._copy.queue.jobs if self._name not in each.settled_by):
             if job.removal and job.is_removed and not job.is_deleted:
                 if unaware := ", ".join(self._contacts.unaware_of(job.removal)):
                     words = f"keeps job {job.name} until {unaware} has heard that it is removed"
@@ -256,14 +255,16 @@ class _Server(Party):
         """Each is checked at once, and again when this server has all the log that there is."""
         await asyncio.sleep(LOOK_S)
         for job in (e for e in self._kept() if e.doubted_ends and not self._is_failing(e.run)):
-            # A finished job's log is on two machines, and those may be the ones that are away.
-            away = Machines.at(self._copy.servers).count(self._contacts.absent)
-            is_whole = self._is_whole(self._keeping(job)) and away < 2
-            standing = job.doubted_ends, job.last_denied, is_whole
+            is_whole, away = self._is_whole(self._keeping(job)), ", ".join(self._contacts.absent)
+            standing = job.doubted_ends, job.last_denied, is_whole, away
             if self._ends_checked.get(job.run) != standing:
                 self._wishes.note(self._name, job.run)
-                if await check_the_end(self._copy, self._contacts, job, is_whole):
+                # A log's end is on two machines. One may have an old disk, and the other be away.
+                if await check_the_end(self._copy, self._contacts, job, is_whole and not away):
                     self._ends_checked[job.run] = standing
+            elif is_whole and away:
+                words = f"waits for {away}, to check the end that a revoked key gave job {job.name}"
+                self._tell(f"end of {job.run}", words)
 
     async def _keep_jobs_going(self) -> None:
         await keep_jobs_going(self._copy, self._contacts, self._desk)

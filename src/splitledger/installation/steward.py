@@ -55,14 +55,14 @@ async def _begin(copy: Copy, contacts: Contacts, job: Queued) -> None:
 async def check_the_end(copy: Copy, contacts: Contacts, job: Queued, is_whole: bool) -> bool:
     """Says what the log shows of a job that a revoked key has ended. False if that is not known.
 
-    Only a server that `is_whole` has asked the others for more log, and may deny the end.
+    Only a server that `is_whole` has asked all the others for more log, and may contradict it.
     """
     with _asking(lay_out(copy, job)) as operator:
         status = await operator.inspect(copy.config.name)
     if not (status and status.closed and status.durable == status.position):
         return False
-    if status.finished:
-        claimed = max(each.final_position for each in job.doubted_ends)  # was on two machines
+    claimed = max(each.final_position for each in job.doubted_ends)  # was on two machines
+    if status.finished and (is_whole or status.position >= claimed):
         failures = (each.failure for each in job.doubted_ends)
         failure = CANCELLED if status.stopped and (job.is_cancelled or any(failures)) else ""
         end = min(claimed or status.position, status.position)

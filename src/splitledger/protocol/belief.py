@@ -51,7 +51,7 @@ def belief_in(notices: Iterable[Signed], core: Revocations, edge: Revocations) -
     belief = Belief({}, [])
     for author, serial, signed in notices:
         revoked = core if role_of(author) == "trunk" else edge
-        statement = _capped(signed, ROOM * (1 + revoked.get(serial, len(revoked))) - 1)
+        statement = capped(signed, revoked.get(serial, len(revoked)))
         key = key_of(statement, author)
         if serial in revoked and not isinstance(statement, Warranted):
             belief.doubted.append((key, statement))
@@ -60,7 +60,9 @@ def belief_in(notices: Iterable[Signed], core: Revocations, edge: Revocations) -
     return belief
 
 
-def _capped(statement: Statement, ceiling: int) -> Statement:
+def capped(statement: Statement, revocations: int) -> Statement:
+    """A node signs it so too, or its own notice would mean something else after the next one."""
+    ceiling = ROOM * (1 + revocations) - 1
     match statement:
         case Offer() if statement.attempt > ceiling:
             return replace(statement, attempt=ceiling)

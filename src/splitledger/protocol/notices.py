@@ -109,7 +109,7 @@ class Removed(Tagged, frozen=True):
     run: RunId
     attempt: Count
     warrant: Proof = b""
-    is_final: bool = False  # as a server says it again, once all servers have it. Then they delete.
+    is_final: bool = False  # as a server says it again, once all servers have it
 
 
 class Dismissed(Tagged, frozen=True):
@@ -299,6 +299,7 @@ Key = tuple[str, str, str]  # the run, the kind of statement, and whom it is abo
 
 def key_of(statement: Statement, author: str) -> Key:
     about = author if isinstance(statement, Answer | SiteReport | ServerReport | Enrolled) else ""
+    about = author if isinstance(statement, Removed) and statement.is_final else about
     about = statement.server if isinstance(statement, Dismissed) else about
     about = statement.site if isinstance(statement, LeftOut) else about
     kind = statement.says if isinstance(statement, Answer) else type(statement).__name__
@@ -309,10 +310,8 @@ def rank_of(statement: Statement) -> tuple[tuple[int, ...], bytes]:
     """The statement's bytes break a tie in the same way at every node."""
     rank: tuple[int, ...]
     match statement:
-        case Offer():
+        case Offer() | Removed():
             rank = (statement.attempt,)
-        case Removed():
-            rank = statement.is_final, statement.attempt
         case Cancelled():
             rank = statement.attempt, statement.was_waiting
         case SiteReport() | ServerReport():

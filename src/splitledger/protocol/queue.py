@@ -71,6 +71,8 @@ class Queued:
     is_overtaken: bool = False  # another job has begun in a higher place
     removal: Removed | None = None
     is_removed: bool = False  # unless that removal has come too late
+    settled_by: set[str] = field(default_factory=set)  # the servers that call the removal final
+    is_deleted: bool = False  # some node may have deleted it, so nothing takes the removal back
     lacks_its_start: bool = False
     grown_to: int = 0  # servers, if some have been added
     sites: dict[str, SiteReport] = field(default_factory=dict)
@@ -113,11 +115,6 @@ class Queued:
         """A final snapshot ends the job for every attempt."""
         last = self.last_ended
         return last if last and (last.attempt == self.attempt or last.final_position) else None
-
-    @property
-    def is_deleted(self) -> bool:
-        """Some node may have deleted it, so nothing takes the removal back."""
-        return self.removal is not None and self.removal.is_final
 
     @property
     def closed_at(self) -> int:
@@ -205,6 +202,8 @@ class Queued:
                 (self.approved if statement.says == "approved" else self.declined).add(about)
             case LeftOut():
                 self.left_out.add(about)
+            case Removed(is_final=True):
+                self.settled_by.add(about)
             case Removed():
                 self.removal = statement
             case Grown():
@@ -294,19 +293,21 @@ class Queue:
         dismissed = [each for each in said.values() if isinstance(each, Dismissed)]
         self.gone = {each.server for each in dismissed if each.has_left}
         self.leaving = {each.server for each in dismissed} - self.gone
-        self._settle_removals()
+        self._settle_removals({*first_job.servers, *self.enrolled} - self.gone)
         begun = [each for each in self.jobs if each.has_begun]
         self._latest = max(begun, key=lambda each: each.place)  # in a tie, the earliest offer
         for each in begun:
             each.is_overtaken = each is not self._latest
 
-    def _settle_removals(self) -> None:
+    def _settle_removals(self, servers: set[str]) -> None:
         """A removal may cross a `retry`, or the offer of a job that starts from the removed one.
 
         The removal wins unless that other job has begun. A server that has the removal begins
         neither. So once every server has it, the removal is made final, and only then carried out.
+        Two servers must say so, or a stolen key could carry out a removal that has come too late.
         """
         for job in self.jobs:
+            job.is_deleted = len(job.settled_by) >= (2 if len(servers) > 1 else 1)
             begun = job.last_begun.attempt if job.last_begun else 0
             is_in_time = job.removal is not None and job.removal.attempt >= begun
             job.is_removed = is_in_time or job.is_deleted
