@@ -15,8 +15,10 @@ from msgspec.structs import replace
 
 from splitledger.cli import jobs as cli
 from splitledger.concurrency import Waits, race
-from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.config.files import read_toml, write_toml
+from splitledger.config.folder import OPERATOR, RunFolder, load_kit
 from splitledger.config.job import MEMBERS
+from splitledger.config.node import NodeConfig
 from splitledger.console.terminal import jobs as shown
 from splitledger.hospital.mirror import Seals
 from splitledger.hospital.state import HospitalState
@@ -556,3 +558,25 @@ def test_a_drain_looks_at_the_running_job_again_after_the_closed_jobs_are_repair
         monkeypatch.setattr(leaving, "_until_repaired", until_repaired)
         await leaving.drain(node.copy, "trunk-2", 600, lambda: None)
         assert ("counted" if attempt else "drained") in steps
+
+
+def test_a_site_looks_for_the_first_job_at_the_servers_that_came_after_its_node_file(
+    lonely: Lonelies,
+) -> None:
+    """Its own may all have left, and it needs the job's trunk to rebuild or to use its model."""
+
+    @played
+    async def _() -> None:
+        node = lonely(SITE)
+        kit, addresses = node.copy.kit, node.copy.config.servers
+        own, path = dict([*addresses.items()][:2]), kit.node_file(SITE)
+        write_toml(path, replace(read_toml(path, NodeConfig), servers=own))
+        node.copy.config = replace(node.copy.config, servers=own)
+        await node.hears_that_first_has_finished()
+        for server in SERVERS[2:]:
+            await node.hears(server, Enrolled(node.first, addresses[server]))
+        await serving._Site(node.copy, node.contacts, "text", None)._note_addresses()
+        assert load_kit(kit.root).servers == addresses
+        assert Copy(path).config.servers == own  # or the queue could never take an address back
+        kit.known_servers.write_bytes(b"\xff damaged")
+        assert load_kit(kit.root).servers == own

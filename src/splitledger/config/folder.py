@@ -25,12 +25,15 @@ The node files name these by relative paths, so a copy of the folder works where
 A *kit* is such a folder with one node's things in it, so kits copied over each other make a run's.
 """
 
+import contextlib
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
+
 from splitledger.config.first_release import refuse_its_run, refuse_its_state
 from splitledger.config.job import Job, load_job
-from splitledger.config.node import NodeConfig, load_node, role_of
+from splitledger.config.node import Address, NodeConfig, load_node, role_of
 from splitledger.errors import BadInputError
 from splitledger.whole_files import files_in
 
@@ -102,6 +105,11 @@ class RunFolder:
     @property
     def queue(self) -> Path:
         return self.root / "jobs" / ".queue"
+
+    @property
+    def known_servers(self) -> Path:
+        """Their addresses, as a site's `serve` has them from the queue."""
+        return self.queue / "servers.json"
 
     def later_job(self, name: str) -> "RunFolder":
         return RunFolder(self.root / "jobs" / name)
@@ -177,8 +185,16 @@ class RunFolder:
 
 
 def load_kit(path: Path) -> NodeConfig:
-    """Reads the node file of a kit, or the node file itself that `path` names."""
-    return load_node(node_file_in(path))
+    """Reads the node file of a kit, or the node file itself that `path` names.
+
+    The first job's node file is the site's own, so `serve` notes the later servers beside it.
+    """
+    config = load_node(node_file_in(path))
+    with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
+        noted = RunFolder(Path(config.job).parent).known_servers.read_bytes()
+        known, own = msgspec.json.decode(noted, type=dict[str, Address]), config.servers
+        return msgspec.structs.replace(config, servers=own | known | own)
+    return config
 
 
 def node_file_in(path: Path) -> Path:

@@ -12,6 +12,7 @@ import os
 from pathlib import Path
 from typing import cast
 
+import msgspec
 from msgspec.structs import replace
 
 from splitledger.config.files import as_toml, read_toml
@@ -73,6 +74,11 @@ def lay_out(copy: Copy, job: Queued) -> NodeConfig:
     _write(folder.node_file(name), as_toml(_node_file(copy, job, job.plan, folder)))
     _write(folder.job_file, as_toml(_placed_job(job.plan, may_run)))
     return load_node(folder.node_file(name))
+
+
+def note_servers(copy: Copy) -> None:
+    """For the first job, whose node file is not ours to write: see `load_kit`."""
+    _write(copy.kit.known_servers, msgspec.json.encode(copy.servers))
 
 
 def policy_of(copy: Copy) -> Policy:

@@ -34,7 +34,13 @@ from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.desk import Desk
 from splitledger.installation.duties import Duty, LostStartError, Member, Party
-from splitledger.installation.folders import folder_of, is_mirrored, lay_out, policy_of
+from splitledger.installation.folders import (
+    folder_of,
+    is_mirrored,
+    lay_out,
+    note_servers,
+    policy_of,
+)
 from splitledger.installation.steward import check_the_end, keep_jobs_going, tell_how_far
 from splitledger.installation.wishes import Wishes
 from splitledger.protocol.notices import MOST_WORDS, Enrolled, ServerReport, SiteReport
@@ -81,6 +87,8 @@ class _Site(Party):
         if (known := ([job.run for job in closed], self._copy.servers)) != self._laid_out:
             for job in closed:
                 lay_out(self._copy, job)
+                if job.plan is None:
+                    note_servers(self._copy)
             self._laid_out = known
 
     def _takes_part_in(self, job: Queued) -> bool:
