@@ -16,3 +16,7 @@ and `test_a_label_of_a_dataset_keeps_its_noise_when_the_findings_change_places`.
 
 **Cost.** A protected run of either kind gets other bits than before. A task's `answers` is given `label 0`, `label 1`
 and so on as the names of an array's labels.
+
+**Found later.** If only some items of a `Dataset` named their labels, all the noise was keyed by places, and a job that
+swapped two findings again swapped the noise of the named labels. A job that protects the labels now refuses such a
+`Dataset`. The test is `test_a_dataset_that_names_only_some_of_its_labels_is_refused`.

@@ -1,6 +1,7 @@
 """Which jobs count towards a site's total of label privacy, and what its policy answers."""
 
 import asyncio
+import contextlib
 import shutil
 from pathlib import Path
 from unittest import mock
@@ -15,7 +16,7 @@ from splitledger.config.scans import Scans
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
-from splitledger.installation import consent
+from splitledger.installation import commands, consent
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import folder_of, lay_out
 from splitledger.operations.provision import provision
@@ -202,3 +203,25 @@ def test_an_offers_job_file_never_lies_there_without_the_sites_policy(site: Site
     with pytest.raises(BadInputError, match="not valid TOML"):
         lay_out(site.copy, job)
     assert not folder_of(site.copy, job).job_file.exists()
+
+
+@pytest.mark.parametrize(
+    ("hospitals", "final_position", "may_approve"),
+    [((FOUNDER,), 9, True), ((), 9, False), ((FOUNDER,), 0, False)],
+)
+def test_a_site_approves_an_ended_job_only_to_rebuild_its_own_model(
+    site: Site,
+    monkeypatch: pytest.MonkeyPatch,
+    hospitals: tuple[str, ...],
+    final_position: int,
+    may_approve: bool,
+) -> None:
+    """Its disk is new, and a thief's answer has replaced its own at the servers."""
+    job = site.is_offered(1)
+    site.hears("trunk-0", Ended(job.run, job.attempt, "stopped", hospitals, final_position))
+    monkeypatch.setattr(commands, "up_to_date", lambda _: contextlib.nullcontext(mock.AsyncMock()))
+    monkeypatch.setattr(commands, "say", lambda copy, _, answer: copy.say(answer))
+    monkeypatch.setattr(commands.code, "require_as_claimed", mock.Mock())
+    with contextlib.nullcontext() if may_approve else pytest.raises(BadInputError, match="failed"):
+        asyncio.run(commands.approve(site.copy, job.name, None))
+    assert site.copy.queue.by_run[job.run].is_approved_by(FOUNDER) == may_approve

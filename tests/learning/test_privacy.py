@@ -11,6 +11,7 @@ from splitledger import Classes, Findings, Regression, loss_of_known_labels
 from splitledger.config.job import Job, Privacy
 from splitledger.config.scans import Scans
 from splitledger.data.opening import open_studies
+from splitledger.errors import BadInputError
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.privacy import noisy_scans
 from splitledger.learning.studies import Batch, Studies
@@ -160,3 +161,14 @@ def test_a_label_of_a_dataset_keeps_its_noise_when_the_findings_change_places(ho
         return BottomAndHead(job, NAME, b"secret", studies).read(0).labels
 
     assert np.array_equal(said("a", "b"), said("b", "a")[:, order])
+
+
+def labelled_in_both_ways(hospital: str) -> list:
+    return [*labelled_by_name(hospital)[:60], *labelled_by_place(hospital)[60:]]
+
+
+def test_a_dataset_that_names_only_some_of_its_labels_is_refused() -> None:
+    """Whether the noise went by names or by places, a job could give two labels the same."""
+    job = job_of(("a", "b"), Scans(dataset=f"{__name__}:labelled_in_both_ways"))
+    with pytest.raises(BadInputError, match="labels in the same way"):
+        open_studies(replace(job, studies=(58,), privacy=Privacy(label_epsilon=1)), NAME)

@@ -58,6 +58,7 @@ class OwnStudies:
         self._check_overlap(is_folder=scans.folder is not None)
         self._check_unseen(past.inherited)
         self._check_sides()
+        self._check_label_names()
 
     def studies(self) -> Studies:
         return Studies(
@@ -146,6 +147,16 @@ class OwnStudies:
                 "default `loss`, which skips missing labels."
             )
             raise BadInputError("\n  ".join([heading, *sorted(problems)]))
+
+    def _check_label_names(self) -> None:
+        """The noise goes by names or by places, and either way some labels could change places."""
+        kinds = {study.is_by_place: study.name for study in self.training}
+        if len(kinds) > 1 and self._job.privacy.label_epsilon is not None:
+            raise BadInputError(
+                f"{self.origin}: {kinds[False]} gives its labels by name, and {kinds[True]} gives "
+                "only numbers. `privacy.label_epsilon` cannot protect such a mixture. Give every "
+                "item's labels in the same way."
+            )
 
     def _decode_all(self, listed: list[Study], in_parallel: bool) -> Iterator[str]:
         """Those that the cache lacks. Yields what is wrong with any."""
