@@ -5,22 +5,29 @@ hospital also keeps its secret: noise drawn afresh for the same labels would giv
 And it keeps the record of what it has trained on, which the trunk has seen even if it has no part.
 """
 
+import contextlib
+import logging
+from collections.abc import Iterator
 from pathlib import Path
 
-from splitledger.audit.log import read_facts
-from splitledger.audit.snapshots import load_snapshot
-from splitledger.config.folder import RunFolder
+from splitledger.audit.log import Log, read_facts
+from splitledger.audit.snapshots import load_part, load_snapshot
+from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job, require_same_outputs
 from splitledger.data import sides
 from splitledger.data.opening import inherited_sides, past_of
-from splitledger.errors import BadInputError, FatalError
+from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import TRUNK
 from splitledger.protocol.snapshots import usual_snapshot
+from splitledger.whole_files import files_in
 
 
 def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, bytes]:
-    """What to write where. A hospital that has no part in the snapshot starts from its secret."""
+    """What to write where. A hospital that has no part in the snapshot starts from its secret.
+
+    One that the job does not name gets its files too, as it may be admitted, or be in the next run.
+    """
     if job.start is None:
         return {}
     earlier = RunFolder(Path(job.start.run))
@@ -31,17 +38,51 @@ def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, b
         parts = load_snapshot(earlier, log, number)
         for name in parts.keys() - {TRUNK}:
             _require_records(log.job, earlier.credentials(name))
+        parts |= _parts_of_the_retired(earlier, log, number)
         trained = dict.fromkeys(parts.keys() - {TRUNK}, sides.Sides()) | inherited_sides(job)
     except (BadInputError, FatalError) as error:
         raise BadInputError(f"{job_file}: `start`: {error}") from None
     require_same_outputs(job, log.job, job_file)
+    from splitledger.learning.network.constants import require_same_constants  # needs PyTorch
+
+    require_same_constants(job, log.job, job_file)
     files = {Credentials(folder.credentials(name)).start: parts[TRUNK] for name in job.servers}
-    for name in parts.keys() & job.hospitals:
-        old, new = Credentials(earlier.credentials(name)), Credentials(folder.credentials(name))
-        files |= {new.start: parts[name], new.secret_file: old.secret().hex().encode()}
+    for name in parts.keys() - {TRUNK}:
+        files[Credentials(folder.credentials(name)).start] = parts[name]
+    for name, secret in _secrets_in(earlier).items():
+        files[Credentials(folder.credentials(name)).secret_file] = secret.hex().encode()
     for name, record in trained.items():
         files[sides.inherited_path(folder.credentials(name))] = record.encoded()
     return files
+
+
+def _parts_of_the_retired(earlier: RunFolder, log: Log, number: int) -> dict[str, bytes]:
+    """A hospital may have been retired because it had lost its part, so none is required."""
+    parts = {}
+    for name in log.state.snapshots[number].parts.keys() & log.state.retired:
+        with _unless_lost(f"{name} has lost its part of snapshot {number}, and starts afresh."):
+            _require_records(log.job, earlier.credentials(name))
+            parts[name] = load_part(earlier, log, number, name)
+    return parts
+
+
+def _secrets_in(earlier: RunFolder) -> dict[str, bytes]:
+    secrets = {}
+    for path in files_in(earlier.credentials(OPERATOR).parent, "*"):
+        if (credentials := Credentials(path)).secret_file.exists():
+            with _unless_lost(f"{path.name} has lost its secret, and gets a new one."):
+                secrets[path.name] = credentials.secret()
+    return secrets
+
+
+@contextlib.contextmanager
+def _unless_lost(warning: str) -> Iterator[None]:
+    try:
+        yield
+    except (BadInputError, FatalError) as error:
+        if is_passing(error):
+            raise
+        logging.getLogger(__name__).warning("Warning: %s", warning)
 
 
 def _require_records(job: Job, credentials: Path) -> None:

@@ -1,0 +1,77 @@
+"""Refuses a job that would start from an earlier run's weights, but with other constants.
+
+A snapshot holds parameters and running statistics. Whatever else a network has, such as a random
+projection or a frozen norm's buffers, comes from its build. So it follows the job's seed, the
+choice of a common start and the file of pretrained weights, and the trained weights fit no other.
+"""
+
+from pathlib import Path
+
+import torch
+from msgspec.structs import replace
+from torch import Tensor
+from torch.nn.modules.batchnorm import _NormBase
+
+from splitledger.config.job import Job
+from splitledger.errors import BadInputError
+from splitledger.learning import draws
+from splitledger.learning.network.building import as_defined, as_received, network_of
+from splitledger.learning.network.parts import Part
+
+
+def require_same_constants(job: Job, earlier: Job, job_file: Path) -> None:
+    """It builds only this job's code, with each of the earlier job's settings in turn."""
+    others = {
+        "seed": replace(job, seed=earlier.seed),
+        "privacy.common_start": replace(
+            job, privacy=replace(job.privacy, common_start=earlier.privacy.common_start)
+        ),
+    }
+    keys = [key for key, other in others.items() if other != job and _differ(job, other)]
+    if _weights_of(job) != _weights_of(earlier) and _has_buffers(job):
+        keys.append("network.weights")
+    if keys:
+        raise BadInputError(
+            f"{job_file}: `{keys[0]}` differs from that of `start.run`. The network has constants, "
+            "such as buffers, that follow that key and are in no snapshot, so the earlier weights "
+            "would not fit them. Set the key as it was in that run."
+        )
+
+
+def _weights_of(job: Job) -> str | None:
+    name = job.network.weights
+    return name and job.network.files.get(name)
+
+
+def _has_buffers(job: Job) -> bool:
+    """Of those that a file of weights can set, and a snapshot does not."""
+    model = as_defined(job.network, network_of(job).setting).model
+    if model is None:
+        return False
+    layers = (layer for layer in model.modules() if not isinstance(layer, _NormBase))
+    buffers = {id(each) for layer in layers for each in layer.buffers(recurse=False)}
+    return any(id(each) in buffers for each in model.state_dict(keep_vars=True).values())
+
+
+def _differ(job: Job, other: Job) -> bool:
+    """Whether the same weights give other outputs. A constant may lie anywhere, as in a list."""
+    network, inputs = network_of(job), network_of(job).made_up_scans(2)
+    for part, its_twin, common in zip(_parts(job), _parts(other), network.parts, strict=True):
+        weights = {name: _stirred(name, each) for name, each in part.initial.items()}
+        skips = network.made_up_skips(common, len(inputs))
+        output, its_twins = (each.infer(weights, inputs, skips) for each in (part, its_twin))
+        if not torch.allclose(output, its_twins, atol=0, equal_nan=True):
+            return True
+        inputs = as_received(common.infer(common.initial, inputs, skips))
+    return False
+
+
+def _parts(job: Job) -> list[Part]:
+    network = network_of(job)
+    return [network.bottom_of(job, b"made up"), network.trunk, network.head]
+
+
+def _stirred(name: str, weight: Tensor) -> Tensor:
+    """A layer that starts at zero would hide all that comes before it."""
+    noise = torch.from_numpy(draws.uniform((weight.numel(),), "stirring", name)).view(weight.shape)
+    return weight if weight.any() else (noise - 0.5) / 10

@@ -1,0 +1,146 @@
+"""A run with `[start]` begins with the earlier run's whole model, and with its secrets."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+import safetensors.torch
+import torch
+from msgspec.structs import replace
+
+from splitledger.audit.log import read_facts
+from splitledger.cluster import from_snapshot
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import Data, Job, Privacy
+from splitledger.config.network import NetworkChoice
+from splitledger.errors import BadInputError
+from splitledger.identity.authorities import Authorities
+from splitledger.identity.credentials import Credentials
+from splitledger.learning.network.building import as_defined, listing_files, network_of
+from splitledger.learning.network.constants import require_same_constants
+from splitledger.storage.files import part_path
+from tests.clusters import splitledger
+from tests.installation.served import OWN_NETWORK, Served
+from tests.scans.test_resuming import SHARE, prepare
+from tests.scans.test_sides import NAME, job_file, write_scans
+from tests.scans.test_sides import home as home
+from tests.scans.test_sides import trained as trained
+
+PROJECTING = """
+import torch
+from torch import nn
+from splitledger import SplitNetwork
+
+class Projection(nn.Module):
+    def __init__(self, is_buffer):
+        super().__init__()
+        if is_buffer:
+            self.register_buffer("matrix", torch.randn(8, 8))
+        else:
+            self.matrix = torch.randn(8, 8)
+
+    def forward(self, inputs):
+        return inputs @ self.matrix
+
+def build(setting, place="trunk", is_buffer=True):
+    def fixed(part):
+        return Projection(is_buffer) if part == place else nn.Identity()
+
+    last = nn.Linear(8, setting.findings)
+    nn.init.zeros_(last.weight)
+    bottom = nn.Sequential(nn.Conv2d(1, 2, 4, 4), nn.Flatten(), nn.Linear(8, 8), fixed("bottom"))
+    trunk = nn.Sequential(nn.Linear(8, 8), nn.BatchNorm1d(8), fixed("trunk"))
+    head = nn.Sequential(fixed("head"), last)
+    return SplitNetwork(model=nn.Sequential(bottom, trunk, head), input_shape=(1, 8, 8))
+"""
+CUTS = 'cut_after = ["0", "1"]'
+
+
+def projecting(home: Path, **options: object) -> Job:
+    (home / "projecting.py").write_text(PROJECTING)
+    network = NetworkChoice(
+        build="projecting:build", path=str(home), options=options, cut_after=("0", "1")
+    )
+    return Job(studies=(8,), network=network, data=Data(findings=("mass",)))
+
+
+@pytest.mark.parametrize("is_buffer", [True, False])
+@pytest.mark.parametrize("place", ["bottom", "trunk", "head", "nowhere"])
+def test_a_setting_is_refused_only_if_it_would_draw_a_constant_anew(
+    tmp_path: Path, place: str, is_buffer: bool
+) -> None:
+    earlier = projecting(tmp_path, place=place, is_buffer=is_buffer)
+    for key, job, is_harmful in (
+        ("seed", replace(earlier, seed=1), place != "nowhere"),
+        ("common_start", replace(earlier, privacy=Privacy(common_start=True)), place == "bottom"),
+        ("epochs", replace(earlier, epochs=2), False),
+    ):
+        if is_harmful:
+            with pytest.raises(BadInputError, match=f"{key}` differs"):
+                require_same_constants(job, earlier, tmp_path)
+        else:
+            require_same_constants(job, earlier, tmp_path)
+
+
+@pytest.mark.parametrize("place", ["trunk", "nowhere"])
+def test_pretrained_weights_must_stay_if_they_have_set_a_buffer(tmp_path: Path, place: str) -> None:
+    job = projecting(tmp_path, place=place)
+    model = as_defined(job.network, network_of(job).setting).model
+    tensors = {name: torch.ones_like(each) for name, each in model.state_dict().items()}
+    safetensors.torch.save_file(tensors, tmp_path / "start.safetensors")
+    earlier = listing_files(replace(job, network=replace(job.network, weights="start.safetensors")))
+    require_same_constants(earlier, earlier, tmp_path)
+    if place == "nowhere":
+        require_same_constants(job, earlier, tmp_path)
+    else:
+        with pytest.raises(BadInputError, match=r"`network.weights` differs"):
+            require_same_constants(job, earlier, tmp_path)
+
+
+def test_run_refuses_a_seed_that_would_change_the_starting_model(home: Path) -> None:
+    (home / "code/tiny.py").write_text(PROJECTING)
+    job = job_file(home, SHARE, start="first")
+    job.write_text("seed = 1\n" + job.read_text().replace(OWN_NETWORK, f"{OWN_NETWORK}\n{CUTS}"))
+    with pytest.raises(BadInputError, match="`seed` differs"):
+        prepare(job, home / "second")
+
+
+def test_submit_refuses_a_seed_that_would_change_the_starting_model(tmp_path: Path) -> None:
+    lines = "studies = [32]", "trunk_servers = 1"
+    with Served(tmp_path, *lines) as kits:
+        kits.serve()
+        kits.until("first", "finished")
+        (tmp_path / "code").mkdir(exist_ok=True)
+        (tmp_path / "code/tiny.py").write_text(PROJECTING)
+        job = tmp_path / "next.toml"
+        job.write_text("\n".join([*lines, "seed = 1", OWN_NETWORK, CUTS, '[start]\nrun = "first"']))
+        said = splitledger("submit", kits.root, job, "--name", "second", status=2).stderr
+        assert "`seed` differs" in said
+
+
+def own(run: Path) -> Credentials:
+    return Credentials(RunFolder(run).credentials(NAME))
+
+
+@pytest.mark.parametrize("has_its_disk", [True, False])
+def test_a_retired_hospital_keeps_its_secret_and_what_it_has_of_the_snapshot(
+    home: Path, monkeypatch: pytest.MonkeyPatch, has_its_disk: bool
+) -> None:
+    first = RunFolder(home / "first")
+    log, part = read_facts(first), part_path(first.state(NAME), 0).read_bytes()
+    log.state.retired.append(NAME)
+    monkeypatch.setattr(from_snapshot, "read_facts", lambda _: log)
+    if not has_its_disk:
+        shutil.rmtree(first.state(NAME))
+    prepare(job_file(home, SHARE, start="first"), home / "second")
+    assert own(home / "second").secret() == own(first.root).secret()
+    assert own(home / "second").starting_weights() == (part if has_its_disk else None)
+
+
+def test_a_hospital_that_is_admitted_later_has_its_secret_and_its_part(home: Path) -> None:
+    first, second = RunFolder(home / "first"), RunFolder(home / "second")
+    write_scans(home / "other", range(100, 120))
+    prepare(job_file(home, start="first", studies="{ other = 20 }"), second.root)
+    Authorities(second.authorities).issue(NAME, second.credentials(NAME))  # as `admit` has it done
+    assert own(second.root).secret() == own(first.root).secret()
+    assert own(second.root).starting_weights() == part_path(first.state(NAME), 0).read_bytes()
