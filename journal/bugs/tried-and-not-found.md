@@ -23,3 +23,4 @@ Each of these came from reading the code. Those that turned out to be real have 
 | Rebuilds from many versions at once may outgrow the budget. | 40 hospitals asked a real server for passes on over 30 versions of a trunk of 9 MiB, with Adam. The server grew by 763 MiB with a budget of 768 MiB, which allows 960 MiB. |
 | Listing the calls at every size of batch refuses published models. | We ran it on DenseNet, ResNet, SE-ResNet, EfficientNet, ViT, UNETR, SwinUNETR, SegResNet and three U-Nets of MONAI, each opened to three depths. None was refused. DynUNet with deep supervision was refused at one depth, at which a recording refuses it too. |
 | Routine revocations lose a job, or a hospital takes a cancelled job for one that a lying server has ended. | On real processes we finished one job, cancelled one and declined one. We then renewed and revoked the keys of all three servers and of the hospital, and replaced the disks of the hospital and of a server. All three jobs stood as before, the hospital rebuilt both models, and a job that started from the cancelled one finished. |
+| `[start]`, the best epoch and each hospital's BatchNorm statistics do not survive faults together. | On real processes a chain of three pruned runs met lost, damaged and old disks, a blackout, `recover`, `admit`, `retire`, `drain` and `stop`. Two jobs under `serve` lost the disks of both hospitals and of all three servers in turn. At the best epoch, `evaluate`, `predict` and the exported weights in plain PyTorch agreed to within 2e-7, and under `run` so did the report. |

@@ -24,3 +24,23 @@ def test_a_job_waits_for_the_scores_that_choose_its_best_epoch(
     assert asyncio.run(watch._end_of_log(job, status)) is None and "hospital-0" in watch.awaited
     final.scores["hospital-0"] = "withheld"
     assert asyncio.run(watch._end_of_log(job, status)) == 7
+
+
+def test_the_time_for_evaluating_begins_when_the_best_epoch_is_known(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(steward, "LOOK_S", 0)
+    monkeypatch.setattr(steward, "_unretired", lambda _: ["hospital-0"])
+    job = mock.Mock(job=Job(studies=(32,)), stays_away=lambda _: False, site_is=lambda *_: False)
+    final = Snapshot(10, True, 3, [], epochs=5)
+    status = SimpleNamespace(settled=True, position=7, snapshots=[final], roster=mock.Mock())
+    watch = steward._Watch(mock.Mock(), mock.Mock(survey=mock.AsyncMock(return_value={})), "run")
+
+    def end_at(time_s: float) -> int | None:
+        monkeypatch.setattr(steward, "now_s", lambda: time_s)
+        return asyncio.run(watch._end_of_log(job, status))
+
+    assert end_at(0) is None
+    final.scores["hospital-0"] = 0.5
+    assert end_at(5 * steward.SCORING_S) is None
+    assert end_at(6 * steward.SCORING_S) == 7

@@ -43,7 +43,7 @@ def test_serve_shares_one_evaluation_however_often_it_has_to_try(
     site: Site, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """The server confirms none, and chooses other features or another snapshot each time."""
-    copy, trunk = site.copy, mock.Mock(OverTheWire)
+    copy, trunk = site.copy, mock.Mock(OverTheWire, may_change_best=False)
     own = read_toml(copy.node_file, NodeConfig)
     write_toml(copy.node_file, replace(own, policy=Policy(share_evaluation=True)))
     trunk.share.side_effect = FatalError("This command needs a trunk server that is ready.")

@@ -226,15 +226,15 @@ class _Watch:
 
     async def _end_of_log(self, job: Queued, status: Status) -> int | None:
         """Where the log may be closed, once the sites have scored and two machines have it all."""
-        is_overdue = self._has_held("finished", SCORING_S)
         sites = _unretired(status)
         scoring = [
             site for site in sites if not (job.stays_away(site) or job.site_is(site, "done"))
         ]
-        if not status.settled or (scoring and not is_overdue):
-            return None
         if unheard := self._yet_to_judge(job, status, scoring):
             self.awaited = f"{', '.join(unheard)} to score the epochs of job {job.name}"
+            return None
+        is_overdue = self._has_held("judged", SCORING_S)  # they evaluate the best epoch only now
+        if not status.settled or (scoring and not is_overdue):
             return None
         before = [each for each in (await self._operator.survey()).values() if each]
         if not (is_overdue or all(each.settled for each in before)):

@@ -191,6 +191,7 @@ class Snapshots(Tagged, frozen=True):
     snapshots: list[Snapshot]
     # If it has shared one: its own, and then the others' of the same snapshot, without their names.
     evaluations: list[Evaluation] = []
+    may_change_best: bool = False  # as some hospital has yet to answer for some epoch
 
 
 # Between trunk servers.

@@ -491,6 +491,12 @@ class State(msgspec.Struct):
         since_best = judge(self.snapshots, hospitals, self.terms.higher_is_better)
         return self._stop() if self.patience and since_best >= self.patience else []
 
+    @property
+    def may_change_best(self) -> bool:
+        """Every hospital answers for the final snapshot last."""
+        answered = self.snapshots[-1].scores if self.is_trained else {}
+        return self.keeps_best and not self.batches_by_hospital().keys() <= answered.keys()
+
     def _stop(self) -> list[Fact]:
         if self.stopped or self.is_trained:
             return []

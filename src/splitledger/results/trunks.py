@@ -74,9 +74,11 @@ class OverTheWire:
         self._boundary = Boundary(config.name, links, self._egress, cut, job.usual_lease_s, policy)
         self._hospital = config.name
         self._servers = random.sample(links.servers, len(links.servers))
+        self.may_change_best = False  # when the log was last read
 
     async def read_log(self) -> tuple[Begin | None, list[Snapshot]]:
         told = await self._insist(self._boundary.snapshots)
+        self.may_change_best = told.may_change_best
         return told.terms, told.snapshots
 
     async def features(self, chosen: Chosen, activations: memoryview) -> bytes:

@@ -63,6 +63,8 @@ async def of_hospitals(
     for config in [places.hospital_in(folder.root, each) for each in names]:
         tell(f"evaluating {config.name}")
         async with open_model(folder, config, number, from_disks, log) as model:
+            if is_once and isinstance(model.trunk, OverTheWire) and model.trunk.may_change_best:
+                raise FatalError("The best epoch is not known yet, as a hospital is still scoring.")
             sites.append(evaluated := await site.evaluate(model, specificities))
             own, others = await _share(evaluated, is_once)
             shared |= {config.name: own} if own else {}

@@ -57,7 +57,8 @@ class Feeds:
         if not self._reader.ready:
             raise DeclinedError("not-ready")
         snapshots = [each.as_told_to(hospital) for each in state.snapshots]
-        told = Snapshots(state.terms, snapshots, _evaluations_for(hospital, state))
+        evaluations = _evaluations_for(hospital, state)
+        told = Snapshots(state.terms, snapshots, evaluations, state.may_change_best)
         await self._until_written(state.position)
         return told
 

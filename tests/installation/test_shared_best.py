@@ -1,0 +1,57 @@
+"""Under `serve`, every hospital shares its evaluation of the same epoch: the job's best."""
+
+import json
+from pathlib import Path
+
+from tests.clusters import splitledger, wait_until
+from tests.installation.served import OWN_NETWORK, Served
+
+QUICK, SLOW = "hospital-0", "hospital-1"
+# A hospital's scoring stands still while its kit has a file called `hold`.
+HOLDING = """
+import threading, time
+from pathlib import Path
+
+from torch import nn
+
+from splitledger import SplitNetwork
+
+class Holding(nn.Linear):
+    def forward(self, features):
+        is_scoring = not self.training and threading.current_thread().name.startswith("passes")
+        while is_scoring and (Path(__file__).parent.parent / "hold").exists():
+            time.sleep(0.1)
+        return super().forward(features)
+
+def build(setting):
+    bottom = nn.Sequential(nn.Conv2d(1, 2, 4, 4), nn.ReLU())
+    trunk, head = nn.Sequential(nn.Flatten(), nn.Linear(32, 8)), Holding(8, setting.findings)
+    return SplitNetwork(bottom=bottom, trunk=trunk, head=head, input_shape=(1, 16, 16))
+"""
+# All epochs then score alike, so the first is the best.
+FROZEN = [f"{part}_learning_rate = 0" for part in ("bottom", "trunk", "head")]
+
+
+def test_a_hospital_that_has_scored_first_shares_the_best_epoch_too(tmp_path: Path) -> None:
+    lines = "studies = [32, 32]", "trunk_servers = 1"
+    with Served(tmp_path, *lines) as kits:
+        for name in QUICK, SLOW:
+            for key in "share_scores", "share_evaluation":
+                kits.edit(name, f"{key} = false", f"{key} = true")
+        kits.serve()
+        (tmp_path / "code/tiny.py").write_text(HOLDING)
+        (hold := kits.kit(SLOW) / "jobs/best/hold").parent.mkdir(parents=True, exist_ok=True)
+        hold.touch()
+        job = *lines, "epochs = 2", OWN_NETWORK, "[training]", "keep_best = true", *FROZEN
+        kits.submit("best", *job, approved_by=(QUICK, SLOW))
+
+        def is_trained() -> bool:
+            said = splitledger("status", kits.folder("best"), "--json", status=None).stdout
+            return any(each and each["finished"] for each in json.loads(said or "{}").values())
+
+        wait_until(is_trained)
+        splitledger("evaluate", kits.folder("best", QUICK), "--once", status=None)  # as by `serve`
+        hold.unlink()
+        kits.until("best", "finished")
+        shared = json.loads(splitledger("evaluate", kits.folder("best"), "--json").stdout)
+        assert shared.keys() == {QUICK, SLOW}
