@@ -14,3 +14,8 @@ are silent are found all at once, and sites that are new are tried one at a time
 which is expected to fail.
 
 **Cost.** None.
+
+**Tried and failed.** Once a server had found one site slow, we let it take the next for slow after only twice the quickest
+lag and another 0.01 or 0.1 s. In the test's layout the gap fell from 8.6 s to 4.2 or 4.9 s, against 1.5 s in calm. With 24 such
+sites it rose from 13 s to 25 s or more. A cure would have to free a pass's memory while its head is computed, and go
+forward twice.

@@ -2,6 +2,8 @@
 
 import math
 
+import pytest
+
 from splitledger.protocol.lags import ACTIVE_S, CHANCES, Lags
 from splitledger.protocol.messages import Health, Lag, Memory, Report, Slowness
 
@@ -17,9 +19,9 @@ class Books:
         for _ in range(CHANCES):
             self.slow(*(whole(name, lag_s) for name, lag_s in lags_s.items()))
 
-    def slow(self, *lags: Lag, after_s: float = 0.0) -> str:
+    def slow(self, *lags: Lag, after_s: float = 0.0, slow_passes: int = 1) -> str:
         self.now_s += after_s
-        memory = Memory(lags=[*(Lag(name, 0.0) for name in self.asking), *lags])
+        memory = Memory(slow_passes, lags=[*(Lag(name, 0.0) for name in self.asking), *lags])
         self.lags.note(Report(Health(0, True), 1, [], [], [], [], memory=memory), self.now_s)
         return "".join(self.lags.judge(SITES, self.now_s).slow)
 
@@ -51,6 +53,18 @@ def test_nothing_is_kept_for_a_quick_site_until_it_is_back() -> None:
     assert books.slow(after_s=ACTIVE_S) == ""
     books.asking = SITES
     assert {*books.slow(), *books.lags.on_trial} == {*"abc"}
+
+
+@pytest.mark.parametrize(("slow_passes", "quickest_s"), [(0, 9), (1, 0.2)])
+def test_a_site_that_saves_nothing_is_no_measure_if_the_slow_have_no_room(
+    slow_passes: int, quickest_s: float
+) -> None:
+    books = Books(a=9, b=9, c=9, q=0.2)
+    for after_s in 0, ACTIVE_S - 1:
+        books.slow(after_s=after_s, slow_passes=slow_passes)
+        assert books.lags.slowness.quickest_s == 0.2
+    books.slow(after_s=1, slow_passes=slow_passes)
+    assert books.lags.slowness.quickest_s == quickest_s
 
 
 def test_one_hitch_does_not_give_the_only_quick_sites_half_away() -> None:

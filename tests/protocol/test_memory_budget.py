@@ -45,6 +45,19 @@ def test_sites_take_turns_so_that_none_starves() -> None:
     assert turns == "abcaba"
 
 
+def test_a_slow_site_that_gave_up_waiting_keeps_its_turn() -> None:
+    """A pass can outlast the others' patience, so its site's next one may have waited longest."""
+    budget = for_passes(2, slow="ab")
+    first = ask(budget, "a")
+    budget.grant(now_s=1)
+    budget.release(ask(budget, "b"))
+    ask(budget, "a").asked_s = 8
+    (again := ask(budget, "b")).asked_s = 12
+    budget.release(first)
+    budget.grant(now_s=16)
+    assert budget.held == [again]
+
+
 def test_one_site_cannot_take_more_than_its_share_nor_hold_up_the_queue() -> None:
     budget = for_passes(4, site_share=0.5)
     greedy = [ask(budget) for _ in range(4)]

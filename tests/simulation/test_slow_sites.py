@@ -10,7 +10,10 @@ from splitledger.concurrency import now_s
 from splitledger.config.job import Job
 from splitledger.hospital.boundary import Exchange
 from splitledger.protocol.messages import ActivationGradient, Ask, Redirect
+from splitledger.protocol.models import TrunkPass
 from splitledger.protocol.ports import DeclinedError
+from splitledger.trunk.passes.admission import Granted
+from splitledger.trunk.passes.serving import Passes
 from tests.signing import signing_by_hashes
 from tests.simulation.machines import Alliance, FakeWorkers
 from tests.simulation.network import End
@@ -92,6 +95,35 @@ def test_the_slow_sites_finish_too(monkeypatch, servers: int, passes: int) -> No
     job = Job(studies=(3200, 160, 160, 160), trunk_servers=servers)
     with slowed(monkeypatch, job, passes, "upload", all_but_the_first(12)) as alliance:
         assert finishes(alliance, within_s=600)
+
+
+def test_a_quick_site_that_saves_nothing_does_not_keep_the_only_server(monkeypatch) -> None:
+    """The trunk fails on each of its batches, and it tries for ever."""
+    forward = Passes._forward
+
+    async def failing(passes: Passes, granted: Granted, *args) -> TrunkPass:
+        if granted.channel.peer == QUICK:
+            raise DeclinedError("model-failed")
+        return await forward(passes, granted, *args)
+
+    monkeypatch.setattr(Passes, "_forward", failing)
+    job = Job(studies=(STUDIES,) * 3, trunk_servers=1)
+    with slowed(monkeypatch, job, 1, "upload", all_but_the_first(2)) as alliance:
+        assert longest_gap_s(alliance, "hospital-1", from_s=30, until_s=60) < 10
+
+
+def test_a_quick_site_that_saves_steps_again_has_the_only_server_back(monkeypatch) -> None:
+    forward = Passes._forward
+
+    async def failing_at_first(passes: Passes, granted: Granted, *args) -> TrunkPass:
+        if granted.channel.peer == QUICK and alliance.world.now_s < 30:
+            raise DeclinedError("model-failed")
+        return await forward(passes, granted, *args)
+
+    monkeypatch.setattr(Passes, "_forward", failing_at_first)
+    job = Job(studies=(STUDIES,) * 3, trunk_servers=1)
+    with slowed(monkeypatch, job, 1, "upload", all_but_the_first(4)) as alliance:
+        assert longest_gap_s(alliance, QUICK, from_s=45, until_s=60) < 2
 
 
 def test_a_site_that_was_late_once_does_not_queue_behind_the_slow_ones(monkeypatch) -> None:

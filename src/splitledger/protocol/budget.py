@@ -103,6 +103,7 @@ class Budget:
         self._lag_s: dict[str, float] = collections.defaultdict(
             float
         )  # each site's longest of late
+        self._unserved_since_s: dict[str, float] = {}  # of slow sites that have given up waiting
         self._slow_until_s: dict[str, float] = {}  # by when the heartbeats will say so too
         self._out_until_s: dict[str, float] = collections.defaultdict(lambda: -math.inf)
         self._cut_short_s: dict[str, float] = collections.defaultdict(float)  # after so long
@@ -132,6 +133,8 @@ class Budget:
     def release(self, claim: Claim) -> None:
         if claim in self.held:
             self._lag_s[claim.hospital] = max(claim.awaited_s, 0.75 * self._lag_s[claim.hospital])
+        elif self._is_slow(claim):  # one slow pass can outlast its patience, again and again
+            self._unserved_since_s.setdefault(claim.hospital, claim.asked_s)
         (self.held if claim in self.held else self.waiting).remove(claim)
 
     def grant(self, now_s: float) -> None:
@@ -141,6 +144,7 @@ class Budget:
             self.waiting.remove(claim)
             self.held.append(claim)
             self._granted_s[claim.hospital] = claim.granted_s = now_s
+            self._unserved_since_s.pop(claim.hospital, None)
         self.peak_bytes = max(self.peak_bytes, self.held_bytes)
 
     def to_reclaim(self, now_s: float) -> list[Claim]:
@@ -228,7 +232,8 @@ class Budget:
 
     def _next(self, now_s: float) -> Claim | None:
         def waited_s(claim: Claim) -> float:
-            since_s = max(claim.asked_s, self._granted_s[claim.hospital])
+            asked_s = self._unserved_since_s.get(claim.hospital, claim.asked_s)
+            since_s = max(asked_s, self._granted_s[claim.hospital])
             lag_s = 0.0 if self._is_slow(claim) else self._lag_s[claim.hospital]  # it has its half
             return (now_s - since_s) / turns_for(lag_s, self.slowness)
 

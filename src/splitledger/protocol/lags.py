@@ -12,6 +12,9 @@ A site may have been late only once, and its next pass may be queued behind the 
 and then a slow site is put *on trial*, and counts as quick until it lags again. A trial that fails
 can delay the quick sites as a stalled hospital does, so trials come one at a time, and ever more
 seldom for the same site. While any site lags, one that has shown nothing yet needs a trial too.
+
+A lone server with room for one pass has no half for the slow sites. They would wait for ever for a
+quick site whose steps all fail, so there one that saves no step is no measure of the others.
 """
 
 import collections
@@ -20,6 +23,7 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 
 from splitledger.config.timing import USUAL_LEASE_S, timing
+from splitledger.protocol.entries import Save
 from splitledger.protocol.messages import Lag, Report, Slowness
 
 CHANCES = 3  # a site's quickest lag is the least of so many, so that one hitch does not change it
@@ -50,6 +54,7 @@ class _Site:
     active_s: float = -math.inf  # when it last wanted anything
     slow_since_s: float = math.inf
     is_on_trial: bool = False
+    is_in_the_way: bool = False  # the slow sites have waited for it, and it has saved no step since
 
 
 class Lags:
@@ -61,6 +66,7 @@ class Lags:
         self._sites: dict[str, _Site] = collections.defaultdict(_Site)
         self._lagged_s = self._tried_s = -math.inf  # when any site last did, or was on trial
         self._trials_earned = 0
+        self._in_vain_since_s = math.inf  # the slow sites have had no room, and no step was saved
         for name in hospitals if before.quickest_s < math.inf else ():
             site = self._sites[name]
             site.last_s = math.inf if name in before.slow else before.quickest_s
@@ -79,6 +85,19 @@ class Lags:
             self._sites[request.step.hospital].active_s = now_s
         for lag in report.memory.lags:
             self._note(lag, now_s)
+        self._note_progress(report, now_s)
+
+    def _note_progress(self, report: Report, now_s: float) -> None:
+        saves = [entry for entry in report.entries if isinstance(entry, Save)]
+        for save in saves:
+            self._sites[save.step.id.hospital].is_in_the_way = False
+        self._in_vain_since_s = min(self._in_vain_since_s, now_s)
+        if saves or report.memory.slow_passes or not self.slowness.slow:
+            self._in_vain_since_s = math.inf
+        elif now_s - self._in_vain_since_s >= ACTIVE_S:
+            for site in (self._sites[name] for name in self._sites.keys() - self.slowness.slow):
+                if site.active_s == now_s and not site.is_in_the_way:
+                    site.is_in_the_way, self._in_vain_since_s = True, math.inf
 
     def _note(self, lag: Lag, now_s: float) -> None:
         site, is_long = self._sites[lag.hospital], lag.for_s >= longest_lag_s(self.slowness)
@@ -103,7 +122,8 @@ class Lags:
         if len(active) < 2:
             self.slowness = Slowness()
             return self.slowness
-        quickest_s = min(min(site.lately_s) for site in active)
+        measures = (site for site in active if not site.is_in_the_way)
+        quickest_s = min((min(site.lately_s) for site in measures), default=math.inf)
         longest_s = longest_lag_s(Slowness(quickest_s))
         unknown_s = math.inf if now_s - self._lagged_s < timing().reclaim_s else 0.0
 
