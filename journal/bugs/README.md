@@ -17,6 +17,13 @@ noise, which was large in the first pair of runs. The job is too short to show t
 | e50d3e7 | 73.9, 99.6 and 95.3 | 289, 260 and 268 ms |
 | b0d53ac | 84.5, 97.6 and 101.1 | 282, 265 and 258 ms |
 
+We timed the later fixes, which changed the scheduling of slow hospitals, in the same way. They too cost nothing that we could see.
+
+| Commit | Saved steps a second, over the whole job | Processor time of a step |
+|---|---|---|
+| 6426a31 | 89.6, 99.5 and 104.4 | 274, 266 and 256 ms |
+| 57d2164 | 96.2, 100.9 and 103.6 | 270, 261 and 261 ms |
+
 ## Suspected, and not yet reproduced
 
 These come from reading the code. Each needs a reproduction, and then a fix or an argument.

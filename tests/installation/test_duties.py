@@ -274,6 +274,36 @@ def test_only_a_job_that_has_reached_the_ledger_outranks_what_an_old_copy_begins
         assert node.copy.queue.running.run == (earlier if is_closed else job).run
 
 
+def test_a_server_goes_on_if_its_job_loses_the_ledger_while_it_takes_the_lead(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(steward, "LOOK_S", 0)
+    monkeypatch.setattr(
+        steward.Operator, "inspect", inspect := mock.AsyncMock(return_value=ready())
+    )
+
+    @played
+    async def _() -> None:
+        node, desk = lonely("trunk-0"), mock.MagicMock()
+        await node.hears_that_first_has_finished()
+        job = await node.hears_that_a_job_has_begun()
+
+        async def say_slowly(*_: object) -> None:
+            inspect.return_value, asked = None, inspect.call_count
+            while inspect.call_count < asked + 2:
+                await asyncio.sleep(0)
+
+        async def until_it_has_looked_again() -> None:
+            while not desk.saved.pop.called:
+                await asyncio.sleep(0)
+
+        monkeypatch.setattr(node.contacts, "say", say := mock.AsyncMock(side_effect=say_slowly))
+        await race(
+            steward._see_out(node.copy, node.contacts, job, desk), until_it_has_looked_again()
+        )
+        assert isinstance(say.call_args_list[0].args[0], Began)
+
+
 @pytest.mark.parametrize("had_stopped", [False, True])
 def test_a_job_that_trains_on_after_a_cancellation_and_is_then_stopped_has_finished(
     lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, had_stopped: bool

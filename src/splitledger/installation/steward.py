@@ -112,10 +112,10 @@ async def _see_out(copy: Copy, contacts: Contacts, job: Queued, desk: Desk) -> N
             await asyncio.sleep(LOOK_S)
             known, end = copy.queue.by_run[job.run].reached, _end_in(watch.last)
             contacts.saved[job.run] = max(end.saved, contacts.saved.get(job.run, 0))
-            if watch.now:
+            if status := watch.now:
                 desk.saved[job.run] = end.saved
                 await take_the_lead()
-                await tell_of_servers(watch.now)
+                await tell_of_servers(status)
             else:
                 desk.saved.pop(job.run, None)
             start = min(start, known.position)  # if that was a revoked key's word
