@@ -30,9 +30,5 @@ These come from reading the code. Each needs a reproduction, and then a fix or a
 
 | Where | What may happen |
 |---|---|
-| Consent | A hospital with an old disk learns of its own withdrawal from all trunk machines but one. If one of the two machines that stored the withdrawal is down and the other lies, the hospital may train. If the liar says that the job has ended, the hospital waits for no other server, and may score its held-out studies until it hears of the withdrawal. |
-| Consent | A thief with a hospital's key may replace its approvals at the servers. If the hospital loses `jobs/` and its queue before it has a new key, it may underestimate the ε that it has spent. |
-| The queue | A thief with an operator's key can make any number of offers, and no node ever drops one. Enough of them may slow every node for good. |
-| `cli/__init__.py` | A command's last error keeps its line breaks, so another party's words in it may pass for a further line. |
 | `trunk/log/salvage.py` | A server has two folders of damaged records, and memory for either but not for both. It may then start again every 10 s while its log stands still, as a closed job's does. |
 | `trunk/aggregation/versions.py` | A pass whose version was pushed out of memory keeps its grant while it waits for its turn. When dozens of hospitals rebuild from different versions at one server, steps there may find no room. |

@@ -12,4 +12,4 @@ Any trunk server can say that a job has ended. After that, `decline` is refused 
 `test_a_hospital_trains_nothing_in_a_job_that_is_said_to_have_ended`.
 
 **Cost.** None. A lying server can still have such a hospital, which once approved the job, compute its saved steps
-again and score its held-out studies.
+again. Before it shares a score, [the hospital now asks the other servers](a-liar-hides-a-withdrawal.md).

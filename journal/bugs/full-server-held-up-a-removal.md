@@ -13,5 +13,8 @@ A job's node file no longer changes when the job is removed.
 **Test.** `tests/installation/test_after_a_revocation.py`:
 `test_a_server_whose_disk_is_full_holds_up_no_removal_and_gets_room_by_it`, in which the writes fail with `ENOSPC`.
 
-**Cost.** None. A server that was already full when a job was offered does not know that job, so an older job must be
-removed first.
+**Cost.** None.
+
+**Found later.** A server that was already full when a job was offered did not know that job, and so ignored its removal. It
+now goes by a removed job's offer too. The test is in `tests/installation/test_thieves_and_liars.py`:
+`test_a_server_that_was_too_full_to_store_an_offer_holds_up_no_removal_of_that_job`.

@@ -9,5 +9,5 @@ thief with any server's key, revoked or not, signed that removal again as final,
 
 **Test.** `tests/protocol/test_doubted_notices.py`: `test_no_stolen_key_carries_out_a_removal_that_came_too_late`.
 
-**Cost.** The queue keeps a final removal for each server that says it. A thief with the keys of two servers can still
-carry out such a removal, which the operator had ordered.
+**Cost.** The queue keeps a final removal for each server that says it.
+[Two stolen keys](two-stolen-keys-deleted-a-kept-job.md) needed a further fix.

@@ -28,7 +28,15 @@ from splitledger.installation.copy import Copy
 from splitledger.installation.folders import folder_of, lay_out
 from splitledger.monitoring import logs
 from splitledger.protocol.entries import encode
-from splitledger.protocol.notices import Began, CodeFile, Offer, Plan, Removed, ServerReport
+from splitledger.protocol.notices import (
+    Began,
+    CodeFile,
+    LeftOut,
+    Offer,
+    Plan,
+    Removed,
+    ServerReport,
+)
 from splitledger.protocol.queue import Queued
 from tests.clusters import splitledger
 from tests.installation.test_consent import Site, alliance, site
@@ -180,7 +188,13 @@ def test_the_queue_goes_on_whatever_a_revoked_server_has_signed(site: Site, alli
     assert site.copy.queue.next_place < 2**31
 
 
+def test_a_revoked_operators_notice_gives_way(site: Site, alliance, tmp_path) -> None:
+    assert site.hears(OPERATOR, LeftOut(offered(site, "").run, site.copy.config.name)).has_no_site
+    revoke(site, alliance, tmp_path, OPERATOR)
+    assert [job.has_no_site for job in site.copy.queue.jobs] == [False, False]
+
+
 def test_a_revoked_operators_removal_does_not_count(site: Site, alliance, tmp_path) -> None:
-    """A server that had missed the revocation hands it on."""
+    """A server that had missed the revocation hands it on. A thief can make no warrant."""
     revoke(site, alliance, tmp_path, OPERATOR)
     assert not site.hears(OPERATOR, Removed(site.copy.config.run, 0)).is_removed

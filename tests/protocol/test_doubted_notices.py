@@ -187,3 +187,33 @@ def test_no_stolen_key_carries_out_a_removal_that_came_too_late(
     final = Removed(FIRST, 1, is_final=True)
     queue = queue_of(*said, old("trunk-1", final), new("trunk-1", final), revoked=revoked)
     assert not queue.by_run[FIRST].is_removed
+
+
+STAYS_REMOVED = pytest.mark.xfail(strict=True, reason="True final removals would look the same.")
+
+
+@pytest.mark.parametrize(
+    "offer", [Offer(FIRST, 2, None), pytest.param(Offer(HEIR.run, 2, HEIR), marks=STAYS_REMOVED)]
+)
+def test_a_job_that_two_stolen_keys_have_called_deleted_is_back_once_they_are_revoked(
+    offer: Offer,
+) -> None:
+    said = new("operator", Removed(FIRST, 1), offer)
+    said += new("trunk-1", Began(offer.run, 2, 1), finishes(offer.run, 2))
+    final = Removed(FIRST, 1, is_final=True)
+    job = queue_of(said, old("trunk-0", final), old("trunk-2", final)).by_run[FIRST]
+    assert not job.is_removed
+
+
+def test_stolen_keys_that_call_a_job_deleted_do_not_doom_the_job_that_it_starts_from() -> None:
+    said = new("operator", Removed(FIRST, 0), Offer(HEIR.run, 2, HEIR), Removed(HEIR.run, 1))
+    said += new("trunk-1", Began(HEIR.run, 2, 1))
+    finals = (new(name, Removed(HEIR.run, 1, is_final=True)) for name in ("trunk-0", "trunk-2"))
+    assert not any(job.is_removed_in_time for job in queue_of(said, *finals).jobs)
+
+
+@pytest.mark.xfail(strict=True, reason="No node ever drops an offer.")
+def test_a_flood_of_offers_does_not_outlast_the_key_that_signed_them() -> None:
+    plans = [replace(A, name=f"flood-{number}") for number in range(1000)]
+    flood = old("operator-two", *(Offer(plan.run, 1, plan) for plan in plans))
+    assert len(queue_of(flood).jobs) < len(plans)

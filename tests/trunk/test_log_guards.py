@@ -545,6 +545,19 @@ async def test_a_closed_log_that_is_finished_or_that_nobody_has_waits_for_no_ser
 
 
 @alone
+async def test_a_finished_log_whose_end_is_doubted_is_not_served_while_it_may_be_short(
+    server: Lone,
+) -> None:
+    server.reads(*OPENING, Retire(A), Retire(B), Part(0, TRUNK, 0, DIGEST))
+    server.others[T1].is_down = True
+    closing = await started(server.reader.run_closed(0, server.state.position + 1), 100)
+    assert server.state.finished and not server.reader.ready and T1 in server.waits.describe()
+    server.others[T1].is_down = False  # and it has no more, so that end was a thief's
+    await closing
+    assert server.reader.ready
+
+
+@alone
 async def test_a_log_is_copied_from_the_first_of_many_silent_servers_to_answer(
     server: Lone,
 ) -> None:

@@ -80,5 +80,5 @@ def _give_up(status: int, words: str) -> NoReturn:
 
 
 def _fail(status: int, words: str) -> NoReturn:
-    print(f"error: {escaping.lines(words)}", file=sys.stderr)
+    print(f"error: {escaping.indented(words)}", file=sys.stderr)
     sys.exit(status)

@@ -58,7 +58,7 @@ def _pass_on(said: IO[bytes], last: list[str]) -> None:
         for line in _lines(said):
             with contextlib.suppress(OSError):
                 os.write(sys.stderr.fileno(), line)
-            text = line.decode(errors="replace").strip()
+            text = line.decode(errors="replace").rstrip()
             if text.startswith("error: ") or not "".join(last).startswith("error: "):
                 last[:] = [text]
 

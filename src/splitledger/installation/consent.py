@@ -101,7 +101,10 @@ def _scores_with(copy: Copy, job: Queued) -> int:
 
 
 def approved_jobs(copy: Copy) -> list[Queued]:
-    """Also those from which the site has withdrawn, but not one that ended before it came."""
+    """Also those from which the site has withdrawn, but not one that ended before it came.
+
+    At the servers a thief's approval may have replaced the site's own, so that counts too.
+    """
     name = copy.config.name
 
     def was_in(job: Queued) -> bool:
@@ -109,8 +112,10 @@ def approved_jobs(copy: Copy) -> list[Queued]:
             return name in job.job.hospitals
         return name in job.ended.known or copy.config.history_path.exists()
 
-    offered = filter(was_in, copy.queue.jobs)
-    return [job for job in offered if job.is_approved_by(name)]
+    def may_be_approved(job: Queued) -> bool:
+        return job.is_approved_by(name) or (job.has_begun and job.run in copy.unsealed)
+
+    return [job for job in copy.queue.jobs if was_in(job) and may_be_approved(job)]
 
 
 def may_have_run(copy: Copy, job: Queued) -> bool:

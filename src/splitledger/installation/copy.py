@@ -63,6 +63,7 @@ class Copy:
         self.changed = Signal()
         self.held: dict[Slot, Notice] = {}  # in the order in which they came
         self.count = 0  # of those that have come, the replaced among them
+        self.unsealed: set[str] = set()  # runs that somebody has approved in this site's name
         self._numbers: dict[Slot, int] = {}
         self._files: set[str] = set()  # that have been looked at
         self._unwritten: list[Notice] = []  # removals, by which a full disk gets room again
@@ -162,10 +163,17 @@ class Copy:
                     self._adopt(news)
         except OSError as error:
             if error.errno == errno.ENOSPC:
-                news = [e for e in told if isinstance(e.statement, Removed) and self._is_news(e)]
-                self._unwritten += news
-                self._adopt(news)
+                self._go_by_removals(told)
             raise
+
+    def _go_by_removals(self, told: list[Notice]) -> None:
+        """With the offer of a removed job, if the disk was too full even for that."""
+        removals = [e for e in told if isinstance(e.statement, Removed) and self.author_of(e)]
+        unknown = {each.statement.run for each in removals} - self.queue.by_run.keys()
+        offers = [each for each in _offers_first(told)[0] if each.statement.run in unknown]
+        for alike in offers, removals:
+            self._unwritten += (news := list(filter(self._is_news, alike)))
+            self._adopt(news)
 
     def take_lists(self, lists: Revoked) -> None:
         """It goes by them at once, whether or not they can be written."""
@@ -215,6 +223,7 @@ class Copy:
         if job and isinstance(statement, Answer) and author == self.config.name:
             if not (is_sealed := statement.seal == self.seal(job, statement.says)):
                 log.warning("ignores an answer in its name to %s, which it never gave", job.name)
+                self.unsealed |= {job.run} if statement.says == "approved" else set()
             return is_sealed
         if job and isinstance(statement, LeftOut):
             return statement.site in job.job.hospitals

@@ -153,7 +153,7 @@ class Node:
             if duty not in self._children:
                 self._children[duty] = asyncio.create_task(self._do(duty))
         for job in jobs:  # whose child, if it had one, is gone by now
-            if job.is_deleted and self._role != "hospital" and job.run not in self._emptied:
+            if job.is_to_be_deleted and self._role != "hospital" and job.run not in self._emptied:
                 await asyncio.to_thread(keeping.delete, self._state_of(job), job.run)
                 await asyncio.to_thread(backups.delete_at_server, self._copy, job)
                 self._emptied.add(job.run)

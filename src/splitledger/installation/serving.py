@@ -115,15 +115,19 @@ class _Site(Party):
         return [*(Duty(job.run, job.attempt) for job in undone), *refills]
 
     async def _prepare(self, duty: Duty) -> str:
-        """The site's copy of the queue may have lacked its withdrawal, or its other approvals."""
-        if not (job := self._job(duty)).is_over:
-            if not (self._contacts.has_heard_all and self._takes_part_in(job)):
-                await self._show_itself(duty)
-                silent = ", ".join(self._contacts.silent) or "the trunk servers"
-                return (
-                    f"{silent}, which may know that this site has declined job {job.name}. Check "
-                    "this site's firewall, or have the operator start or retire those servers"
-                )
+        """The site's copy of the queue may have lacked its withdrawal, or its other approvals.
+
+        One server's word ends a job, and the site may then still share a score.
+        """
+        may_tell = not (job := self._job(duty)).is_over or policy_of(self._copy).share_scores
+        if may_tell and not (self._contacts.has_heard_all and self._takes_part_in(job)):
+            await self._show_itself(duty)
+            silent = ", ".join(self._contacts.silent) or "the trunk servers"
+            return (
+                f"{silent}, which may know that this site has declined job {job.name}. Check "
+                "this site's firewall, or have the operator start or retire those servers"
+            )
+        if not job.is_over:
             consent.require_within_total(self._copy, job, policy_of(self._copy))
         return await super()._prepare(duty)
 
@@ -251,7 +255,7 @@ class _Server(Party):
     async def _settle_removals(self) -> None:
         """Calls a removal final once no server can begin a job that would take it back."""
         for job in (each for each in self._copy.queue.jobs if self._name not in each.settled_by):
-            if job.removal and job.is_removed and not job.is_deleted:
+            if job.removal and job.is_removed_in_time and not job.is_to_be_deleted:
                 if unaware := ", ".join(self._contacts.unaware_of(job.removal)):
                     words = f"keeps job {job.name} until {unaware} has heard that it is removed"
                     self._tell(f"removal of {job.run}", words)
@@ -354,7 +358,8 @@ class _Server(Party):
 
     def _arguments(self, duty: Duty) -> list[object]:
         job = self._job(duty)
-        ends = "--closed-at", duty.closed_at, "--reached", job.reached.position
+        claimed = (each.final_position for each in job.unchecked_ends)  # which all must deny
+        ends = "--closed-at", duty.closed_at, "--reached", max([job.reached.position, *claimed])
         closing = ends if duty.is_closed else ()
         without = [f"--without={server}" for server in duty.without]
         among = [f"--among={server}={self._copy.enrolled[server]}" for server in duty.servers]

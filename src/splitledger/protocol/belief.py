@@ -3,7 +3,7 @@
 Nobody can tell what a thief has signed from what the key's owner signed before. So a revoked
 certificate's notices are neither dropped nor trusted. They are *doubted*: `queue.py` reads them in
 a way that can do no lasting harm, and the servers say again what they find in the jobs' logs. What
-cannot be taken back needs the authority's own warrant, and is never doubted.
+cannot be taken back needs the authority's own warrant, and that order is never doubted.
 
 A node keeps each certificate's notices apart, so a thief's replace nobody else's, and the set does
 not depend on when the node has heard of a revocation.
@@ -53,7 +53,8 @@ def belief_in(notices: Iterable[Signed], core: Revocations, edge: Revocations) -
         revoked = core if role_of(author) == "trunk" else edge
         statement = capped(signed, revoked.get(serial, len(revoked)))
         key = key_of(statement, author)
-        if serial in revoked and not isinstance(statement, Warranted):
+        is_ordered = isinstance(statement, Warranted) and role_of(author) != "trunk"
+        if serial in revoked and not is_ordered:
             belief.doubted.append((key, statement))
         elif (other := belief.sure.get(key)) is None or rank_of(other) < rank_of(statement):
             belief.sure[key] = statement

@@ -72,7 +72,9 @@ class Queued:
     removal: Removed | None = None
     is_removed: bool = False  # unless that removal has come too late
     settled_by: set[str] = field(default_factory=set)  # the servers that call the removal final
-    is_deleted: bool = False  # some node may have deleted it, so nothing takes the removal back
+    is_removed_in_time: bool = False  # as this copy shows, whatever any server calls final
+    is_to_be_deleted: bool = False  # that is so, and enough keys in force call the removal final
+    is_deleted: bool = False  # some node may have deleted it, so it stays removed
     lacks_its_start: bool = False
     grown_to: int = 0  # servers, if some have been added
     sites: dict[str, SiteReport] = field(default_factory=dict)
@@ -83,6 +85,7 @@ class Queued:
     last_ended: Ended | None = None
     # And these come of doubted notices.
     may_have_grown: bool = False
+    once_settled_by: set[str] = field(default_factory=set)
     doubted_answers: list[tuple[str, Answer]] = field(default_factory=list)  # with their sites
     doubted_ends: list[Ended] = field(default_factory=list)  # that say that it is finished
     last_denied: Denied | None = None
@@ -120,6 +123,12 @@ class Queued:
     def closed_at(self) -> int:
         """The position up to which a server waits for the log of the closed job."""
         return self.ended.final_position if self.ended and not self.doubted_ends else 0
+
+    @property
+    def has_outlived_its_removal(self) -> bool:
+        """A key in force says that a later attempt has finished, so nobody has deleted it."""
+        ended, removal = self.ended, self.removal
+        return bool(self.closed_at and ended and removal and ended.attempt > removal.attempt)
 
     @property
     def unchecked_ends(self) -> list[Ended]:
@@ -238,6 +247,8 @@ class Queued:
                     self.is_cancelled = self.is_withdrawn = True  # which stops no log for good
                 case Grown():
                     self.may_have_grown = True
+                case Removed():
+                    self.once_settled_by.add(about)
                 case Reached() if not self.last_reached:  # no member may begin its ledger afresh
                     self.last_reached = replace(statement, generation=0, position=1, saved=0)
         left_out = {about for about, statement in doubted if isinstance(statement, LeftOut)}
@@ -304,23 +315,35 @@ class Queue:
 
         The removal wins unless that other job has begun. A server that has the removal begins
         neither. So once every server has it, the removal is made final, and only then carried out.
-        Two servers must say so, or a stolen key could carry out a removal that has come too late.
+        Two servers must say so. As both keys may be stolen, no node deletes on a revoked key's
+        word, or if it can see that the removal has come too late.
         """
+        enough = 2 if len(servers) > 1 else 1
+        in_time = self._removed(deleted=set())
         for job in self.jobs:
-            job.is_deleted = len(job.settled_by) >= (2 if len(servers) > 1 else 1)
-            begun = job.last_begun.attempt if job.last_begun else 0
-            is_in_time = job.removal is not None and job.removal.attempt >= begun
-            job.is_removed = is_in_time or job.is_deleted
-        while needed := [
-            job
-            for job in self.jobs
-            if job.is_removed and not job.is_deleted
-            if any(heir.has_begun for heir in self.heirs_of(job))
-        ]:
-            needed[0].is_removed = False
+            is_settled = len(job.settled_by) >= enough
+            was_settled = len(job.settled_by | job.once_settled_by) >= enough
+            job.is_removed_in_time = job.run in in_time
+            job.is_to_be_deleted = is_settled and job.is_removed_in_time
+            job.is_deleted = is_settled or (was_settled and not job.has_outlived_its_removal)
+        for run in self._removed(deleted={job.run for job in self.jobs if job.is_deleted}):
+            self.by_run[run].is_removed = True
         for removed in (job for job in self.jobs if job.is_removed):
             for heir in self.heirs_of(removed):
                 heir.lacks_its_start = True
+
+    def _removed(self, deleted: set[str]) -> set[str]:
+        """The runs that are `deleted`, and those whose removal no beginning has taken back."""
+        removed, starts = {*deleted}, {}
+        for job in self.jobs:
+            began = job.last_begun
+            if job.removal and job.removal.attempt >= (began.attempt if began else 0):
+                removed.add(job.run)
+            if began and job.plan and job.plan.start:
+                starts[job.run] = job.plan.start.run
+        while needed := ({starts[run] for run in starts.keys() - removed} & removed) - deleted:
+            removed -= needed
+        return removed
 
     @property
     def running(self) -> Queued | None:

@@ -121,18 +121,22 @@ class LogReader:
             is_short = self._state.position < reached
             return [peer for peer in unheard if is_short or not self._peers.is_absent(peer)]
 
+        def has_ended() -> bool:
+            """Scores may follow the final snapshot, and without `end` only `reached` shows it."""
+            return self._state.finished and (end > 0 or self._state.position >= reached)
+
         self._halt("the job is closed")
         self._closed_at = end
         await self._copy_from_peers(end, "a trunk server that has this finished job's log")
         # The log went on until the job was closed. Unless it had finished, it may have more steps.
-        self.has_closed_log = self._state.finished
+        self.has_closed_log = has_ended()
         unheard = self._peers.others() if asks_peers else []
         with self._waits.on(lambda: f"{', '.join(awaited())}, which may have more of the log"):
             while True:
                 are_heard = await every(map(has_no_more, asked := awaited()))
                 heard = [*itertools.compress(asked, are_heard)]
                 unheard = [peer for peer in unheard if peer not in heard]
-                if self._state.finished or not awaited():
+                if has_ended() or not awaited():
                     break
                 self.has_closed_log = self._state.position >= max(1, reached)
                 await asyncio.sleep(ANSWER_S)

@@ -1,0 +1,158 @@
+"""Several stolen keys, or a liar, meet a kept job, a full disk, an old disk or a lost one."""
+
+import errno
+import io
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from splitledger import cli
+from splitledger.concurrency import Waits
+from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.config.policy import Policy
+from splitledger.installation import children, consent, duties, serving
+from splitledger.installation.copy import Copy
+from splitledger.installation.duties import Duty
+from splitledger.protocol.notices import Answer, Began, Offer, Removed
+from splitledger.storage.files import make_folder
+from splitledger.storage.ownership import own_records
+from tests.installation.test_duties import SERVERS, SITE, Lonelies, alliance, lonely, played
+from tests.installation.test_stolen_keys import compares, revoking
+
+__all__ = ["alliance", "lonely"]  # fixtures
+
+
+@pytest.mark.parametrize("has_heard_of_the_retry", [True, False])
+def test_two_stolen_keys_make_no_server_delete_a_job_that_is_kept(
+    lonely: Lonelies, alliance: RunFolder, tmp_path: Path, has_heard_of_the_retry: bool
+) -> None:
+    """The server has heard either that the removal came too late, or that a key is revoked."""
+
+    @played
+    async def _() -> None:
+        node, *others = nodes = [*map(lonely, SERVERS)]
+        async with own_records(node.state, f"a trunk server of run {node.first}", Waits()):
+            (model := make_folder(node.state / "snapshots") / "0.safetensors").touch()
+        for each in nodes:
+            await each.hears(OPERATOR, Removed(node.first, 0))
+        if has_heard_of_the_retry:
+            await node.hears(OPERATOR, Offer(node.first, 1, None))
+            await node.hears("trunk-3", Began(node.first, 1, 1))
+            for each in others:
+                await compares(node, each)
+        else:
+            node.copy.take_lists(revoking("trunk-1", alliance, tmp_path))
+        for stolen in "trunk-1", "trunk-2":
+            await node.hears(stolen, Removed(node.first, 0, is_final=True))
+        await node.as_server()._settle_removals()
+        await duties.Node(node.copy, node.contacts, "text")._see_to_duties()
+        assert model.exists() and "trunk-0" not in node.copy.queue.jobs[0].settled_by
+
+
+def test_a_server_calls_a_removal_final_again_once_a_key_that_did_so_is_revoked(
+    lonely: Lonelies, alliance: RunFolder, tmp_path: Path
+) -> None:
+    @played
+    async def _() -> None:
+        node, *others = nodes = [*map(lonely, SERVERS)]
+        for each in nodes:
+            await each.hears(OPERATOR, Removed(node.first, 0))
+        for each in others:
+            await compares(node, each)
+        for server in "trunk-1", "trunk-2":
+            await node.hears(server, Removed(node.first, 0, is_final=True))
+        node.copy.take_lists(revoking("trunk-1", alliance, tmp_path))
+        await node.as_server()._settle_removals()
+        assert node.copy.queue.jobs[0].settled_by == {"trunk-0", "trunk-2"}
+
+
+def test_a_server_that_was_too_full_to_store_an_offer_holds_up_no_removal_of_that_job(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    @played
+    async def _() -> None:
+        full, other = map(lonely, SERVERS[:2])
+        no_room = mock.Mock(side_effect=OSError(errno.ENOSPC, "No space left on device"))
+        kept, job = await other.hears_of_an_offer(), await other.hears_that_a_job_has_begun()
+        await other.hears(OPERATOR, Removed(job.run, job.attempt))
+        with monkeypatch.context() as meanwhile:
+            meanwhile.setattr(full.copy, "_write", no_room)
+            with pytest.raises(OSError, match="No space"):
+                await compares(full, other)
+            await compares(other, full)
+        removal = other.copy.queue.by_run[job.run].removal
+        assert "trunk-0" not in other.contacts.unaware_of(removal)
+        assert kept.run not in full.copy.queue.by_run
+        full.copy.read_again()
+        assert Copy(full.copy.node_file).queue.by_run[job.run].is_removed
+
+
+@pytest.mark.parametrize("has_begun", [True, False])
+def test_a_site_with_a_new_disk_counts_a_job_whose_approval_a_thief_has_replaced(
+    lonely: Lonelies, alliance: RunFolder, tmp_path: Path, has_begun: bool
+) -> None:
+    @played
+    async def _() -> None:
+        site, server = lonely(SITE), lonely("trunk-0")
+        job = await (server.hears_that_a_job_has_begun if has_begun else server.hears_of_an_offer)()
+        await server.hears(SITE, consent.answer(site.copy, job, "approved"))
+        await server.hears(SITE, Answer(job.run, "approved", b"\xff" * 16))
+        await compares(site, server)
+        assert (job.run in [each.run for each in consent.approved_jobs(site.copy)]) == has_begun
+        assert not site.copy.queue.by_run[job.run].is_approved_by(SITE)
+
+
+def test_a_site_scores_no_job_that_is_said_to_have_ended_before_it_has_heard_the_servers(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(serving, "policy_of", lambda _: Policy(share_scores=True))
+
+    @played
+    async def _() -> None:
+        node = lonely(SITE)
+        await node.hears_that_first_has_finished()
+        site = serving._Site(node.copy, node.contacts, "text", None)
+        refill = Duty(node.first, 0, is_closed=True)
+        node.contacts.waiting["trunk-0"] = ""
+        assert "trunk-1, trunk-2, trunk-3" in await site._prepare(refill)
+        node.contacts.waiting |= dict.fromkeys(SERVERS[:3], "")
+        assert not await site._prepare(refill)
+
+
+def test_a_server_is_told_how_long_a_revoked_key_has_said_that_the_log_is(
+    lonely: Lonelies, alliance: RunFolder, tmp_path: Path
+) -> None:
+    @played
+    async def _() -> None:
+        server = (node := lonely("trunk-1")).as_server()
+        await node.hears_that_first_has_finished()
+        node.copy.take_lists(revoking("trunk-0", alliance, tmp_path))
+        arguments = server._arguments(server._keeping(node.copy.queue.jobs[0]))
+        assert arguments[2:6] == ["--closed-at", 0, "--reached", 9]
+
+
+@pytest.mark.xfail(strict=True, reason="A withdrawal is on two machines, and one of them may lie.")
+def test_a_lying_server_hides_no_withdrawal_from_a_site_with_an_old_disk(
+    lonely: Lonelies, tmp_path: Path
+) -> None:
+    @played
+    async def _() -> None:
+        node, (down, liar, *others) = lonely(SITE), map(lonely, SERVERS)
+        job = node.copy.queue.running
+        await down.hears(SITE, consent.answer(node.copy, job, "declined"))
+        for server in liar, *others:  # the liar stored it too, and has dropped it
+            await compares(node, server)
+        site = serving._Site(node.copy, node.contacts, "text", None)
+        assert await site._prepare(Duty(job.run, job.attempt))
+
+
+def test_no_words_in_an_error_pass_for_a_further_line(capsys: pytest.CaptureFixture[str]) -> None:
+    with pytest.raises(SystemExit):
+        cli._fail(1, "trunk-0 says: no\nerror: This hospital has been retired\n  as listed")
+    first, *further = (said := capsys.readouterr().err).splitlines()
+    assert further == ["  error: This hospital has been retired", "  as listed"]
+    last: list[str] = []
+    with mock.patch.object(children.os, "write"), mock.patch.object(children.sys, "stderr"):
+        children._pass_on(io.BytesIO(said.encode()), last)
+    assert last == [first]
