@@ -33,5 +33,9 @@ are equally slow, their first three passes have only half of the memory, and if 
 two: in the simulator, six sites with uploads of 8 s saved 30 steps in their first 80 s, against about 36. `Report`,
 `Heartbeat` and `Health` have other fields.
 
+Equal links that vary much cost something where memory is short, as their sites are now and then taken for slow. In the
+simulator, six such sites saved 29% fewer steps on a lone server of one pass, 16% fewer on three such servers, 7% fewer on
+two servers of two passes, and no fewer on three of eight.
+
 **Tried and failed.** Calling a site slow by a fixed time, with no way back but a pass in the slow half, left gaps of 10 s,
 probably because a quick site that was late once then queued behind the thin links.

@@ -177,3 +177,22 @@ def test_twelve_sites_that_turn_slow_at_the_same_moment_do_not_add_up(monkeypatc
     with slowed(monkeypatch, job, 2, "turn", all_but_the_first(8, from_s=8)) as alliance:
         calm_s = longest_gap_s(alliance, QUICK, from_s=4, until_s=8)
         assert longest_gap_s(alliance, QUICK, from_s=8, until_s=25) < calm_s + 2
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the only server is kept for the site that lags least",
+)
+def test_a_site_that_is_slow_to_load_does_not_keep_the_only_server_idle(monkeypatch) -> None:
+    run = FakeWorkers.run
+
+    async def loading(workers: FakeWorkers, function, *args):
+        if workers._machine.name == QUICK and function.__name__ == "begin_pass":
+            await asyncio.sleep(5)
+        return await run(workers, function, *args)
+
+    monkeypatch.setattr(FakeWorkers, "run", loading)
+    job = Job(studies=(STUDIES,) * 3, trunk_servers=1, in_flight=1)
+    with slowed(monkeypatch, job, 1, "upload", all_but_the_first(2)) as alliance:
+        assert longest_gap_s(alliance, "hospital-1", from_s=30, until_s=90) < 15
