@@ -80,6 +80,7 @@ Other work shared the cores, at a load of 90 to 190. So in the last two runs we 
 | 2 on 8bd951e | Nothing was broken, in 40 rows and 1,205 saved steps. It took 1,339 s, and B3's allowance for so long a run hid one forgery. |
 | 3 on a commit between 050f894 and 5432d07 | Nothing was broken, in 40 rows and 1,205 saved steps. It took 782 s. |
 | 2 on cf5b50b, with the usual limit and 8 cores to itself | **C1 and L4 were broken,** because [a server's `serve` crashed](bugs/serve-crashed-as-it-took-the-lead.md). |
+| 2 on 97c49bd, with that fix and the usual limit | Nothing was broken, in 1,205 saved steps. It took 573 s. |
 
 ## 1fcde85, seed 303
 

@@ -85,7 +85,7 @@ class Hospital:
 class Server:
     # What the server's process asks of a log, which this one does not keep.
     archive = SimpleNamespace(
-        state=SimpleNamespace(retired=()), note_stored=lambda _: None, once_stored=0
+        state=SimpleNamespace(retired=(), position=0), note_stored=lambda _: None, once_stored=0
     )
 
     def __init__(self, *handed: object) -> None:
@@ -123,12 +123,12 @@ class Server:
     async def _pass(self, granted: Granted) -> None:
         run, channel = self._ports.passes.run, granted.channel
         await granted.send_grant()
-        await granted.receive(messages.Activations)
+        await channel.receive(messages.Activations)
         room = self._model.room(parties.CUT_BYTES)
         activations = await channel.receive_payload(parties.CUT_BYTES, into=room)
         trunk_pass = await run(self._model.forward, self._served, activations)
         await channel.send(messages.Features(), trunk_pass.features)
-        await granted.receive(messages.FeatureGradient)
+        await channel.receive(messages.FeatureGradient)
         pulled = await channel.receive_payload(len(trunk_pass.features))
         answer, gradient = await run(trunk_pass.backward, pulled)
         self._sums.append((1, gradient))

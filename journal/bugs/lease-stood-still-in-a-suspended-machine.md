@@ -13,3 +13,5 @@ neither clock shows by then cannot be known to the server, and is still not coun
 `test_a_server_notices_that_its_time_of_day_is_set_forward`.
 
 **Cost.** When a server's time of day is set forward by more than a lease, its open steps are refused and trained again.
+`test_steps_are_saved_while_clocks_are_a_day_out` had demanded that no jump costs a lease, which rules out any fix, since
+the server sees the same in both cases. It now allows the one open step at each jump forward, and nothing else.

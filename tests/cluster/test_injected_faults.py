@@ -107,7 +107,11 @@ def test_faulty_machines(tmp_path: Path, studies: int, for_s: float) -> None:
 
 
 def test_steps_are_saved_while_clocks_are_a_day_out(tmp_path: Path) -> None:
-    """On a fast machine, `test_faulty_machines` has no steps left when its clocks go back."""
+    """On a fast machine, `test_faulty_machines` has no steps left when its clocks go back.
+
+    A server cannot tell a jump forward from a pause that only its time of day shows, so each of the
+    two such jumps may cost the one step that is open. Nothing else may cost a lease.
+    """
     machines = Machines(tmp_path)
     job_file = write_job(
         tmp_path, "studies = [3200]\ntrunk_servers = 1\nin_flight = 1\nlease_s = 600"
@@ -121,16 +125,22 @@ def test_steps_are_saved_while_clocks_are_a_day_out(tmp_path: Path) -> None:
 
         wait_until(lambda: days().count(day) >= 3)
 
+    def expired() -> int:
+        return [step.get("reason") for step in run.steps()].count("lease-expired")
+
     async def train() -> None:
         async with launch(job_file, machines.folder.root, machines.command) as cluster:
             await cluster.until_saved(2)
             for day in (1, -1):
-                with machines.injecting(["hospital-0", "trunk-0"], clock_ahead_s=day * DAY_S):
+                with machines.injecting(["trunk-0", "hospital-0"], clock_ahead_s=day * DAY_S):
                     await asyncio.to_thread(until_saved_on, day)
+                    expired_by[day] = await asyncio.to_thread(expired)
             await cluster.finish()
 
+    expired_by: dict[int, int] = {}
     asyncio.run(train())
-    assert "lease-expired" not in {step.get("reason") for step in run.steps()}
+    assert expired_by[1] <= 1 and expired_by[-1] == expired_by[1]
+    assert expired() <= expired_by[-1] + 1
     run.assert_promises_kept()
 
 
