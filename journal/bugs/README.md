@@ -30,5 +30,3 @@ These come from reading the code. Each needs a reproduction, and then a fix or a
 
 | Where | What may happen |
 |---|---|
-| `trunk/log/salvage.py` | A server has two folders of damaged records, and memory for either but not for both. It may then start again every 10 s while its log stands still, as a closed job's does. |
-| `trunk/aggregation/versions.py` | A pass whose version was pushed out of memory keeps its grant while it waits for its turn. When dozens of hospitals rebuild from different versions at one server, steps there may find no room. |

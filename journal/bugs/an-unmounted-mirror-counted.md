@@ -18,3 +18,9 @@ A disk that had never been mounted still counted. Now a mirror on the state fold
 `/etc/fstab` or a mount unit gives it a mount point that the state folder does not share
 (`test_a_disk_that_was_never_mounted_is_no_mirror`). Without such an entry, nothing on the machine tells that folder from
 a mirror that is meant to be on the same disk, as those of `run` and of a trial are.
+
+That check looked only at a mirror on the state folder's device. It missed a bare folder on the system's disk beside a
+state folder with a disk of its own, and it refused a folder that was bound within one disk. It now asks whether the
+named point is mounted, or is the same folder as its source
+(`test_a_disk_that_was_never_mounted_is_no_mirror_beside_a_state_disk`, `test_a_bind_mount_is_a_mirror_while_it_is_bound`).
+These tests imitate the mounts.

@@ -14,7 +14,8 @@ next scrub reads those. It does so through a descriptor that stays open, as clos
 The scrub also took the entries since the last checkpoint from the server's memory, and never read the checkpoint. It now
 reads both from the records.
 
-**Test.** `tests/contracts/test_reading_the_disk.py`
+**Test.** `tests/contracts/test_reading_the_disk.py`. `tests/trunk/test_server_process.py` shows that a server starts the
+hourly reading.
 
 **Cost.** Every read of a sum, a checkpoint or a part goes to the disk. Gradients are still read from the cache. Decay
 under the log is found within two hours, and the daily check reads every closed job from the disk.

@@ -204,6 +204,43 @@ def test_a_disk_that_was_never_mounted_is_no_mirror(tmp_path: Path, table: str, 
             asyncio.run(files.names())
 
 
+def test_a_disk_that_was_never_mounted_is_no_mirror_beside_a_state_disk(tmp_path: Path) -> None:
+    (root := tmp_path / "mnt").mkdir()
+    (tmp_path / "fstab").write_text(f"/dev/sdb1 / ext4\n/dev/sdc1 {root} ext4\n")
+    on_another_device = Path("/proc/state")
+    disk, is_mount = MirrorDisk(on_another_device, tmp_path / "note"), os.path.ismount
+    with mock.patch("splitledger.storage.mirror._ETC", tmp_path):
+        with pytest.raises(OSError, match="is not mounted"):
+            disk.require_mounted(root)
+        with mock.patch("os.path.ismount", lambda path: path == root or is_mount(path)):
+            disk.require_mounted(root)
+
+
+@pytest.mark.parametrize(
+    ("table", "text"),
+    [
+        ("fstab", "{source} {point} none bind 0 0\n"),
+        ("systemd/system/share.mount", "[Mount]\nWhere={point}\nWhat={source}\nOptions=bind\n"),
+    ],
+)
+def test_a_bind_mount_is_a_mirror_while_it_is_bound(tmp_path: Path, table: str, text: str) -> None:
+    (point := tmp_path / "mnt").mkdir()
+    (source := tmp_path / "data/source").mkdir(parents=True)
+    (path := tmp_path / "etc" / table).parent.mkdir(parents=True)
+    path.write_text(text.format(source=source, point=point))
+    disk = MirrorDisk(tmp_path / "state", tmp_path / "note")
+    with mock.patch("splitledger.storage.mirror._ETC", tmp_path / "etc"):
+        with pytest.raises(OSError, match="is not mounted"):
+            disk.require_mounted(point)
+        source.rmdir()
+        source.symlink_to(point)  # one folder under two names, as only root could bind it
+        disk.require_mounted(point)
+        with (tmp_path / "etc/fstab").open("a") as fstab:
+            fstab.write(f"/dev/sdc1 {source.parent} ext4\n")
+        with pytest.raises(OSError, match=f"is not mounted at {source.parent}"):
+            disk.require_mounted(point)
+
+
 def test_a_link_into_the_state_folder_is_no_mirror(tmp_path: Path) -> None:
     (state := tmp_path / "state").mkdir()
     (link := tmp_path / "link").symlink_to(state)

@@ -35,7 +35,12 @@ from splitledger.storage.records import (
     set_aside,
 )
 from splitledger.trunk.log.archive import Archive, Logged
-from splitledger.trunk.log.salvage import salvaged_logs, take_back, take_back_if_due
+from splitledger.trunk.log.salvage import (
+    _MEMORY_PER_BYTE,
+    salvaged_logs,
+    take_back,
+    take_back_if_due,
+)
 from tests.trunk.lone import JOB, OPENING, chain_hash_of, encoded
 
 PAGE_BYTES = 4096
@@ -216,6 +221,25 @@ def test_a_folder_that_was_left_out_is_read_though_the_log_has_been_begun(tmp_pa
         assert take_back_if_due(archive, tmp_path, is_new=True) == [tmp_path / "damaged-0"]
     archive.extend(LOG[:4])
     assert take_back_if_due(archive, tmp_path, is_new=False) == []
+    assert archive.state.chain_hash == chain_hash_of(LOG)
+
+
+def test_two_folders_that_fit_only_one_at_a_time_are_both_read_and_then_left_alone(
+    tmp_path: Path,
+) -> None:
+    write(tmp_path / "damaged-0", stored(LOG[:4])), write(tmp_path / "damaged-1", stored(LOG))
+    archive = Archive(JOB, "run", mock.Mock(read=lambda *_: None))
+
+    def starts_again(is_new: bool) -> bool:
+        room = iter([True, False])
+
+        def fits(_: Path, memory_per_byte: int) -> bool:
+            return memory_per_byte < _MEMORY_PER_BYTE or next(room)
+
+        with mock.patch("splitledger.storage.records.fits_in_memory", fits):
+            return bool(take_back_if_due(archive, tmp_path, is_new))
+
+    assert not all(starts_again(is_new=not start) for start in range(9))
     assert archive.state.chain_hash == chain_hash_of(LOG)
 
 

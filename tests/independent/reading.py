@@ -184,9 +184,7 @@ class Reading:
                 if studies > 4 * self.studies[hospital]:
                     return
                 self.studies[hospital] = studies or self.studies[hospital]
-            self._mirrored[hospital] = 0 if has_mirror else None
-            if saved := self._counts[hospital]:
-                self._needs[hospital][0] = max(self._needs[hospital].get(0, 0), saved)
+            self._forget_waivers(hospital, has_mirror)
             for step in left_open:
                 self._decide(step, None)
             self.cursors[hospital] = (incarnation, 0)
@@ -270,10 +268,17 @@ class Reading:
             checkpoint = max((each for each in needs if each <= checkpoint), default=checkpoint)
         needs[checkpoint] = min(self._counts[hospital] + 1, self._steps_of(hospital))
 
+    def _forget_waivers(self, hospital: str, has_mirror: bool) -> None:
+        self._mirrored[hospital] = 0 if has_mirror else None
+        if saved := self._counts[hospital]:
+            self._needs[hospital][0] = max(self._needs[hospital].get(0, 0), saved)
+
     def _waive(self, hospital: str, steps: int, snapshots: int | None, incarnation: int, _) -> None:
         if incarnation != self.cursors[hospital][0]:
             return
-        if snapshots is not None:
+        if steps == snapshots == 0:
+            self._forget_waivers(hospital, has_mirror=True)
+        elif snapshots is not None:
             mirrored = self._mirrored.get(hospital) or 0
             self._mirrored[hospital] = max(mirrored, min(snapshots, len(self.snapshots)))
         needs = self._needs[hospital].items()

@@ -192,3 +192,15 @@ def test_a_finished_hospital_can_waive_although_it_never_heard_of_the_last_join(
         run_for(alliance, 5)
         order(alliance, Prune(0))
         assert replay.pruned
+
+
+def test_a_finished_hospital_that_moves_to_another_mirror_holds_pruning_back_again() -> None:
+    with training(BY_HAND) as (alliance, hospital):
+        order(alliance, Stop(), 3)
+        assert hospital.has_finished
+        alliance.oracle.swap(SITE, hospital.mirror, [{}, {}, {}])
+        for hospital.mirror.failing in 1, 0:
+            restart(hospital)
+            run_for(alliance, 3)
+            order(alliance, Prune(0))
+            assert bool(alliance.oracle.replay.pruned) != bool(hospital.mirror.failing)

@@ -13,8 +13,9 @@ from splitledger.concurrency import Waits, every, stop
 from splitledger.config.timing import REMAKE_S, RETRY_S
 from splitledger.errors import FatalError
 from splitledger.protocol import points
+from splitledger.protocol.budget import Budget
 from splitledger.protocol.entries import TRUNK, Mark, Part, Round, Saved
-from splitledger.protocol.messages import AddUp, Content, Version
+from splitledger.protocol.messages import AddUp, Content, Recompute, Version
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, round_facts
 from splitledger.protocol.steps import Blob, digest
@@ -22,6 +23,8 @@ from splitledger.trunk.aggregation.rounds import Rounds
 from splitledger.trunk.aggregation.snapshots import Snapshots
 from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.aggregation.versions import Served, Versions
+from splitledger.trunk.passes.admission import Admission
+from splitledger.trunk.passes.serving import Passes
 from tests.protocol.scripts import DIGEST, prepare, save, step
 from tests.simulation.model import Overflows, TrunkHashes
 from tests.trunk.lone import OPENING, T0, T1, T2, T3, T4, Lone, alone, encoded, started
@@ -388,6 +391,38 @@ async def test_old_versions_are_made_one_at_a_time_however_many_hospitals_ask(se
     assert await most_at_once(server, lambda: every(versions.served_at(1) for _ in range(40))) == 1
     asking = (versions.prepare(1, is_to_score_on=bool(n % 2)) for n in range(40))
     assert await most_at_once(server, lambda: every(asking)) == 1
+
+
+@alone
+async def test_passes_whose_versions_were_pushed_out_do_not_queue_with_their_memory(
+    server: Lone,
+) -> None:
+    """Steps would find no room until each of those versions had been made again."""
+    server.reads(*OPENING)
+    states, versions, fetch = [INITIAL], versions_of(server), server.replicas.fetch
+    for _ in range(12):
+        states.append(another_closes(server, states[-1]))
+    admission, can_fetch = Admission(Budget(12, 1.0, 1), 10.0), asyncio.Event()
+    model, shares = mock.Mock(held_bytes=lambda _: 1), mock.MagicMock()
+    parts = admission, versions, mock.Mock(), mock.Mock(), shares, mock.AsyncMock(), mock.Mock()
+    passes = Passes(T0, model, server.archive, mock.Mock(), *parts, None)
+    passes._pass_again = passes._infer = computed = mock.AsyncMock()
+    passes._require_caught_up = versions.prepare = mock.AsyncMock()  # and so none is at hand
+
+    async def slowly(blob: Blob) -> bytes | None:
+        await can_fetch.wait()
+        return await fetch(blob)
+
+    asking = (
+        passes.recompute(mock.Mock(peer=f"site-{n}", silent_s=float), Recompute(n, 1, n > 6))
+        for n in range(1, 13)
+    )
+    with mock.patch.object(server.replicas, "fetch", slowly):
+        all_of_them = await started(every(asking), 1)
+        assert admission.budget.held_bytes == 1
+        can_fetch.set()
+        await all_of_them
+    assert [call.args[1].version for call in computed.await_args_list] == list(range(1, 13))
 
 
 @alone

@@ -1,5 +1,8 @@
 """Snapshots are loaded here: only once complete, and only from parts that the log vouches for."""
 
+import shlex
+from pathlib import Path
+
 from splitledger.audit import disks
 from splitledger.audit.log import Log
 from splitledger.config.folder import RunFolder
@@ -33,9 +36,21 @@ def load_part(folder: RunFolder, log: Log, number: int, party: str) -> bytes:
         data = disks.read_file(part_path(folder.state(node), number))
         if data is not None and part_digest(folder, node, data) == snapshot.parts[party]:
             return data
-    raise FatalError(
-        f"{part_path(folder.state(holders[0]), number)} is missing, damaged or from another "
-        f"snapshot. Start {holders[0]} again, and it will recreate that file."
+    path = part_path(folder.state(holders[0]), number)
+    raise FatalError(describe_damaged(folder, holders[0], path))
+
+
+def describe_damaged(folder: RunFolder, node: str, path: Path) -> str:
+    words = (
+        f"{path} is missing, damaged or from another snapshot. Start {node} again, and it will "
+        "recreate that file."
+    )
+    if not folder.is_on_one_machine:
+        return words
+    command = f"splitledger {role_of(node)} {shlex.quote(str(folder.node_file(node)))}"
+    return (
+        f"{words} If the run has finished, `splitledger run` starts no node. Run `{command}` "
+        "instead, and press Ctrl-C if it is still running once the file has been written."
     )
 
 

@@ -1,7 +1,9 @@
 """Reads and writes NIfTI with nibabel, which is an optional extra."""
 
 import contextlib
+import gzip
 import math
+import os
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +15,6 @@ from splitledger.errors import BadInputError
 
 # NIfTI's x and y run the other way from DICOM's. Its axes are columns, rows and then slices.
 _MIRROR, _REVERSED = np.diag([-1.0, -1.0, 1.0, 1.0]), [2, 1, 0, 3]
-_MOST_PACKED = 1032  # bytes in one byte of gzip
 
 
 def is_nifti(path: Path) -> bool:
@@ -23,8 +24,9 @@ def is_nifti(path: Path) -> bool:
 def read(path: Path, may_turn: bool = True) -> Picture:
     """With the file's own values. A fourth axis is taken for channels."""
     image = _load(path)
+    pixel_bytes = image.get_data_dtype().itemsize
     # Or a damaged header would look like a shortage of memory, which is waited for.
-    if math.prod(image.shape) > path.stat().st_size * _MOST_PACKED:
+    if not _holds(path, image.dataobj.offset + math.prod(image.shape) * pixel_bytes):
         raise ValueError("its header claims more pixels than the file can hold")
     values = image.get_fdata(dtype=np.float32)
     if values.ndim > 4:
@@ -50,6 +52,17 @@ def write(path: Path, values: NDArray[Any], affine: NDArray[Any] | None, source:
             image = image.as_reoriented(nibabel.io_orientation(np.linalg.inv(original) @ placed))
         image = nibabel.Nifti1Image(np.asarray(image.dataobj), original)
     nibabel.save(image, path)
+
+
+def _holds(path: Path, size_bytes: int) -> bool:
+    if path.suffix.lower() != ".gz":
+        return size_bytes <= path.stat().st_size
+    with path.open("rb") as file:
+        file.seek(-4, os.SEEK_END)
+        if size_bytes == int.from_bytes(file.read(), "little"):  # as gzip has noted it
+            return True
+    with gzip.open(path) as unpacked:  # it notes only its last block, and at most 4 GiB
+        return unpacked.seek(size_bytes) == size_bytes
 
 
 def _load(path: Path) -> Any:

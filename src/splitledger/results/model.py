@@ -10,6 +10,7 @@ from pathlib import Path
 
 from splitledger.audit import disks
 from splitledger.audit.log import Log
+from splitledger.audit.snapshots import describe_damaged
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
@@ -100,7 +101,7 @@ async def open_model(
         if terms:
             terms.require(own_terms(job))
         chosen = choose(snapshots, number)
-        part = _own_part(config, secret, chosen)
+        part = _own_part(folder, config, secret, chosen)
         if network.trunk.momenta and config.name not in chosen.snapshot.statistics:
             raise BadInputError(
                 f"Snapshot {chosen.number} has no running statistics for {config.name}, which had "
@@ -112,7 +113,7 @@ async def open_model(
         )
 
 
-def _own_part(config: NodeConfig, secret: bytes, chosen: Chosen) -> bytes:
+def _own_part(folder: RunFolder, config: NodeConfig, secret: bytes, chosen: Chosen) -> bytes:
     name, path = config.name, part_path(Path(config.state), chosen.number)
     if name not in chosen.snapshot.parts:
         raise BadInputError(
@@ -120,8 +121,5 @@ def _own_part(config: NodeConfig, secret: bytes, chosen: Chosen) -> bytes:
         )
     part = disks.read_file(path) or b""
     if private_digest(secret, part) != chosen.snapshot.parts[name]:
-        raise FatalError(
-            f"{path} is missing, damaged or from another snapshot. Start {name} again, and it will "
-            "recreate that file."
-        )
+        raise FatalError(describe_damaged(folder, name, path))
     return part

@@ -26,9 +26,11 @@ T = TypeVar("T")
 
 _ONE_AT_A_TIME = threading.Lock()  # a write that nobody waits for any more may still hold its draft
 _ETC = Path("/etc")
-_POINT_IN = {  # the files that say where a disk is to be mounted
-    "fstab": re.compile(r"^[ \t]*[^#\s]\S*[ \t]+(/\S*)", re.MULTILINE),
-    "systemd/system/*.mount": re.compile(r"^Where *= *(/.*?) *$", re.MULTILINE),
+_MOUNTS_IN = {  # the files that say what is to be mounted, and where
+    "fstab": re.compile(r"^[ \t]*([^#\s]\S*)[ \t]+(/\S*)", re.MULTILINE),
+    "systemd/system/*.mount": re.compile(
+        r"\A(?=.*^What *= *([^\n]*?) *$)(?=.*^Where *= *(/[^\n]*?) *$)", re.MULTILINE | re.DOTALL
+    ),
 }
 
 
@@ -50,14 +52,12 @@ class MirrorDisk:
         if place.is_relative_to(self._state):
             raise OSError(f"{root} leads into the state folder, and would be lost with it")
         device = place.stat().st_dev
-        point = next(filter(os.path.ismount, [place, *place.parents]))
+        point = _point_of(place)
         state = next(filter(Path.exists, [self._state, *self._state.parents]))
         now = _Mount(str(root), str(point), device != state.stat().st_dev)
-        for meant in () if now.is_apart else _points_to_mount():
-            if place.is_relative_to(meant) and not state.resolve().is_relative_to(meant):
-                raise OSError(
-                    f"{root} is on the state folder's disk, as its own is not mounted at {meant}"
-                )
+        meant = {at: what for what, at in _to_mount() if not state.resolve().is_relative_to(at)}
+        if bare := _unmounted(place, meant):
+            raise OSError(f"the disk of {root} is not mounted at {bare}")
         line = read_line(self._note)
         before = msgspec.json.decode(line, type=_Mount) if line else _Mount("", "/", False)
         is_bare = point in Path(before.point).parents or before.is_apart > now.is_apart
@@ -70,12 +70,26 @@ class MirrorDisk:
             write_durably(self._note, with_checksum(msgspec.json.encode(now)), is_shared=True)
 
 
-def _points_to_mount() -> Iterator[str]:
-    for pattern, point in _POINT_IN.items():
+def _point_of(place: Path) -> Path:
+    return next(filter(os.path.ismount, [place, *place.parents]))
+
+
+def _unmounted(place: Path, meant: dict[Path, Path]) -> Path | None:
+    """A folder that is bound within one disk looks like no mount, but it is its own source."""
+    point = _point_of(place)
+    for at in (each for each in [place, *place.parents] if each in meant and point in each.parents):
+        source = meant.pop(at)
+        is_bound = source.is_absolute() and source.is_dir() and source.samefile(at)
+        return _unmounted(source, meant) if is_bound else at
+    return None
+
+
+def _to_mount() -> Iterator[tuple[Path, Path]]:
+    for pattern, mount in _MOUNTS_IN.items():
         for table in _ETC.glob(pattern):
             with contextlib.suppress(FileNotFoundError, PermissionError):
-                text = table.read_text(errors="replace")
-                yield from (each.replace("\\040", " ") for each in point.findall(text))
+                for what, at in mount.findall(table.read_text(errors="replace")):
+                    yield Path(what.replace("\\040", " ")), Path(at.replace("\\040", " "))
 
 
 class MirrorFolder:

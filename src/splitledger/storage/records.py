@@ -355,13 +355,14 @@ def salvage(
     tables: Sequence[str],
     memory_per_byte: int = 0,
     leave_out: Callable[[Path], None] = lambda _: None,
+    first: Sequence[Path] = (),
 ) -> Iterator[list[Row]]:
     """What is whole of these tables, in each folder of records that were set aside."""
 
     def whole_rows(old: RecordImage) -> list[Row]:
         return [row for table in tables for row in old.whole_rows(table)]
 
-    for aside in files_in(state, "damaged-*"):
+    for aside in dict.fromkeys([*first, *files_in(state, "damaged-*")]):
         with contextlib.suppress(DamagedError, NotADirectoryError):
             if fits_in_memory(aside, memory_per_byte):
                 yield _believed(aside, whole_rows, mends_header=True)

@@ -6,7 +6,8 @@ checkpoint and the rounds' sums. In any case they are served only once they matc
 log, so all servers serve the same bits.
 
 An old version takes many copies of the weights to make, so hospitals take turns at that. A pass is
-given its own copy only once it has been granted memory, which counts that copy.
+given its own copy only once it has been granted memory, which counts that copy. If its version
+has to be made again by then, the other passes wait for their turns without their memory.
 """
 
 import asyncio
@@ -80,6 +81,7 @@ class Versions:
         # A pass that holds memory does not queue behind those that have yet to ask for any.
         self._preparing, self._serving = asyncio.Lock(), asyncio.Lock()
         self._longest_turn_s = REMAKE_S
+        self._remakes, self._remade = 0, Signal()  # for passes that hold memory
 
     # The newest version.
 
@@ -173,9 +175,19 @@ class Versions:
 
     async def prepare(self, version: int, is_to_score_on: bool) -> None:
         """Does the slow part of `served_at` or `to_score_on`, and keeps nothing for the caller."""
-        is_at_hand = version == self.newest.version or (is_to_score_on and self._at_hand(version))
-        if not is_at_hand and (version not in self._states or version < self._state.pruned):
+        is_old = self._is_old(version, is_to_score_on)
+        if is_old and (version not in self._states or version < self._state.pruned):
             await self._in_turn(self._preparing, self._unless_pruned, version)
+
+    def would_queue(self, version: int, is_to_score_on: bool) -> bool:
+        """Whether a pass would have to wait until another's version has been made again."""
+        return bool(self._remakes) and self._is_old(version, is_to_score_on)
+
+    async def until_remade(self) -> None:
+        await self._remade.until(lambda: not self._remakes)
+
+    def _is_old(self, version: int, is_to_score_on: bool) -> bool:
+        return not (version == self.newest.version or (is_to_score_on and self._at_hand(version)))
 
     async def served_at(self, version: int) -> Served:
         if version == self.newest.version:
@@ -211,9 +223,15 @@ class Versions:
 
         with self._waits.on(lambda: awaited):
             while now_s() < until_s:
-                with contextlib.suppress(_AwayError):
-                    async with self._turn(lock):
-                        return await make(version, fetch)
+                is_a_remake = lock is self._serving and version not in self._states
+                self._remakes += is_a_remake
+                try:
+                    with contextlib.suppress(_AwayError):
+                        async with self._turn(lock):
+                            return await make(version, fetch)
+                finally:
+                    self._remakes -= is_a_remake
+                    self._remade.notify()
                 await asyncio.sleep(REPAIR_S)
         raise DeclinedError("not-ready")
 

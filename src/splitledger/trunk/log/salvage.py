@@ -5,13 +5,15 @@ with the chain hash up to it, so whatever continues the chain is the log, in whi
 The state and the indexes follow from the entries, as when they are copied from another server.
 
 A folder for which there is too little memory is left out, and marked. It is tried again at every
-start, even if the server has a part of the log by then, and whenever the log stands still.
+start, even if the server has a part of the log by then, and whenever the log stands still. There
+may be memory for only one folder at a time, so those that were read are then marked too, with how
+far the log had come. Until it has come further, they go last, and no start is made for them.
 """
 
 import asyncio
 import collections
 import logging
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import NoReturn
 
@@ -33,13 +35,22 @@ _LEFT_OUT = "left-out"
 
 
 def take_back_if_due(archive: Archive, state: Path, is_new: bool) -> list[Path]:
-    """Returns the folders that it has left out."""
+    """Returns the folders that it has left out, and that may still continue the log."""
+    folders = list(filter(Path.is_dir, files_in(state, "damaged-*")))
     left_out: list[Path] = []
-    if is_new or any((aside / _LEFT_OUT).exists() for aside in files_in(state, "damaged-*")):
-        take_back(archive, salvaged_logs(state, left_out.append))
-    for aside in left_out:
-        write_durably(aside / _LEFT_OUT, b"")
-    return left_out
+
+    def is_due(aside: Path) -> bool:
+        mark = aside / _LEFT_OUT
+        return not mark.exists() or mark.read_bytes() != archive.state.chain_hash
+
+    if is_new or any((aside / _LEFT_OUT).exists() for aside in folders):
+        take_back(archive, salvaged_logs(state, left_out.append, list(filter(is_due, folders))))
+    for aside in folders if left_out else ():
+        if aside not in left_out:
+            write_durably(aside / _LEFT_OUT, archive.state.chain_hash)
+        elif is_due(aside):
+            write_durably(aside / _LEFT_OUT, b"")
+    return list(filter(is_due, left_out))
 
 
 async def start_again_for(left_out: list[Path], archive: Archive) -> NoReturn:
@@ -53,10 +64,10 @@ async def start_again_for(left_out: list[Path], archive: Archive) -> NoReturn:
 
 
 def salvaged_logs(
-    state: Path, leave_out: Callable[[Path], None] = lambda _: None
+    state: Path, leave_out: Callable[[Path], None] = lambda _: None, first: Sequence[Path] = ()
 ) -> Iterator[list[Row]]:
     """Not those that would get the server killed at every start: it can copy the log instead."""
-    return salvage(state, ("checkpoint", "log"), _MEMORY_PER_BYTE, leave_out)
+    return salvage(state, ("checkpoint", "log"), _MEMORY_PER_BYTE, leave_out, first)
 
 
 def take_back(archive: Archive, set_aside: Iterable[list[Row]]) -> None:

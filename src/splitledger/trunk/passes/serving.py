@@ -208,8 +208,11 @@ class Passes:
                 await self._versions.prepare(request.version, not request.backward)
             statistics = await self._statistics.own(channel.peer, request.statistics)
             held_bytes = self._model.held_bytes(request.studies)
-            async with self._admission.admit(channel, held_bytes) as granted:
-                await self._recompute(granted, request, statistics)
+            while True:
+                async with self._admission.admit(channel, held_bytes) as granted:
+                    if not self._versions.would_queue(request.version, not request.backward):
+                        return await self._recompute(granted, request, statistics)
+                await self._versions.until_remade()
         except DeclinedError:
             self._require_unretired(channel.peer)  # which may be why its history was pruned
             raise
