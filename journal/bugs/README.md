@@ -30,3 +30,4 @@ These come from reading the code. Each needs a reproduction, and then a fix or a
 
 | Where | What may happen |
 |---|---|
+| `Waive` | A finished hospital keeps its incarnation when it moves to another mirror. A `Waive` that is delayed across that restart may then speak for the new mirror, or hold pruning back until the hospital is started again. |

@@ -23,4 +23,5 @@ That check looked only at a mirror on the state folder's device. It missed a bar
 state folder with a disk of its own, and it refused a folder that was bound within one disk. It now asks whether the
 named point is mounted, or is the same folder as its source
 (`test_a_disk_that_was_never_mounted_is_no_mirror_beside_a_state_disk`, `test_a_bind_mount_is_a_mirror_while_it_is_bound`).
-These tests imitate the mounts.
+It also follows a link in the name of that point
+(`test_a_point_that_is_named_through_a_link_must_be_mounted_too`). These tests imitate the mounts.

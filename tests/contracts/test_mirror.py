@@ -241,6 +241,18 @@ def test_a_bind_mount_is_a_mirror_while_it_is_bound(tmp_path: Path, table: str, 
             disk.require_mounted(point)
 
 
+def test_a_point_that_is_named_through_a_link_must_be_mounted_too(tmp_path: Path) -> None:
+    (tmp_path / "var/share").mkdir(parents=True)
+    (tmp_path / "mnt").symlink_to(tmp_path / "var")
+    (tmp_path / "fstab").write_text(f"nas:/export {tmp_path}/mnt/share nfs\n")
+    disk = MirrorDisk(tmp_path / "state", tmp_path / "note")
+    with (
+        mock.patch("splitledger.storage.mirror._ETC", tmp_path),
+        pytest.raises(OSError, match="is not mounted"),
+    ):
+        disk.require_mounted(tmp_path / "mnt/share")
+
+
 def test_a_link_into_the_state_folder_is_no_mirror(tmp_path: Path) -> None:
     (state := tmp_path / "state").mkdir()
     (link := tmp_path / "link").symlink_to(state)

@@ -55,7 +55,9 @@ class MirrorDisk:
         point = _point_of(place)
         state = next(filter(Path.exists, [self._state, *self._state.parents]))
         now = _Mount(str(root), str(point), device != state.stat().st_dev)
-        meant = {at: what for what, at in _to_mount() if not state.resolve().is_relative_to(at)}
+        # No other point is looked at, as its share may hang.
+        named = {at.resolve() if root.is_relative_to(at) else at: what for what, at in _to_mount()}
+        meant = {at: what for at, what in named.items() if not state.resolve().is_relative_to(at)}
         if bare := _unmounted(place, meant):
             raise OSError(f"the disk of {root} is not mounted at {bare}")
         line = read_line(self._note)
