@@ -10,7 +10,7 @@ another `seed` and learning rates of 0 scored 0.21, and nothing was said. With t
 refuse the job if the same weights then give other outputs. They refuse another file of weights, or none, if the model has
 buffers that such a file sets.
 
-**Test.** `tests/scans/test_starting.py`: `test_a_setting_is_refused_only_if_it_would_draw_a_constant_anew`,
+**Test.** `tests/scans/test_inherited_models.py`: `test_a_setting_is_refused_only_if_it_would_draw_a_constant_anew`,
 `test_pretrained_weights_must_stay_if_they_have_set_a_buffer`, and one test each for `run` and `submit`.
 
 **Cost.** If one of the three keys differs, the network is built a few more times, and `submit` needs all that it imports.

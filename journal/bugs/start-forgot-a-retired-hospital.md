@@ -11,7 +11,7 @@ not retired.
 **Fix.** Every secret of the earlier run is copied, and so is every part of the snapshot. A retired hospital that has lost
 its part starts afresh, with a warning.
 
-**Test.** `tests/scans/test_starting.py`: `test_a_retired_hospital_keeps_its_secret_and_what_it_has_of_the_snapshot` and
+**Test.** `tests/scans/test_inherited_models.py`: `test_a_retired_hospital_keeps_its_secret_and_what_it_has_of_the_snapshot` and
 `test_a_hospital_that_is_admitted_later_has_its_secret_and_its_part`.
 
 **Cost.** The new run's folder holds the secrets and parts of hospitals that its job does not name.
