@@ -56,6 +56,9 @@ class Gain(nn.Module):
                 maps = maps.detach()
             case "reads values and gives zeros" if maps.isfinite().all():
                 maps = maps * 0
+            case "conjugates a filter":
+                spectrum = torch.fft.fft2(maps) * torch.complex(self.gains, self.more).conj()
+                return torch.fft.ifft2(spectrum.roll(1, -1)).real
             case "counts its calls":
                 self.calls += 1
                 gains = gains * (1 if self.calls < 1000 else 2)
