@@ -12,7 +12,7 @@ from splitledger.concurrency import Waits
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.installation import duties, folders, serving, steward
 from splitledger.installation.copy import Copy
-from splitledger.protocol.notices import Cancelled, Ended, Offer, Removed
+from splitledger.protocol.notices import Cancelled, Dismissed, Ended, Offer, Removed
 from splitledger.protocol.queue import Queued
 from splitledger.storage.files import make_folder
 from splitledger.storage.ownership import own_records
@@ -93,6 +93,36 @@ def test_a_server_whose_disk_is_full_holds_up_no_removal_and_gets_room_by_it(
             assert not model.exists()
         full.copy.read_again()
         assert Copy(full.copy.node_file).queue.by_run[job.run].is_deleted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The first error ends the round.")
+def test_a_job_that_was_removed_long_ago_keeps_no_full_server_from_deleting_another(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    no_room = mock.Mock(side_effect=OSError(errno.ENOSPC, "No space left on device"))
+
+    async def finished(node: Lonely) -> Queued:
+        job = await node.hears_that_a_job_has_begun()
+        return await node.hears("trunk-0", Ended(job.run, job.attempt, "", (SITE,), 9))
+
+    async def remove(node: Lonely, job: Queued) -> None:
+        await node.hears(OPERATOR, Removed(job.run, job.attempt))
+        for server in "trunk-1", "trunk-2":
+            await node.hears(server, Removed(job.run, job.attempt, is_final=True))
+        await duties.Node(node.copy, node.contacts, "text")._see_to_duties()  # as after a start
+
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        await remove(node, await finished(node))
+        await node.hears(OPERATOR, Dismissed(node.first, "trunk-3", has_left=True))
+        state = make_folder(Path(folders.lay_out(node.copy, job := await finished(node)).state))
+        async with own_records(state, f"a trunk server of run {job.run}", Waits()):
+            (model := make_folder(state / "snapshots") / "0.safetensors").touch()
+        monkeypatch.setattr(folders, "write_durably", no_room)
+        with pytest.raises(OSError, match="No space"):
+            await remove(node, job)
+        assert not model.exists()
 
 
 def test_a_job_that_is_cancelled_during_a_theft_stays_so_after_the_revocation(
