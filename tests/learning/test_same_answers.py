@@ -226,6 +226,26 @@ def test_a_filter_that_is_conjugated_trains_as_in_plain_pytorch() -> None:
     np.testing.assert_allclose(trained.predicted(), trained.in_plain_pytorch(), atol=2e-5)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the kept values are sent.")
+@pytest.mark.parametrize("cut", ["sparse", "sparse-bfloat16"])
+def test_a_sparse_cut_takes_no_zeros_for_a_missing_gradient(cut: CutFormat) -> None:
+    wire, maps = wire_of(cut, (2, 3, 3)), torch.arange(-9.0, 27).view(2, 2, 3, 3).relu()
+    bitmaps, maps = wire.bitmaps_in(wire.pack(maps)), maps.requires_grad_()
+    gradient = tensors.pull_back([(-maps.relu(), torch.zeros_like(maps))], {"": maps})[""]
+    received = wire.unpack_gradient(wire.pack_gradient(gradient, bitmaps), bitmaps)
+    assert not tensors.is_missing(received)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the kept values are sent.")
+def test_a_gradient_is_missing_also_if_a_sparse_cut_has_nothing_but_zeros() -> None:
+    job = job_of("detaches by the size", is_whole=False)
+    trained = Trained(replace(job, network=replace(job.network, cut="sparse")))
+    dead = tensors.encode(tensors.decode(trained.own) | {"bottom.0.bias": torch.full([4], -1e3)})
+    served = trained.trunk.served(trained.shared)
+    gradient, _ = train_step(trained.site, dead, 0, trained.trunk, served)
+    assert tensors.is_missing(tensors.decode(gradient)["bottom.0.weight"])
+
+
 def test_a_gradient_whose_zeros_all_have_a_minus_sign_is_not_taken_for_a_missing_one() -> None:
     used, unused = torch.ones(3, requires_grad=True), torch.ones(3, requires_grad=True)
     found = tensors.pull_back([(-used, torch.zeros(3))], {"used": used, "unused": unused})
