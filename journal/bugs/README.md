@@ -23,11 +23,3 @@ We timed the later fixes, which changed the scheduling of slow hospitals, in the
 |---|---|---|
 | 6426a31 | 89.6, 99.5 and 104.4 | 274, 266 and 256 ms |
 | 57d2164 | 96.2, 100.9 and 103.6 | 270, 261 and 261 ms |
-
-## Suspected, and not yet reproduced
-
-These come from reading the code. Each needs a reproduction, and then a fix or an argument.
-
-| Where | What may happen |
-|---|---|
-| `Waive` | A finished hospital keeps its incarnation when it moves to another mirror. A `Waive` that is delayed across that restart may then speak for the new mirror, or hold pruning back until the hospital is started again. |
