@@ -1,5 +1,6 @@
 """Several stolen keys, or a liar, meet a kept job, a full disk, an old disk or a lost one."""
 
+import contextlib
 import errno
 import io
 from pathlib import Path
@@ -11,7 +12,8 @@ from splitledger import cli
 from splitledger.concurrency import Waits
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.policy import Policy
-from splitledger.installation import children, consent, duties, serving
+from splitledger.errors import BadInputError, FatalError
+from splitledger.installation import children, commands, consent, duties, serving
 from splitledger.installation.copy import Copy
 from splitledger.installation.duties import Duty
 from splitledger.protocol.notices import Answer, Began, Offer, Removed
@@ -145,6 +147,25 @@ def test_a_lying_server_hides_no_withdrawal_from_a_site_with_an_old_disk(
             await compares(node, server)
         site = serving._Site(node.copy, node.contacts, "text", None)
         assert await site._prepare(Duty(job.run, job.attempt))
+
+
+_REFUSED = pytest.mark.xfail(strict=True, raises=BadInputError, reason="One server's word ends it.")
+
+
+@pytest.mark.parametrize("has_ended", [False, pytest.param(True, marks=_REFUSED)])
+def test_a_site_with_an_old_disk_can_decline_again_whatever_a_liar_says(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, has_ended: bool
+) -> None:
+    @played
+    async def _() -> None:
+        node = lonely(SITE)
+        monkeypatch.setattr(commands, "_in_touch", lambda _: contextlib.nullcontext(node.contacts))
+        if has_ended:
+            await node.hears_that_first_has_finished()
+        with pytest.raises(FatalError, match="recorded here"):  # no server takes it
+            await commands.decline(node.copy, "first")
+        site = serving._Site(copy := Copy(node.copy.node_file), node.contacts, "text", None)
+        assert not site._takes_part_in(copy.queue.jobs[0])
 
 
 def test_no_words_in_an_error_pass_for_a_further_line(capsys: pytest.CaptureFixture[str]) -> None:
