@@ -1,4 +1,4 @@
-# Open: a model with a conjugated filter was refused
+# A model with a conjugated filter was refused
 
 **How it showed.** A layer multiplied its maps' Fourier transform by `torch.complex(real, imaginary).conj()`. Its first
 backward pass failed with an error about a "negative bit". It had trained before gradients said whether they are missing.
@@ -6,8 +6,8 @@ backward pass failed with an error about a "negative bit". It had trained before
 **Cause.** PyTorch gives the gradient of `imaginary` as a view that is only marked as negated.
 [The look for a missing gradient](weight-left-out-for-some-batch-sizes.md) handed that view to NumPy.
 
-**Fix.** None yet.
+**Fix.** The look negates such a view first.
 
-**Test.** `tests/learning/test_same_answers.py`, `test_a_filter_that_is_conjugated_trains_as_in_plain_pytorch`, which is expected to fail.
+**Test.** `tests/learning/test_same_answers.py`, `test_a_filter_that_is_conjugated_trains_as_in_plain_pytorch`.
 
 **Cost.** None.

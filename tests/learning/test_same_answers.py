@@ -29,7 +29,7 @@ from splitledger.learning.optimisers import Rule, update
 from splitledger.learning.studies import Batch, Studies
 from splitledger.learning.trunk import Trunk
 from splitledger.learning.wire import wire_of
-from splitledger.protocol.models import ModelError, RoundFacts
+from splitledger.protocol.models import RoundFacts
 from splitledger.results import predict
 from splitledger.results.export import as_program, as_weights, export_warning
 from tests.learning import awkward
@@ -220,7 +220,6 @@ def test_a_cut_tells_a_missing_gradient_from_one_of_zero(cut: CutFormat, is_miss
     assert tensors.is_missing(received) == is_missing and not received.any()
 
 
-@pytest.mark.xfail(strict=True, raises=ModelError, reason="NumPy takes no lazily negated view.")
 def test_a_filter_that_is_conjugated_trains_as_in_plain_pytorch() -> None:
     trained = Trained(job_of("conjugates a filter", is_whole=False))
     np.testing.assert_allclose(trained.predicted(), trained.in_plain_pytorch(), atol=2e-5)

@@ -77,7 +77,7 @@ def pull_back(outputs: list[tuple[Tensor, Tensor]], inputs: Tensors) -> Tensors:
 
 def is_missing(gradient: Tensor) -> bool:
     """Whether it stands for no gradient at all, which is not the same as one of zero."""
-    values = gradient.detach()
+    values = gradient.detach().resolve_neg()  # as one that has come through `conj` may need
     return marks_missing((values.float() if values.dtype == torch.bfloat16 else values).numpy())
 
 
