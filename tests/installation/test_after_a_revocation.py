@@ -95,7 +95,6 @@ def test_a_server_whose_disk_is_full_holds_up_no_removal_and_gets_room_by_it(
         assert Copy(full.copy.node_file).queue.by_run[job.run].is_deleted
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The first error ends the round.")
 def test_a_job_that_was_removed_long_ago_keeps_no_full_server_from_deleting_another(
     lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -152,11 +152,21 @@ class Node:
         for duty in duties:
             if duty not in self._children:
                 self._children[duty] = asyncio.create_task(self._do(duty))
-        for job in jobs:  # whose child, if it had one, is gone by now
+        await self._delete_removed(jobs)  # whose children, if they had any, are gone by now
+
+    async def _delete_removed(self, jobs: list[Queued]) -> None:
+        """One job may need the room that another's deletion makes, to have its files laid out."""
+        errors = []
+        for job in jobs:
             if job.is_to_be_deleted and self._role != "hospital" and job.run not in self._emptied:
-                await asyncio.to_thread(keeping.delete, self._state_of(job), job.run)
-                await asyncio.to_thread(backups.delete_at_server, self._copy, job)
-                self._emptied.add(job.run)
+                try:
+                    await asyncio.to_thread(keeping.delete, self._state_of(job), job.run)
+                    await asyncio.to_thread(backups.delete_at_server, self._copy, job)
+                    self._emptied.add(job.run)
+                except OSError as error:
+                    errors.append(error)
+        if errors:
+            raise errors[0]
 
     def _job(self, duty: Duty) -> Queued:
         return self._copy.queue.by_run[duty.run]
