@@ -225,7 +225,6 @@ def test_a_filter_that_is_conjugated_trains_as_in_plain_pytorch() -> None:
     np.testing.assert_allclose(trained.predicted(), trained.in_plain_pytorch(), atol=2e-5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the kept values are sent.")
 @pytest.mark.parametrize("cut", ["sparse", "sparse-bfloat16"])
 def test_a_sparse_cut_takes_no_zeros_for_a_missing_gradient(cut: CutFormat) -> None:
     wire, maps = wire_of(cut, (2, 3, 3)), torch.arange(-9.0, 27).view(2, 2, 3, 3).relu()
@@ -235,7 +234,6 @@ def test_a_sparse_cut_takes_no_zeros_for_a_missing_gradient(cut: CutFormat) -> N
     assert not tensors.is_missing(received)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the kept values are sent.")
 def test_a_gradient_is_missing_also_if_a_sparse_cut_has_nothing_but_zeros() -> None:
     job = job_of("detaches by the size", is_whole=False)
     trained = Trained(replace(job, network=replace(job.network, cut="sparse")))

@@ -201,6 +201,9 @@ class _Pass:
         # The check has seen one pass. A `forward` that takes another way here still loses nothing.
         with_zeros = bool(network.cut.bitmap_bits and last_arithmetic(self._bottom.output))
         self.activations = network.wire.pack(self._bottom.output, with_zeros)
+        if network.cut.bitmap_bits and not np.any(network.wire.bitmaps_in(self.activations)):
+            # No value would come back, to say whether the gradient is missing.
+            self.activations = network.wire.pack(self._bottom.output, with_zeros=True)
         self.loss = math.nan
 
     def turn(self, features: Buffer) -> bytes:

@@ -143,12 +143,18 @@ class _Sparse(Wire):
         return [np.array(study[: self._bitmap_bytes]) for study in studies]
 
     def pack_gradient(self, tensor: Tensor, bitmaps: Bitmaps) -> memoryview:
-        return self._thinned(tensor, bitmaps, is_sent=False)
+        packed = self._thinned(tensor, bitmaps, is_sent=False)
+        if self._says_missing(packed) and not is_missing(tensor):
+            np.frombuffer(packed, np.uint8).fill(0)
+        return packed
 
     def unpack_gradient(self, buffer: Buffer, bitmaps: Bitmaps) -> Tensor:
-        gradient, size_bytes = self._filled(buffer, bitmaps, bitmap_bytes=0), self._kind.itemsize
-        is_none = size_bytes > 1 and marks_missing(np.frombuffer(buffer, f"f{size_bytes}"))
-        return gradient.fill_(MISSING) if is_none else gradient
+        gradient = self._filled(buffer, bitmaps, bitmap_bytes=0)
+        return gradient.fill_(MISSING) if self._says_missing(buffer) else gradient
+
+    def _says_missing(self, gradient: Buffer) -> bool:
+        size_bytes = self._kind.itemsize
+        return size_bytes > 1 and marks_missing(np.frombuffer(gradient, f"f{size_bytes}"))
 
     def _thinned(self, tensor: Tensor, bitmaps: Bitmaps, is_sent: bool) -> memoryview:
         """`is_sent` says whether the bitmaps are."""
