@@ -17,7 +17,6 @@ Each of these came from reading the code. Those that turned out to be real have 
 | Spoiling the header of SQLite's index at each start may disturb a reader, or lose a commit. | We killed a writer 27 times in a minute, while two other processes read and checked its records 8,000 times and held snapshots open. No reader had an error, and no acknowledged commit was missing. |
 | The ledger's ports may accept less than the pages say of TLS. | We dialled both ports of a real member. They refuse TLS 1.1, a hospital's certificate and no certificate. With a server's certificate they take TLS 1.2 and 1.3, as the pages say. |
 | A damaged revocation list from a server may end a node. | We set each byte of a list to each value, and none raised an error. |
-| Listing the calls at every size of batch refuses MONAI's models. | We ran it on DenseNet, ResNet, SE-ResNet, EfficientNet, ViT, UNETR, SwinUNETR, SegResNet and three U-Nets of MONAI, each opened to three depths. None was refused. DynUNet with deep supervision was refused at one depth, at which a recording refuses it too. |
 | The slower trunk and the faster bias may cost ordinary jobs their accuracy. | We trained a small network on PneumoniaMNIST in one process, with and without both, on three seeds: at one hospital, and at eight that finish together, small ones first, large ones first, or one late. The mean AUROC changed by between −0.004 and +0.005. The loss on the test X-rays, of which fewer show pneumonia than in training, rose by up to 0.035. |
 | Counting rounds in the budget may refuse the project's own jobs. | We ran the check on the job files in `examples/`, `deploy/`, the README and the pages, and on the large networks of the benchmarks. None was refused. |
 | Rebuilds from many versions at once may outgrow the budget. | 40 hospitals asked a real server for passes on over 30 versions of a trunk of 9 MiB, with Adam. The server grew by 763 MiB with a budget of 768 MiB, which allows 960 MiB. |
