@@ -17,8 +17,9 @@ import numpy
 from matplotlib.figure import Figure
 
 from splitledger.audit.disks import read_lines
-from splitledger.console.report.scores import Note, final_scores
+from splitledger.console.report.scores import final_scores
 from splitledger.console.report.timing import latencies_s
+from splitledger.hospital.metrics import Note
 from splitledger.protocol.ports import HistoryLine
 
 BIN_S = 10

@@ -23,3 +23,25 @@ We timed the later fixes, which changed the scheduling of slow hospitals, in the
 |---|---|---|
 | 6426a31 | 89.6, 99.5 and 104.4 | 274, 266 and 256 ms |
 | 57d2164 | 96.2, 100.9 and 103.6 | 270, 261 and 261 ms |
+
+The fixes also changed the learning rates. So we ran `examples/alliance.toml` with a tenth of each hospital's studies, which
+is 10,016 steps, on e50d3e7 and on 1dde1b1 in turn. Speed and accuracy were the same within the noise. The longest gap was
+about 0.7 s longer, on a machine whose cores were all busy, and we have not found out why.
+
+| Commit | Saved steps a second | Mean held-out AUROC | Longest gap at a hospital |
+|---|---|---|---|
+| e50d3e7 | 93.9, 106.0 and 109.0 | 0.851, 0.854 and 0.852 | 3.5, 2.3 and 2.2 s |
+| 1dde1b1 | 102.0, 105.0 and 104.5 | 0.853, 0.853 and 0.850 | 3.9, 3.0 and 3.0 s |
+
+## Suspected, and not yet reproduced
+
+These come from reading the code. Each needs a reproduction, and then a fix or an argument.
+
+| Where | What may happen |
+|---|---|
+| `remove` | A full server may be unable to delete a job whose own node file must first be written again, as after the kit's node file was edited. |
+| `[start]` | The check of a model's constants does not compare changes to the network's code or options. |
+| `keep_best` | Under `serve`, no hospital may share its evaluation while another never gives its last score and is not retired. |
+| Revocation | Servers that have missed a revocation may still take a thief's `Stop`, `Retire` or `Pause`. |
+| Slow hospitals | A hostile hospital that is quick and slow in turn may hold up the others. |
+| `run` | A copy of a run's folder that is started before its original may dial the servers that the original has added. |

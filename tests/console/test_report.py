@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 
 from splitledger import Findings
-from splitledger.console.report.scores import Note, by_epoch, draw_curves, final_scores
+from splitledger.console.report.scores import by_epoch, draw_curves, final_scores
+from splitledger.hospital.metrics import Note
 from splitledger.learning.scores import coverage, describe
 from splitledger.protocol.models import Measure, Scores
 

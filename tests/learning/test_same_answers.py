@@ -249,6 +249,12 @@ def test_a_gradient_whose_zeros_all_have_a_minus_sign_is_not_taken_for_a_missing
     assert [tensors.is_missing(each) for each in found.values()] == [False, True]
 
 
+def test_the_gradient_of_a_weights_sign_is_zero() -> None:
+    weight = torch.ones(3, requires_grad=True)
+    found = tensors.pull_back([(weight.sgn(), torch.ones(3))], {"weight": weight})
+    assert tensors.encode(found) == tensors.encode({"weight": torch.zeros(3)})
+
+
 def test_a_rounds_gradient_is_missing_only_if_that_of_every_step_is() -> None:
     def step(**values: float) -> tuple[float, bytes]:
         return 0.5, tensors.encode({name: torch.full([2], each) for name, each in values.items()})

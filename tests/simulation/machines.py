@@ -361,6 +361,9 @@ class FakeMetrics:
     def __init__(self, process: Process, oracle: Oracle) -> None:
         self._process, self._oracle = process, oracle
 
+    def has_lost_scores(self, epochs: int | None) -> bool:
+        return False
+
     def note_loss(self, index: int, loss: float) -> None:
         pass
 

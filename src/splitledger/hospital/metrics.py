@@ -1,13 +1,15 @@
 """Writes a hospital's losses and scores for its own staff, to metrics.jsonl and for TensorBoard.
 
 A score waits until the disk has taken it, as the report would otherwise leave the hospital out.
-A loss that the disk does not take is dropped, with a warning.
+A loss that the disk does not take is dropped, with a warning. Each line ends with a digest of the
+rest, so that a damaged one is never taken for a score.
 """
 
 import contextlib
 import errno
 import logging
 import os
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -16,16 +18,48 @@ from splitledger.concurrency import Waits
 from splitledger.learning.scores import coverage
 from splitledger.monitoring.curves import Curves
 from splitledger.protocol.models import Scores
+from splitledger.protocol.steps import digest
 from splitledger.storage.files import insist
 
 log = logging.getLogger(__name__)
+
+_BEFORE_DIGEST = b',"digest":"'
+
+
+class Note(msgspec.Struct):
+    """A line of a hospital's metrics: the loss of a step, or scores."""
+
+    step: int | None = None
+    loss: float | None = None
+    epochs: int = 0
+    final: bool = False
+    scores: Scores | None = None
+
+
+_decode = msgspec.json.Decoder(Note).decode
+
+
+def notes_in(lines: Iterable[bytes]) -> Iterator[Note]:
+    """Without those that are torn or damaged."""
+    for line in filter(_is_sound, lines):
+        with contextlib.suppress(msgspec.DecodeError):  # as a loss that is not a number is null
+            yield _decode(line)
+
+
+def lines_of(state: Path) -> list[bytes]:
+    try:
+        return metrics_path(state).read_bytes().splitlines()
+    except FileNotFoundError:
+        return []
 
 
 class MetricsFiles:
     """Implements `MetricsLog`."""
 
     def __init__(self, state: Path, waits: Waits) -> None:
-        self._waits = waits
+        self._waits, lines = waits, lines_of(state)
+        self._is_damaged = not all(map(_is_sound, lines))
+        self._scored = {None if n.final else n.epochs for n in notes_in(lines) if n.scores}
         with contextlib.ExitStack() as files:
             self._metrics = _open_lines(metrics_path(state))
             files.callback(os.close, self._metrics)
@@ -33,6 +67,9 @@ class MetricsFiles:
             self._files = files.pop_all()
         self.loss: float | None = None
         self.scores: Scores | None = None
+
+    def has_lost_scores(self, epochs: int | None) -> bool:
+        return self._is_damaged and epochs not in self._scored
 
     def note_loss(self, index: int, loss: float) -> None:
         try:
@@ -78,9 +115,17 @@ def _open_lines(path: Path) -> int:
     return descriptor
 
 
+def _with_digest(fields: bytes) -> bytes:
+    return b'%b%b%b"}' % (fields, _BEFORE_DIGEST, digest(fields)[:8].hex().encode())
+
+
+def _is_sound(line: bytes) -> bool:
+    return line == _with_digest(line.rpartition(_BEFORE_DIGEST)[0])
+
+
 def _append(descriptor: int, fields: dict[str, object]) -> None:
     """A disk that fills may take only a part of the line, which the next would run into."""
-    line = msgspec.json.encode(fields) + b"\n"
+    line = _with_digest(msgspec.json.encode(fields).removesuffix(b"}")) + b"\n"
     if (written_bytes := os.write(descriptor, line)) < len(line):
         os.ftruncate(descriptor, os.fstat(descriptor).st_size - written_bytes)
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))

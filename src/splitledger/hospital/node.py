@@ -189,6 +189,7 @@ class Hospital:
         snapshots = sorted(self.state.parts)
         lost = [each for each in snapshots if not await self._mend_part(each)]
         self._parts.lost = self._mirror.lost_parts = lost
+        self._scorer.notice_lost_scores()
         if self.state.scored:
             return
         async with self._tasks, self._rebuilder:

@@ -68,6 +68,15 @@ class Scorer:
             statistics = self._measuring(weights, version, to_measure)
             self._waiting.append(_Model(epochs, version, weights, statistics))
 
+    def notice_lost_scores(self) -> None:
+        """Those of snapshots can be made again."""
+        state, noted = self._state, list[int | None]()
+        noted += (epochs for each, epochs in state.epochs.items() if each not in state.unscored)
+        noted += [None] if state.scored else []
+        if any(map(self._metrics.has_lost_scores, noted)):
+            log.warning("scores its snapshots again, as its metrics file is damaged")
+            state.forget_scores()
+
     async def run(self) -> None:
         """Returns when the hospital's part of the final snapshot is filed and scored."""
         state = self._state

@@ -84,6 +84,8 @@ def is_missing(gradient: Tensor) -> bool:
 def _marked(gradient: Tensor | None, of: Tensor) -> Tensor:
     if gradient is None:
         return torch.full_like(of, MISSING)
+    if gradient._is_zerotensor():  # as that of `sgn` is, which has no memory to encode
+        return torch.zeros_like(of)
     return torch.zeros_like(gradient) if is_missing(gradient) else gradient
 
 

@@ -236,6 +236,9 @@ class HistoryStore(Protocol):
 class MetricsLog(Protocol):
     """A hospital's losses and scores. They stay in the hospital."""
 
+    def has_lost_scores(self, epochs: int | None) -> bool:
+        """Whether damage may have taken those after so many epochs, or the final ones."""
+
     def note_loss(self, index: int, loss: float) -> None:
         """`index` is the step's place among all saved steps of the job."""
 

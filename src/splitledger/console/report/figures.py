@@ -16,6 +16,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
 from splitledger.console.report import scores, timing
+from splitledger.hospital.metrics import Note
 from splitledger.learning.scores import describe
 from splitledger.protocol.entries import Closed, Refused, Saved
 from splitledger.protocol.ports import HistoryLine
@@ -81,7 +82,7 @@ def summary(report: Report) -> list[str]:
     return lines
 
 
-def _epochs(log: Log, notes: dict[str, list[scores.Note]]) -> Report:
+def _epochs(log: Log, notes: dict[str, list[Note]]) -> Report:
     by_epoch, best = scores.by_epoch(notes), None
     for number, each in enumerate(log.state.snapshots):
         if each.is_best and each.epochs in by_epoch:

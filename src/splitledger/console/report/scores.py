@@ -4,12 +4,10 @@ import collections
 from pathlib import Path
 from typing import Any
 
-import msgspec
 import numpy
 
-from splitledger.audit.disks import read_lines
 from splitledger.config.folder import RunFolder
-from splitledger.hospital.metrics import metrics_path
+from splitledger.hospital.metrics import Note, lines_of, notes_in
 from splitledger.learning.scores import summarise
 from splitledger.protocol.models import Scores
 from splitledger.whole_files import replacing
@@ -19,18 +17,8 @@ _CURVE_POINTS = 50
 _STRONG, _FAINT = "#0b5394", "#9fb8d0"
 
 
-class Note(msgspec.Struct):
-    """A line of a hospital's metrics: the loss of a step, or scores."""
-
-    step: int | None = None
-    loss: float | None = None
-    epochs: int = 0
-    final: bool = False
-    scores: Scores | None = None
-
-
 def read_notes(folder: RunFolder, hospitals: list[str]) -> dict[str, list[Note]]:
-    return {name: list(read_lines(metrics_path(folder.state(name)), Note)) for name in hospitals}
+    return {name: list(notes_in(lines_of(folder.state(name)))) for name in hospitals}
 
 
 def final_scores(notes: dict[str, list[Note]]) -> dict[str, Any]:

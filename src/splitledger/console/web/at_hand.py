@@ -11,18 +11,13 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
-import msgspec
-
 from splitledger.config.folder import RunFolder
-from splitledger.console.report.scores import Note
 from splitledger.console.web.overview import Overview, by_epoch
-from splitledger.hospital.metrics import metrics_path
+from splitledger.hospital.metrics import Note, metrics_path, notes_in
 
 _CURVE_POINTS = 100  # over the steps that the job has planned
 _FEWEST_STEPS_A_POINT = 8  # as one batch's loss is mostly noise
 _MEASURE_EVERY_S = 30.0
-
-_decode = msgspec.json.Decoder(Note).decode
 
 
 class AtHand:
@@ -60,9 +55,7 @@ class AtHand:
                 f.seek(self._read_bytes[hospital])
             start, text = f.tell(), f.read()
             self._read_bytes[hospital] = start + text.rfind(b"\n") + 1
-            for line in text.split(b"\n")[:-1]:
-                with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
-                    yield _decode(line)
+            yield from notes_in(text.split(b"\n")[:-1])
 
     def _note(self, hospital: str, note: Note) -> None:
         if note.step is not None and note.loss is not None:

@@ -1,0 +1,16 @@
+# A damaged line of a hospital's metrics lost or changed a score in the report
+
+**How it showed.** In the scenario `scores` with seed 404, one flipped bit spoilt an epoch's line in `metrics.jsonl`.
+The report left that hospital out of the epoch's mean, which broke V2. In a copy of that file, a flipped bit in a digit
+made the final AUROC 0.518 instead of 0.918, with no warning.
+
+**Cause.** The lines had no checksum, and a hospital scored again only if it had lost its checkpoint too.
+
+**Fix.** Each line ends with a digest, and the report and the console pass over a line whose digest is wrong. A hospital
+that starts with a damaged file scores its snapshots again if one of them has no sound line. Without `keep_best`, an
+earlier epoch has no snapshot, so its score stays lost, and the report names the hospital as left out.
+
+**Test.** `tests/cluster/test_damaged_scores.py`.
+
+**Cost.** The lines of `metrics.jsonl` have one more field. A finished hospital whose score is damaged needs the trunk
+servers at its next start.

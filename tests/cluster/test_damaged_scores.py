@@ -1,0 +1,56 @@
+"""A damaged line of a hospital's metrics is never reported, and its scores are made again."""
+
+import asyncio
+import contextlib
+import json
+from pathlib import Path
+
+from splitledger.cluster.launcher import launch
+from splitledger.concurrency import Waits
+from splitledger.config.folder import RunFolder
+from splitledger.console.report.scores import by_epoch, final_scores, read_notes
+from splitledger.hospital.metrics import MetricsFiles, metrics_path
+from splitledger.protocol.models import Measure, Scores
+from tests.clusters import wait_until, write_job
+
+SITE = "hospital-0"
+
+
+def test_no_flipped_bit_gives_another_score(tmp_path: Path) -> None:
+    folder, scores = RunFolder(tmp_path), Scores(0.5, "AUROC", {"a": Measure(0.918, {})})
+    folder.state(SITE).mkdir(parents=True)
+    with contextlib.closing(MetricsFiles(folder.state(SITE), Waits())) as files:
+        asyncio.run(files.note_scores(1, 2, True, scores))
+    whole = (path := metrics_path(folder.state(SITE))).read_bytes()
+    [note] = read_notes(folder, [SITE])[SITE]
+    assert note.scores == scores
+    for bit in range(8 * len(whole)):
+        path.write_bytes((int.from_bytes(whole) ^ 1 << bit).to_bytes(len(whole)))
+        assert read_notes(folder, [SITE])[SITE] in ([], [note])
+
+
+def test_a_hospital_scores_again_what_damage_has_taken(tmp_path: Path) -> None:
+    lines = "studies = [64, 64]", "epochs = 2", "trunk_servers = 2", "batch_size = 8"
+    job_file = write_job(tmp_path, *lines, "[training]", "keep_best = true")
+    folder = RunFolder(tmp_path / "run")
+    path = metrics_path(folder.state(SITE))
+
+    def scored() -> tuple[dict, dict]:
+        notes = read_notes(folder, [SITE])
+        means = {epochs: each["hospitals"] for epochs, each in by_epoch(notes).items()}
+        return means, final_scores(notes)["hospitals"]
+
+    async def train() -> None:
+        async with launch(job_file, folder.root) as cluster:
+            await asyncio.to_thread(wait_until, lambda: scored()[1])
+            true = scored()
+            for is_final in (False, True):
+                async with cluster.nodes[SITE].down():
+                    said = json.dumps(is_final).encode()
+                    whole = path.read_bytes()
+                    path.write_bytes(whole.replace(b'"final":' + said, b'"final"z' + said))
+                    assert scored() != true
+                await asyncio.to_thread(wait_until, lambda: scored() == true, 120)
+            await cluster.finish()
+
+    asyncio.run(train())
