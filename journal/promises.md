@@ -121,3 +121,17 @@ On the source of 100defe, nothing was broken in `replaced-member` with seed 305,
 On the source of 3a5bbd7, `replay` reads the later servers' parts, and slow hospitals are kept to half of the memory.
 Nothing was broken there in `newcomers` with seed 305, or in `stall-one-step` and `stall-several` with seed 307.
 The other scenarios have not been played on that source.
+
+## 1dde1b1, seed 404
+
+All 23 scenarios ran once, with 24,741 saved steps and 135 faults, in 19 minutes on 10 cores. Of 78 rows, 75 held, and
+**R3, P10 and V2 were broken.** L1 held in all three `stall-` scenarios, and all 24 kinds of forged record were caught. No
+saved step was lost, and no weight was wrong. `partitions` was not played.
+
+| Rows | Scenario | What happened |
+|---|---|---|
+| R3, P10 | `prune` | As before, `replay` [could not check the pruned steps](bugs/pruned-steps-cannot-be-replayed.md), and exited with 3. |
+| V2 | `scores` | The `damage` event flipped a bit in a line of scores in a hospital's `metrics.jsonl`. The hospital did not score that epoch again, so the report gave one hospital's 0.791 for a mean of 0.794. It did name the other under `left_out`. |
+
+On that source the lines have no checksum. One bit that was then flipped by hand, in a digit of the kept file, turned that
+hospital's final AUROC from 0.918 into 0.518 in the report's figures, with no warning.
