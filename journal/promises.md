@@ -135,3 +135,6 @@ saved step was lost, and no weight was wrong. `partitions` was not played.
 
 On that source the lines have no checksum. One bit that was then flipped by hand, in a digit of the kept file, turned that
 hospital's final AUROC from 0.918 into 0.518 in the report's figures, with no warning.
+
+On 70a8288, which has [the fix](bugs/a-damaged-line-changed-a-score.md), nothing was broken in `scores` with seed 404. That run
+may have flipped other bits. The other scenarios have not been played on that source.
