@@ -213,3 +213,17 @@ def test_a_site_that_is_almost_slow_waits_longer_for_its_turn() -> None:
     (quick := ask(budget, "q")).asked_s = 1.5
     budget.grant(now_s=2)
     assert budget.held == [quick]
+
+
+def test_nobody_is_sent_away_from_a_server_that_no_slow_site_occupies() -> None:
+    budget = for_passes(1)
+    ask(budget), ask(budget, "b")
+    budget.grant(now_s=0)
+    assert budget.to_turn_away(now_s=0) == []
+
+
+def test_a_slow_site_does_not_occupy_a_server_with_exactly_the_room_for_two() -> None:
+    budget = Budget(80, 0.5, IN_FLIGHT, 40, slowness=Slowness(0.0, ["a"]))
+    ask(budget)
+    budget.grant(now_s=0)
+    assert budget.held and not budget.is_occupied

@@ -198,7 +198,7 @@ class Aftermath:
         for number, marker in enumerate(self._replay.markers):
             part = marker.states.get(hospital.name)
             self._world.require(
-                not part or hospital.disk.parts.visible.get(number) == part,
+                not part or hospital.disk.parts.durable.get(number) == part,
                 f"snapshots: {hospital.name} has lost its part of snapshot {number}",
             )
 

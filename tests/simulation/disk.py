@@ -249,6 +249,7 @@ class FakeBlobFiles(_Store):
 class FakeParts(_Store):
     def __init__(self, process: Process, disk: Disk) -> None:
         super().__init__(process, disk, disk.parts)
+        disk.parts.sync()  # as `PartFiles` does
 
     async def read(self, snapshot: int) -> bytes | None:
         await asyncio.sleep(0.001)
