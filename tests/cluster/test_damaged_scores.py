@@ -29,6 +29,19 @@ def test_no_flipped_bit_gives_another_score(tmp_path: Path) -> None:
         assert read_notes(folder, [SITE])[SITE] in ([], [note])
 
 
+def test_scores_that_were_cut_off_are_missed_at_every_start(tmp_path: Path) -> None:
+    with contextlib.closing(MetricsFiles(tmp_path, Waits())) as files:
+        asyncio.run(files.note_scores(1, 2, True, Scores(0.5, "AUROC", {})))
+    metrics_path(tmp_path).write_bytes(metrics_path(tmp_path).read_bytes()[:-9])
+    for _ in range(2):
+        with contextlib.closing(MetricsFiles(tmp_path, Waits())) as files:
+            assert files.has_lost_scores(None)
+    with contextlib.closing(MetricsFiles(tmp_path, Waits())) as files:
+        asyncio.run(files.note_no_scores(1, True))
+    with contextlib.closing(MetricsFiles(tmp_path, Waits())) as files:
+        assert not files.has_lost_scores(None)
+
+
 def test_a_hospital_scores_again_what_damage_has_taken(tmp_path: Path) -> None:
     lines = "studies = [64, 64]", "epochs = 2", "trunk_servers = 2", "batch_size = 8"
     job_file = write_job(tmp_path, *lines, "[training]", "keep_best = true")

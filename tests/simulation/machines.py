@@ -364,6 +364,9 @@ class FakeMetrics:
     def has_lost_scores(self, epochs: int | None) -> bool:
         return False
 
+    async def note_no_scores(self, epochs: int, final: bool) -> None:
+        pass
+
     def note_loss(self, index: int, loss: float) -> None:
         pass
 

@@ -57,9 +57,8 @@ class MetricsFiles:
     """Implements `MetricsLog`."""
 
     def __init__(self, state: Path, waits: Waits) -> None:
-        self._waits, lines = waits, lines_of(state)
-        self._is_damaged = not all(map(_is_sound, lines))
-        self._scored = {None if n.final else n.epochs for n in notes_in(lines) if n.scores}
+        self._waits, notes = waits, notes_in(lines_of(state))
+        self._noted = {None if each.final else each.epochs for each in notes if each.step is None}
         with contextlib.ExitStack() as files:
             self._metrics = _open_lines(metrics_path(state))
             files.callback(os.close, self._metrics)
@@ -69,7 +68,7 @@ class MetricsFiles:
         self.scores: Scores | None = None
 
     def has_lost_scores(self, epochs: int | None) -> bool:
-        return self._is_damaged and epochs not in self._scored
+        return epochs not in self._noted
 
     def note_loss(self, index: int, loss: float) -> None:
         try:
@@ -80,13 +79,7 @@ class MetricsFiles:
         self.loss = loss
 
     async def note_scores(self, epochs: int, version: int, final: bool, scores: Scores) -> None:
-        line = {"epochs": epochs, "version": version, "final": final, "scores": scores}
-
-        async def write() -> None:
-            _append(self._metrics, line)
-            os.fsync(self._metrics)
-
-        await insist(write, self._waits)
+        await self._keep({"epochs": epochs, "version": version, "final": final, "scores": scores})
         metric = scores.metric.lower()
         scalars = {"held_out/loss": scores.loss, f"held_out/{metric}": scores.mean}
         scalars |= {f"{metric}/{finding}": each.value for finding, each in scores.measures.items()}
@@ -95,6 +88,16 @@ class MetricsFiles:
         mean = "undefined" if scores.mean is None else f"{scores.mean:.3f}"
         words = f"{scores.metric} {mean} {coverage(scores.measures)}"
         log.info("after %d epochs: held-out %s, loss %.4f", epochs, words, scores.loss)
+
+    async def note_no_scores(self, epochs: int, final: bool) -> None:
+        await self._keep({"epochs": epochs, "final": final, "scores": None})
+
+    async def _keep(self, line: dict[str, object]) -> None:
+        async def write() -> None:
+            _append(self._metrics, line)
+            os.fsync(self._metrics)
+
+        await insist(write, self._waits)
 
     def close(self) -> None:
         self._files.close()

@@ -116,6 +116,8 @@ class Scorer:
         statistics, mean = state.statistics.get(snapshot), None
         if part and (statistics or not self._model.has_trunk_statistics):
             mean = await self._mean(_Model(epochs, version, part, statistics), is_final)
+        if mean is None:
+            await self._metrics.note_no_scores(epochs, is_final)
         if is_judged and shares and mean is None:
             await self._home.share(self._signer.signed(NoScore(self._hospital, epochs, "failed")))
         await self._share(epochs, mean, is_final)

@@ -237,7 +237,10 @@ class MetricsLog(Protocol):
     """A hospital's losses and scores. They stay in the hospital."""
 
     def has_lost_scores(self, epochs: int | None) -> bool:
-        """Whether damage may have taken those after so many epochs, or the final ones."""
+        """Whether it was opened without a note of those after so many epochs, or the final ones."""
+
+    async def note_no_scores(self, epochs: int, final: bool) -> None:
+        """So that they are not taken for lost."""
 
     def note_loss(self, index: int, loss: float) -> None:
         """`index` is the step's place among all saved steps of the job."""
