@@ -138,3 +138,6 @@ hospital's final AUROC from 0.918 into 0.518 in the report's figures, with no wa
 
 On 70a8288, which has [the fix](bugs/a-damaged-line-changed-a-score.md), nothing was broken in `scores` with seed 404. That run
 may have flipped other bits. The other scenarios have not been played on that source.
+
+With the fix for V2, on 3750367, the scenario `scores` broke nothing with seed 404. A run with seed 405 on that commit was
+ended after seven scenarios, because the source had changed again. It had broken only R3 and P10.

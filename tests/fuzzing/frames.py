@@ -89,12 +89,12 @@ class Desk:
     async def note(self, *_, **__) -> None:
         pass
 
-    resume = tell = note_scores = note
+    resume = tell = note_scores = note_no_scores = note
 
     def _forget(self, *_) -> None:
         pass
 
-    note_loss = _forget
+    note_loss = has_lost_scores = _forget
 
 
 class Storm:
