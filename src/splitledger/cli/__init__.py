@@ -75,6 +75,9 @@ def _discard_output() -> None:
 
 def _give_up(status: int, words: str) -> NoReturn:
     """A person must act. Python ends with 1 or 2 too, so a service manager asks for a third."""
+    # With this variable, a service manager can restart the node after every other status. The gain
+    # was not measured. It is off because scripts rely on the documented statuses. Set it under a
+    # service manager, as deploy/ does. See journal/bugs/passing-error-ended-a-node.md.
     asked = os.environ.get("SPLITLEDGER_GIVE_UP_STATUS", "")
     _fail(int(asked) if asked.isdecimal() and sys.argv[1:2] == ["serve"] else status, words)
 

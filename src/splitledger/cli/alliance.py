@@ -34,6 +34,9 @@ Out = Annotated[Path | None, typer.Option(help="The file to write.", metavar="FI
 def provision(
     alliance_file: Annotated[Path, typer.Argument(metavar="ALLIANCE.toml")],
     root: Annotated[Path, typer.Option("--dir", help="The alliance's folder.", metavar="DIR")],
+    # Spares a test the exchange of certificates and a second machine. The time that this saves was
+    # not measured. It is off because the operator then holds every hospital's key and secret. Give
+    # it only for a test without real patients. See journal/kits.md and journal/machines.md.
     trial: Annotated[
         bool,
         typer.Option(
@@ -79,6 +82,9 @@ def preflight(kit: Kit, as_json: AsJson = False) -> None:
 def request(
     kit: Kit,
     out: Out = None,
+    # Accepts a kit with files that `provision` does not write. The gain was not measured. It is off
+    # because a new kit could hide a secret or code in such files. Give it to renew the certificate
+    # of a kit that the site has used. See journal/bugs/kit-with-planted-files.md.
     is_used: Annotated[
         bool,
         typer.Option("--used-kit", help="This hospital has used the kit before, as for a renewal."),
@@ -144,6 +150,9 @@ def install(
 def revoke(
     root: Home,
     node: Node,
+    # Lets the node work on with its newest certificate. The gain was not measured. It is off
+    # because a thief may hold that key too. Give it after a renewal, if only the old key may have
+    # leaked. See journal/revocation.md.
     keep_newest: Annotated[
         bool, typer.Option("--keep-newest", help="Revoke only the node's older certificates.")
     ] = False,

@@ -50,6 +50,9 @@ def log(folder: Folder, as_json: AsJson = False) -> None:
 def verify(
     folder: Folder,
     as_json: AsJson = False,
+    # Checks all but the history. The gain was not measured. It is off because anyone could
+    # otherwise delete a history that tells against them. Give it for a hospital that has lost its
+    # machine. See journal/first-use.md.
     history_lost: Annotated[
         bool,
         typer.Option("--history-lost", help="Check a hospital that has lost its history file."),

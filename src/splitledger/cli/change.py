@@ -150,6 +150,9 @@ def drain(
 @app.command(rich_help_panel=_PANEL)
 def recover(
     root: LiveRun,
+    # Lets the recovery go on while a node is down. The time that this saves was not measured. It is
+    # off because steps that only that node has recorded are lost. Give it for a node that will
+    # never come back. See journal/recovery.md.
     without: Annotated[
         list[str] | None,
         typer.Option(
@@ -157,6 +160,9 @@ def recover(
             help="Do not wait for this server or member. Steps that only it has recorded are lost.",
         ),
     ] = None,
+    # Lets a run go on that could not otherwise. The gain was not measured. It is off because saved
+    # steps are lost. Give it only if no disk with the rest of the log can come back. See
+    # journal/bugs/recover-cut-off-saved-steps.md.
     accept_loss_after: Annotated[
         int | None,
         typer.Option(

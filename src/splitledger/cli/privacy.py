@@ -31,6 +31,9 @@ def leakage(
         str | None, typer.Option(help="The hospital to attack. By default, the smallest.")
     ] = None,
     steps: Annotated[int, typer.Option(min=1, help="The maximum number of steps to attack.")] = 320,
+    # Leaves out the attacks on the scans. The time that this saves was not measured. It is off
+    # because the report then says nothing of the scans. Give it when you compare values of
+    # `label_epsilon`. See journal/leakage.md.
     labels_only: Annotated[
         bool, typer.Option("--labels-only", help="Attack only the labels.")
     ] = False,

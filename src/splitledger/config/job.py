@@ -77,9 +77,22 @@ class Data(Section, frozen=True, kw_only=True):
 
 
 class Privacy(Section, frozen=True, kw_only=True):
-    label_epsilon: Annotated[float, Meta(ge=0.01, le=1e9)] | None = None  # for each finding
-    scan_noise: Annotated[float, Meta(gt=0, le=100)] | None = None  # a scan spans about -2 to 2
-    common_start: bool = False  # bottoms start from the seed, and not each from its site's secret
+    # Protects the labels, with this epsilon for each finding. A value of 2 lowers the AUROC of a
+    # server's best attack on the gradients from 1.000 to 0.881. It is off because it lowers the
+    # model's AUROC too: by about 0.01 in the main job, and by about 0.03 in a tenth of that job.
+    # Set it if the hospitals do not trust the servers with their labels, and have many studies. See
+    # journal/label-protection.md.
+    label_epsilon: Annotated[float, Meta(ge=0.01, le=1e9)] | None = None
+    # Adds noise to each scan, which spans about -2 to 2. On PneumoniaMNIST, 0.5 cut the fine detail
+    # that a known bottom gives away from 1.00 to 0.52, and the AUROC from 0.939 to 0.921. It is off
+    # because every recovered scan could still be matched to its original. Set it only if fine
+    # detail must be hidden, and check it with `leakage`. See journal/leakage.md.
+    scan_noise: Annotated[float, Meta(gt=0, le=100)] | None = None
+    # Bottoms start from the seed, and not each from its site's secret. That gained about 0.008 of
+    # AUROC with 100 sites, and 0.005 with 400, on one seed. It is off because a server can then
+    # reconstruct the scans exactly. Turn it on for many small sites that trust the servers with
+    # their scans. See journal/many-sites.md.
+    common_start: bool = False
 
 
 class Start(Section, frozen=True, kw_only=True):
@@ -90,9 +103,20 @@ class Start(Section, frozen=True, kw_only=True):
 
 
 class Disks(Section, frozen=True, kw_only=True):
-    mirror: bool = False  # for `run`. Elsewhere each hospital names its mirror in its node file.
-    history_mib: Count | None = None  # of sums and checkpoints, on any one trunk server
-    prune_unmirrored: bool = False  # a hospital with no mirror may then not lose its state disk
+    # For `run`. Elsewhere each hospital names its mirror in its node file. With a mirror, a
+    # hospital that lost its state after 5,000 steps saved new steps within 9 s, where a rebuild
+    # made about 3 steps a second. It is off because `run` keeps both copies in one folder. Turn it
+    # on with `history_mib`, or to rehearse the loss of a disk. See journal/disks.md.
+    mirror: bool = False
+    # Limits the sums and checkpoints on any one trunk server. With 2,048, a job of DenseNet-121
+    # kept at most 1,529 MiB instead of 6,650 MiB. It is off because a kit cannot replay pruned
+    # steps, and a hospital that then loses both its state disk and its mirror is lost. Set it if
+    # the servers' disks cannot hold the whole history. See journal/disks.md.
+    history_mib: Count | None = None
+    # Lets `history_mib` hold although a hospital has no mirror. Its gain was not measured apart
+    # from that key's. It is off because such a hospital cannot then recover from the loss of its
+    # state disk. Turn it on only if the hospitals accept that risk. See journal/disks.md.
+    prune_unmirrored: bool = False
 
     def __post_init__(self) -> None:
         if self.prune_unmirrored and not self.history_mib:
@@ -121,7 +145,10 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
     epochs: Count = 1
     batch_size: BatchSize = USUAL_BATCH_SIZE  # studies a step
     in_flight: Annotated[int, Meta(ge=1, le=64)] = 4
-    lease_s: Positive | None = None  # if it is not set, each hospital measures its own
+    # Gives every step one time limit. The gain was not measured. It is off because a limit that is
+    # too short for a hospital's link refuses all its steps, so each hospital measures its own. Set
+    # it if you want one bound for all steps. See journal/measured-leases.md.
+    lease_s: Positive | None = None
     trunk_servers: Annotated[int, Meta(ge=1, le=1000)] = 3
     trunk_memory_mib: Count = 512
     retire_after_s: Positive = 86_400.0  # a hospital absent for this long is retired

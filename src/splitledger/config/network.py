@@ -19,7 +19,11 @@ class NetworkChoice(Section, frozen=True, kw_only=True):
     weights: str | None = None  # a file beside the code, from which a whole model starts
     # Each file beside the code that it reads, with its digest. `run` and `provision` fill this in.
     files: dict[str, str] = {}
-    # How activations and their gradient travel. If it is not set, `BuiltNetwork` chooses.
+    # How activations and their gradient travel. If it is not set, `BuiltNetwork` chooses a format
+    # that rounds nothing. At 20 Mbit/s, float32 gave 0.14 steps a second, bfloat16 0.26 and int8
+    # 0.54. Those two are off because they round: that cost at most 0.003 of AUROC in short jobs,
+    # and may cost more in long ones. Choose one if the hospitals' links limit the speed. See
+    # journal/compression.md.
     cut: CutFormat | None = None
 
     def __post_init__(self) -> None:

@@ -41,12 +41,19 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     listen_peer: Address | None = None  # ledger members only
     history: str | None = None  # hospitals only
     egress: str | None = None  # hospitals only: the record of all that leaves
-    mirror: str | None = None  # hospitals only: a folder on another disk, for its checkpoints
+    # Hospitals only: a folder on another disk, for its checkpoints. It spares a hospital the
+    # rebuild after a lost disk (`Disks.mirror` has the figures), and lets the servers prune. It is
+    # off because only the site can name such a disk. Set it if the site has one. See
+    # journal/disks.md.
+    mirror: str | None = None
     admitted: Sites = ()  # the studies of the hospitals that the job did not begin with
     proxy: str | None = None  # through which trunk servers are dialled, by HTTP CONNECT
     threads: Annotated[int, Meta(ge=1)] = 2  # how many passes are computed at once
     credits: Annotated[int, Meta(ge=1)] | None = None  # servers only: steps run at once
-    trial: bool = False  # servers only: a run that this one begins may shrink to one machine
+    # Servers only: a run that this one begins may shrink to one machine, so that a test needs no
+    # second machine. The gain was not measured. It is off because the run is lost with that
+    # machine. `run` and `provision --trial` turn it on. See journal/machines.md.
+    trial: bool = False
     policy: Policy | None = None  # a hospital's, or the code of a later job at a server
     policy_from: str | None = None  # in a later job's folder: the node file of the hospital's kit
     scans: Scans | None = None  # hospitals only

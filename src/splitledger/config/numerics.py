@@ -11,8 +11,16 @@ Kernels = Literal["portable", "native", "bfloat16"]
 
 
 class Numerics(Section, frozen=True, kw_only=True):
+    # The other kernels are quicker: a pass through DenseNet-121's trunk took 2.23 CPU seconds with
+    # "portable", 1.41 with "native" and 0.90 with "bfloat16", in single runs. They are off because
+    # only the same kind of processor can then replace a server or replay the run, and bfloat16
+    # changes what is learned. Choose one if the trunk is large and all servers are alike. See
+    # journal/native-kernels.md.
     trunk: Kernels = "portable"
     # The bits depend on how many threads share a pass, and not on how many cores run those threads.
+    # Four threads cut a native pass through DenseNet-121's trunk from 1.41 s to between 0.48 and
+    # 0.95 s. Sharing is off because it costs at least a third more processor time. Raise this if
+    # the servers have more cores than steps to run. See journal/workers.md.
     threads_a_pass: Annotated[int, Meta(ge=1, le=64)] = 1
 
     def passes_at_once(self, cores: int) -> int:

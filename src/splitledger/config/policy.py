@@ -15,16 +15,37 @@ from splitledger.errors import BadInputError
 
 class Policy(Section, frozen=True, kw_only=True):
     model_code: tuple[str, ...] = ("stand-in",)  # the digests of the networks that may run here
-    max_label_epsilon: Positive | None = None  # the weakest label protection that is accepted
-    max_total_label_epsilon: Positive | None = None  # for each finding, over all the site's jobs
-    # Whether `serve` declines a job that breaks these terms, and approves one of `model_code`.
+    # The weakest label protection that is accepted in one job, and for each finding over all the
+    # site's jobs. These limits keep an operator from asking for less protection than the site
+    # wants. The gain was not measured. They are off because they refuse every job without
+    # `privacy.label_epsilon`. Set them if the site does not trust the servers with its labels. See
+    # journal/egress.md and journal/label-protection.md.
+    max_label_epsilon: Positive | None = None
+    max_total_label_epsilon: Positive | None = None
+    # Lets `serve` decline a job that breaks these terms, and approve one of `model_code`, so that
+    # no job waits for a person. The time that this saves was not measured. It is off because nobody
+    # then reviews a job. Turn it on once the code, the findings and the limits here say all that
+    # the site requires. See journal/queue.md and journal/boundary-review.md.
     answer_automatically: bool = False
     findings: tuple[str, ...] = ()  # a job that names any other is not approved automatically
-    allow_common_start: bool = False  # whether the bottom may start from weights that servers know
-    share_scores: bool = False  # whether the alliance is told the mean held-out score
+    # Accepts a bottom that starts from weights that the servers know, so that the site can join
+    # jobs with `privacy.common_start` or pretrained weights. The former gained 0.005 to 0.008 of
+    # AUROC, and the latter's gain was not measured. It is off because a server can then reconstruct
+    # the scans exactly. Turn it on if the site trusts the servers with its scans. See
+    # journal/many-sites.md and journal/leakage.md.
+    allow_common_start: bool = False
+    # Tells the alliance the mean held-out score, which then helps to choose the best epoch. The
+    # gain of one more site's score was not measured. It is off because each score tells a hostile
+    # server something of the held-out labels. Turn it on if the job keeps its best epoch, and the
+    # site trusts the servers with those labels. See journal/boundary-review.md.
+    share_scores: bool = False
     # How many such scores its jobs may ask for in all, before a person must approve each job.
     max_automatic_scores: Annotated[int, Meta(ge=0)] = 100
-    share_evaluation: bool = False  # whether `evaluate` tells it each finding's score and counts
+    # Lets `evaluate` tell the alliance each finding's score and counts, so that the sites can be
+    # compared in one table. The gain was not measured. It is off because those figures come from
+    # the true held-out labels. Turn it on once the site has read its own evaluation, and is content
+    # to share it. See journal/evaluating.md.
+    share_evaluation: bool = False
     fewest_shared_patients: Annotated[int, Meta(ge=10)] = 10  # of each kind, for such a finding
 
     def require_code(self, job: Job, code: str, covered: Sequence[str] = ()) -> None:

@@ -31,7 +31,11 @@ class Scans(Section, frozen=True, kw_only=True):
     patient_column: str | None = None  # or the key in a dataset's items
     uncertain: Literal["unknown", "absent", "present"] = "unknown"  # what a label of -1 means
     blank: Literal["unknown", "absent"] = "unknown"  # and an empty one
-    skip_missing_files: bool = False  # for a table of which the folder holds only a part
+    # Leaves out the rows whose files are missing, so that the table needs no editing. The gain was
+    # not measured. It is off because a wrong path would then drop studies instead of being an
+    # error. Turn it on if the folder is meant to hold only a part of the table. See
+    # journal/bugs/passing-error-dropped-studies.md.
+    skip_missing_files: bool = False
     window: tuple[float, float] | None = None  # the values that are black and white
 
     def __post_init__(self) -> None:

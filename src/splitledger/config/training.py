@@ -28,8 +28,15 @@ class Training(Section, frozen=True, kw_only=True):
     weight_decay: Rate | None = None  # of the trunk's matrices
     schedule: Literal["decay", "constant"] = "decay"
     look_ahead: bool = True
-    keep_best: bool = False  # see `protocol/epochs.py`
-    patience: Annotated[int, Meta(ge=1)] | None = None  # epochs without a better one, to stop after
+    # Makes the best epoch the result, and not the last (see `protocol/epochs.py`). In one run on
+    # PneumoniaMNIST, their held-out AUROCs were 0.942 and 0.933, and part of that gain is luck. It
+    # is off because it costs a snapshot for each epoch, and the studies that choose the epoch then
+    # flatter its score. Turn it on for a job of many epochs. See journal/best-epoch.md.
+    keep_best: bool = False
+    # Stops after this many epochs without a better one. With 3, that same run stopped after 993 of
+    # its 2,280 steps. It is off because it leaves out epochs that the job asked for. Set it if you
+    # cannot tell how many epochs the model needs. See journal/best-epoch.md.
+    patience: Annotated[int, Meta(ge=1)] | None = None
 
     @property
     def keeps_best(self) -> bool:
