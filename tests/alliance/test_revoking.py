@@ -17,7 +17,7 @@ from splitledger.identity import revocations
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials
 from splitledger.operations.operator import Operator
-from splitledger.protocol.entries import Prune, Stop
+from splitledger.protocol.entries import Drain, Order, Pause, Prune, Retire, Stop
 from splitledger.protocol.messages import Done, Message, Propose, Revoked
 from splitledger.protocol.ports import Channel, LinkError
 from splitledger.protocol.release import QUEUE
@@ -82,8 +82,8 @@ def test_a_server_that_missed_a_revocation_takes_no_order_from_the_thief(tmp_pat
 
     async def play() -> None:
         async with alliance.running("trunk-0"), alliance.running("trunk-1"):
-            assert not await alliance.takes(THIEF, Propose(Stop()))
-            await alliance.until_taken("operator", Propose(Stop()))
+            assert not await alliance.takes(THIEF, Propose(Pause(0)))
+            await alliance.until_taken("operator", Propose(Pause(0)))
 
     asyncio.run(play())
     assert set(alliance.orders) == {"operator"}
@@ -94,27 +94,30 @@ def test_a_lone_server_takes_orders_once_it_has_had_the_members_lists(tmp_path: 
 
     async def play() -> None:
         async with alliance.running("trunk-0"):
-            assert not await alliance.takes(THIEF, Propose(Stop()))
+            assert not await alliance.takes(THIEF, Propose(Pause(0)))
             with alliance.network_of("ledger-0") as one, alliance.network_of("ledger-1") as other:
                 members = keep_up(one, Waits()), keep_up(other, Waits())
-                await race(alliance.until_taken("operator", Propose(Stop())), *members)
-            assert not await alliance.takes(THIEF, Propose(Stop()))
+                await race(alliance.until_taken("operator", Propose(Pause(0))), *members)
+            assert not await alliance.takes(THIEF, Propose(Pause(0)))
 
     asyncio.run(play())
     assert set(alliance.orders) == {"operator"}
 
 
-def test_servers_that_missed_a_revocation_prune_nothing_for_the_thief(tmp_path: Path) -> None:
+@pytest.mark.parametrize("order", [Prune(0), Stop(), Retire("hospital-0"), Drain("trunk-1", 0)])
+def test_servers_that_missed_a_revocation_do_nothing_final_for_the_thief(
+    tmp_path: Path, order: Order
+) -> None:
     (alliance := Alliance(tmp_path)).revoke("ledger-1")
 
     async def play() -> None:
         async with alliance.running("trunk-0"), alliance.running("trunk-1"):
-            await alliance.until_taken("operator", Propose(Stop()))
-            assert not await alliance.takes(THIEF, Propose(Prune(0)))
+            await alliance.until_taken("operator", Propose(Pause(0)))
+            assert not await alliance.takes(THIEF, Propose(order))
             with alliance.network_of("ledger-0") as one, alliance.network_of("ledger-1") as other:
                 members = keep_up(one, Waits()), keep_up(other, Waits())
-                await race(alliance.until_taken("operator", Propose(Prune(0))), *members)
-            assert not await alliance.takes(THIEF, Propose(Prune(0)))
+                await race(alliance.until_taken("operator", Propose(order)), *members)
+            assert not await alliance.takes(THIEF, Propose(order))
 
     asyncio.run(play())
     assert set(alliance.orders) == {"operator"}

@@ -157,6 +157,7 @@ class _Watch:
     async def until_ended(self) -> Ended:
         while True:
             status = await self._operator.inspect(self._name)
+            self._copy.read_again()  # that process may have heard that a thief cancelled the job
             job = self._copy.queue.by_run[self._run]
             # The process that kept the job while it was closed may answer a last time.
             self.now = status if status and status.ready and not status.closed else None

@@ -32,7 +32,7 @@ from splitledger.config.timing import (
 )
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
-from splitledger.protocol.entries import Prune
+from splitledger.protocol.entries import Drain, Prune, Retire, Stop
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import (
     AskRevoked,
@@ -313,20 +313,25 @@ class TlsNetwork:
                     return
 
     async def _require_unrevoked(self, channel: TlsChannel, order: Message) -> None:
+        # The servers that know may all be away, but no order reaches the log without the members.
+        since_s = now_s() - 2 * (CORE_REVOCATIONS_EVERY_S + timing().silence_s)
+        told_by = self.trust.revocations.told_by
+        fresh = [name for name in told_by if role_of(name) == "ledger" and told_by[name] > since_s]
+        if _cannot_be_undone(order) and len(fresh) < 2:
+            raise DeclinedError("not-ready")
         await self.swap_lists_with_all()
         if not self.trust.holds(channel):
             raise DeclinedError("revoked")
         # One member is not enough, as it may have been away with this server, on its machine.
-        told_by, machines = self.trust.revocations.told_by, Machines.at(self._servers)
+        machines = Machines.at(self._servers)
         servers = {self.trust.own.name, *told_by} & {*self._servers}
         members = [name for name in told_by if role_of(name) == "ledger"]
         if not (machines.survive_a_loss(servers, among=self._servers) or len(members) > 1):
             raise DeclinedError("not-ready")
-        # The servers that know may all be away, and a thief could first retire them.
-        since_s = now_s() - 2 * (CORE_REVOCATIONS_EVERY_S + timing().silence_s)
-        is_pruning = isinstance(order, Propose) and isinstance(order.entry, Prune)
-        if is_pruning and sum(told_by[member] > since_s for member in members) < 2:
-            raise DeclinedError("not-ready")
+
+
+def _cannot_be_undone(order: Message) -> bool:
+    return isinstance(order, Propose) and isinstance(order.entry, Prune | Stop | Retire | Drain)
 
 
 def _is_order(caller: str, opening: Message) -> bool:

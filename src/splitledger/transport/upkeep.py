@@ -42,7 +42,7 @@ async def keep_up(network: TlsNetwork, waits: Waits, through: Asking | None = No
 
 
 async def _keep_telling_all(network: TlsNetwork) -> None:
-    """A server prunes only while the members' lists are fresh."""
+    """A server takes an order that cannot be undone only while the members' lists are fresh."""
     while True:
         await network.swap_lists_with_all()
         await asyncio.sleep(LOOK_S)
