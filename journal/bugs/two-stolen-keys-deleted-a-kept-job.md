@@ -7,7 +7,7 @@
 
 **Fix.** A node deletes only if its own copy of the queue shows that the removal was in time, and two keys in force call it
 final. After a revocation the servers say it again with their new keys. Revoked keys' words also give way if a key in force
-says that a later attempt at the job has finished. Otherwise [the job stays listed as removed](a-kept-job-stays-removed.md).
+says that a later attempt at the job has finished. Other jobs needed [a further fix](a-kept-job-stays-removed.md).
 
 **Test.** `tests/installation/test_thieves_and_liars.py`: `test_two_stolen_keys_make_no_server_delete_a_job_that_is_kept` and the
 test after it.

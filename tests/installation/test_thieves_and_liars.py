@@ -13,6 +13,7 @@ from splitledger.concurrency import Waits
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError, FatalError
+from splitledger.identity.authorities import Authorities
 from splitledger.installation import children, commands, consent, duties, serving
 from splitledger.installation.copy import Copy
 from splitledger.installation.duties import Duty
@@ -67,6 +68,41 @@ def test_a_server_calls_a_removal_final_again_once_a_key_that_did_so_is_revoked(
         node.copy.take_lists(revoking("trunk-1", alliance, tmp_path))
         await node.as_server()._settle_removals()
         assert node.copy.queue.jobs[0].settled_by == {"trunk-0", "trunk-2"}
+
+
+@pytest.mark.parametrize("has", ["deleted it", "called it final", "kept it"])
+def test_a_removal_that_revoked_keys_called_final_stands_only_if_a_server_has_gone_by_it(
+    lonely: Lonelies, alliance: RunFolder, tmp_path: Path, has: str
+) -> None:
+    @played
+    async def _() -> None:
+        node, *others = nodes = [*map(lonely, SERVERS)]
+
+        async def hears_it_called_final() -> None:
+            for server in "trunk-0", "trunk-1":  # which may be a thief, even in its own name
+                await node.hears(server, Removed(node.first, 0, is_final=True))
+
+        for each in nodes:
+            await each.hears(OPERATOR, Removed(node.first, 0))
+        if has == "deleted it":
+            await hears_it_called_final()
+            await duties.Node(node.copy, node.contacts, "text")._see_to_duties()
+        elif has == "called it final":
+            for each in others:
+                await compares(node, each)
+            await node.as_server()._settle_removals()
+        await node.hears(OPERATOR, Offer(node.first, 1, None))
+        await node.hears("trunk-3", Began(node.first, 1, 1))
+        await hears_it_called_final()
+        await duties.Node(node.copy, node.contacts, "text")._see_to_duties()
+
+        node.copy.take_lists(revoking("trunk-0", alliance, tmp_path))
+        authorities = Authorities(tmp_path / "authorities")
+        authorities.revoke("trunk-1", authorities.issued("trunk-1"))
+        node.copy.take_lists(authorities.revoked())
+        authorities.issue("trunk-0", node.copy.credentials.folder)
+        await node.as_server()._settle_removals()
+        assert node.copy.queue.by_run[node.first].is_removed == (has != "kept it")
 
 
 def test_a_server_that_was_too_full_to_store_an_offer_holds_up_no_removal_of_that_job(

@@ -153,6 +153,7 @@ def test_nothing_brings_a_deleted_job_back(offer: Offer) -> None:
     said += old("trunk-1", Began(offer.run, 2, 1))
     assert not queue_of(said).by_run[FIRST].is_removed
     final = Removed(FIRST, 0, is_final=True)
+    said += new("trunk-0", final)  # as its disk has noted the deletion
     queue = queue_of(said, old("trunk-0", final), old("trunk-2", final))
     assert queue.by_run[FIRST].is_removed and queue.by_run[FIRST] not in queue.closed
 
@@ -189,12 +190,7 @@ def test_no_stolen_key_carries_out_a_removal_that_came_too_late(
     assert not queue.by_run[FIRST].is_removed
 
 
-STAYS_REMOVED = pytest.mark.xfail(strict=True, reason="True final removals would look the same.")
-
-
-@pytest.mark.parametrize(
-    "offer", [Offer(FIRST, 2, None), pytest.param(Offer(HEIR.run, 2, HEIR), marks=STAYS_REMOVED)]
-)
+@pytest.mark.parametrize("offer", [Offer(FIRST, 2, None), Offer(HEIR.run, 2, HEIR)])
 def test_a_job_that_two_stolen_keys_have_called_deleted_is_back_once_they_are_revoked(
     offer: Offer,
 ) -> None:

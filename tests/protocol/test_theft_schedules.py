@@ -71,6 +71,7 @@ class Schedule:
         self.finished: set[str] = set()  # by the jobs' own logs
         self.ordered: set[str] = set()
         self.deleted: set[str] = set()
+        self.noted = {name: set[str]() for name in SERVERS}  # the removals that each has gone by
 
     def say(self, author: str, statement: Statement, *hearers: str) -> None:
         for copy in self.everything, *(self.copies[name] for name in hearers):
@@ -154,6 +155,13 @@ class Schedule:
             told = ([it.statement for it in self.copies[name].held.values()] for name in SERVERS)
             if job.removal and job.is_removed and all(job.removal in each for each in told):
                 self.say(server, replace(job.removal, is_final=True), server)
+                self.noted[server].add(job.run)
+
+    def repeat_removals(self, server: str) -> None:
+        for job in self.copies[server].read().jobs:
+            self.noted[server] |= {job.run} if job.is_to_be_deleted else set()
+            if job.removal and job.run in self.noted[server] and server not in job.settled_by:
+                self.say(server, replace(job.removal, is_final=True), server)
 
     def play_one(self) -> None:
         chance = self.chance
@@ -169,12 +177,14 @@ class Schedule:
         elif luck < 0.87:
             self.old.append(Copy().merge(self.copies[server]))
             self.copies[server] = Copy().merge(chance.choice(self.old))
+            self.noted[server] = set()
         elif luck < 0.9:
             before = self.standing()
             self.revoke(chance.choice([*self.keys]), "operator", server)
             assert self.has_thefts or before <= self.standing(), "a routine revocation loses a job"
         elif self.has_thefts:
             self.steal(server)
+        self.repeat_removals(server)
         self.deleted |= {job.run for job in self.copies[server].read().jobs if job.is_deleted}
 
     def standing(self) -> set[tuple[str, str]]:
@@ -189,6 +199,9 @@ class Schedule:
         for _ in range(100):
             for copy in self.copies.values():
                 copy.merge(self.everything)
+            for server in SERVERS:
+                self.repeat_removals(server)
+            self.copies[SERVERS[0]].merge(self.everything)
             self.steward(SERVERS[0], may_fail=False)
             queue = self.everything.read()
             ends = (job.unchecked_ends for job in queue.closed)

@@ -36,6 +36,7 @@ from splitledger.installation.folders import folder_of, inherit, lay_out
 from splitledger.ledger.member.disk import Disk
 from splitledger.protocol.notices import Inheritance
 from splitledger.protocol.queue import Queued
+from splitledger.storage.files import write_durably
 from splitledger.transport.upkeep import keep_up
 
 log = logging.getLogger(__name__)
@@ -160,13 +161,25 @@ class Node:
         for job in jobs:
             if job.is_to_be_deleted and self._role != "hospital" and job.run not in self._emptied:
                 try:
+                    await self._note_final(job)
                     await asyncio.to_thread(keeping.delete, self._state_of(job), job.run)
                     await asyncio.to_thread(backups.delete_at_server, self._copy, job)
+                    await self._note_final(job)
                     self._emptied.add(job.run)
                 except OSError as error:
                     errors.append(error)
         if errors:
             raise errors[0]
+
+    def _final_note(self, job: Queued) -> Path:
+        """Says that this server has gone by the removal. No notice could: a thief signs those."""
+        return self._copy.kit.queue / f"{job.run}.removed"
+
+    async def _note_final(self, job: Queued) -> None:
+        """A full disk has room for it only after the deletion."""
+        with contextlib.suppress(OSError):
+            if self._role == "trunk" and not (note := self._final_note(job)).exists():
+                await asyncio.to_thread(write_durably, note, b"")
 
     def _job(self, duty: Duty) -> Queued:
         return self._copy.queue.by_run[duty.run]

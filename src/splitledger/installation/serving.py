@@ -253,15 +253,25 @@ class _Server(Party):
             await self._contacts.say(Enrolled(config.run, address))
 
     async def _settle_removals(self) -> None:
-        """Calls a removal final once no server can begin a job that would take it back."""
+        """Calls a removal final once no server can begin a job that would take it back.
+
+        A server that has gone by a removal says so with every key that it gets.
+        """
+        if self._contacts.network.trust.is_revoked:
+            return
         for job in (each for each in self._copy.queue.jobs if self._name not in each.settled_by):
-            if job.removal and job.is_removed_in_time and not job.is_to_be_deleted:
-                if unaware := ", ".join(self._contacts.unaware_of(job.removal)):
-                    words = f"keeps job {job.name} until {unaware} has heard that it is removed"
-                    self._tell(f"removal of {job.run}", words)
-                else:
-                    await self._contacts.say(replace(job.removal, is_final=True))
-                    return  # as the queue may have changed meanwhile
+            if job.removal and (self._final_note(job).exists() or self._may_settle(job)):
+                await self._note_final(job)
+                await self._contacts.say(replace(job.removal, is_final=True))
+                return  # as the queue may have changed meanwhile
+
+    def _may_settle(self, job: Queued) -> bool:
+        if not (job.removal and job.is_removed_in_time) or job.is_to_be_deleted:
+            return False
+        if unaware := ", ".join(self._contacts.unaware_of(job.removal)):
+            words = f"keeps job {job.name} until {unaware} has heard that it is removed"
+            self._tell(f"removal of {job.run}", words)
+        return not unaware
 
     async def _check_ends(self) -> None:
         """Each is checked at once, and again when this server has all the log that there is."""

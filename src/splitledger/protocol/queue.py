@@ -316,7 +316,8 @@ class Queue:
         The removal wins unless that other job has begun. A server that has the removal begins
         neither. So once every server has it, the removal is made final, and only then carried out.
         Two servers must say so. As both keys may be stolen, no node deletes on a revoked key's
-        word, or if it can see that the removal has come too late.
+        word, or if it can see that the removal has come too late. And revoked keys overrule a
+        beginning only if a server has gone by their word, and so repeats it with a key in force.
         """
         enough = 2 if len(servers) > 1 else 1
         in_time = self._removed(deleted=set())
@@ -325,7 +326,8 @@ class Queue:
             was_settled = len(job.settled_by | job.once_settled_by) >= enough
             job.is_removed_in_time = job.run in in_time
             job.is_to_be_deleted = is_settled and job.is_removed_in_time
-            job.is_deleted = is_settled or (was_settled and not job.has_outlived_its_removal)
+            is_upheld = bool(job.settled_by) and not job.has_outlived_its_removal
+            job.is_deleted = is_settled or (was_settled and (is_upheld or job.is_removed_in_time))
         for run in self._removed(deleted={job.run for job in self.jobs if job.is_deleted}):
             self.by_run[run].is_removed = True
         for removed in (job for job in self.jobs if job.is_removed):
