@@ -1,14 +1,25 @@
-# Open: the offers of a thief with an operator's key stay in the queue for good
+# Open: the offers of a thief with an operator's key and a server's key stay in the queue for good
 
 **How it showed.** A revoked key had signed 1,000 offers, and the queue still had them all. A node reads its whole queue
 again at each new notice, which took 0.5 s with 10,000 such offers, and 3.3 s with 50,000.
 
-**Cause.** Nothing limits offers, and no node drops one.
+**Cause.** Nothing limited offers, and no node drops one.
 
-**Fix.** None yet, and none has been tried. The revoked key's offers cannot simply be dropped, as its owner's jobs would go
-with them. Nor can those that no site has answered: a node must know an offer before it takes an answer to it.
+**Fix.** For an operator's key alone, it is fixed. A server takes a new job from an operator only while it has fewer than 200
+offers of that certificate, not counting removed jobs. `submit` refuses the next job before it signs anything. No job is ever
+dropped, as every node still takes what a server hands on. A thief who gives each server other offers at the same moment
+can therefore add up to 200 through each server. At 16 servers that is 3,200.
 
-**Test.** `tests/protocol/test_doubted_notices.py`: `test_a_flood_of_offers_does_not_outlast_the_key_that_signed_them` is
-expected to fail.
+It is open for a thief who also has the key of a trunk server or ledger member, and so can hand offers on.
 
-**Cost.** None.
+**Test.** `tests/installation/test_floods.py`. In `tests/protocol/test_doubted_notices.py`,
+`test_a_flood_of_offers_does_not_outlast_the_key_that_signed_them` is expected to fail.
+
+**Cost.** An operator with 200 jobs must remove some, or renew the certificate. So must one whose key a thief has used up.
+
+**Tried and failed.** Three designs for the rest failed on paper, as each can lose a real job.
+
+- If a node also limits what servers hand on, a thief fills a new disk first, and that node never gets the real jobs.
+- If every node keeps the same 200 by some order, the thief chooses offers that come first in that order.
+- If nodes drop what no key in force vouches for, they drop a real job that no site has answered yet. Its offer has the same
+  key as the thief's, and nothing else tells the two apart.

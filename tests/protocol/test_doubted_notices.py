@@ -208,7 +208,7 @@ def test_stolen_keys_that_call_a_job_deleted_do_not_doom_the_job_that_it_starts_
     assert not any(job.is_removed_in_time for job in queue_of(said, *finals).jobs)
 
 
-@pytest.mark.xfail(strict=True, reason="No node ever drops an offer.")
+@pytest.mark.xfail(strict=True, reason="Every node takes the offers that a server hands on.")
 def test_a_flood_of_offers_does_not_outlast_the_key_that_signed_them() -> None:
     plans = [replace(A, name=f"flood-{number}") for number in range(1000)]
     flood = old("operator-two", *(Offer(plan.run, 1, plan) for plan in plans))

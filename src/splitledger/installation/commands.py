@@ -15,10 +15,11 @@ from splitledger.config.node import role_of
 from splitledger.config.timing import LOOK_S, ORDER_PATIENCE_S, STOPPING_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.authorities import Authorities
+from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, write_private
 from splitledger.installation import code, consent, offers
 from splitledger.installation.contacts import Contacts
-from splitledger.installation.copy import Copy
+from splitledger.installation.copy import MOST_OFFERS, Copy
 from splitledger.installation.folders import fetch_trunk, folder_of, lay_out, policy_of
 from splitledger.monitoring.escaping import one_line
 from splitledger.operations.operator import Operator
@@ -98,7 +99,7 @@ async def look(copy: Copy, name: str | None = None) -> tuple[dict[str, int], dic
             if job.plan and (role_of(own) == "operator" or own in job.job.hospitals):
                 lay_out(copy, job)
                 if not (name or role_of(own) == "operator" or job.is_approved_by(own)):
-                    continue  # offers have no limit, so a site fetches only what it asks to see
+                    continue  # offers may be many, so a site fetches only what it asks to see
                 with contextlib.suppress(*() if name else (BadInputError,)):
                     await contacts.fetch_code(job.plan, folder_of(copy, job).code)
         if name and role_of(own) == "operator":
@@ -147,6 +148,7 @@ def submit(copy: Copy, path: Path, name: str) -> Queued:
                         "cannot be changed once it is offered. Give `--name` a new name, and the "
                         "sites are asked again."
                     )
+                _require_room(copy, plan.run)
                 queued = copy.queue.by_run.get(plan.run) or Queued(plan.run, plan.job, plan)
                 folder = folder_of(copy, queued).code
                 if plan.files:
@@ -166,6 +168,15 @@ def submit(copy: Copy, path: Path, name: str) -> Queued:
                 return queued
 
         return asyncio.run(offer())
+
+
+def _require_room(copy: Copy, run: str) -> None:
+    if not copy.has_room_for(run, Certificate.read(copy.credentials.certificate).serial):
+        raise BadInputError(
+            f"The queue has {MOST_OFFERS} jobs that were offered with {copy.config.name}'s "
+            "certificate, which is the most that it takes. Remove some with `splitledger remove`, "
+            "or renew the certificate. If you do not know those jobs, revoke it too."
+        )
 
 
 async def approve(copy: Copy, name: str, digest: str | None) -> Queued:

@@ -45,6 +45,7 @@ from splitledger.storage.files import files_in, make_folder, write_durably
 
 log = logging.getLogger(__name__)
 
+MOST_OFFERS = 200  # of one certificate, not counting the jobs that have been removed
 _COARSE_S = 3.0
 _MOST_NOTICE_BYTES = 1 << 19  # so that every notice fits in a message, and can be handed on
 
@@ -126,6 +127,13 @@ class Copy:
         """It does not check the signature."""
         author, _, serial = notices.holder_of(notice.certificate)
         return key_of(notice.statement, author), author, serial
+
+    def has_room_for(self, run: str, serial: int) -> bool:
+        """Whether that certificate may offer the job. Only a new job is ever turned away."""
+        jobs = self.queue.by_run
+        own = (notice.statement for slot, notice in self.held.items() if slot[2] == serial)
+        kept = [each for each in own if isinstance(each, Offer) and not jobs[each.run].is_removed]
+        return run in jobs or len(kept) < MOST_OFFERS
 
     def seal(self, job: Queued, says: str) -> bytes:
         """Of this hospital's answer."""

@@ -101,7 +101,7 @@ class _Site(Party):
         return [job for job in whole if self._takes_part_in(job) and not job.is_removed]
 
     def _wants_code_of(self, job: Queued) -> bool:
-        """Offers have no limit. A person who reviews one fetches its code with `jobs`."""
+        """Offers may be many. A person who reviews one fetches its code with `jobs`."""
         if self._name not in job.job.hospitals or job.is_over or job.stays_away(self._name):
             return False
         is_approved = job.is_approved_by(self._name)
