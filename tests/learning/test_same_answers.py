@@ -249,6 +249,13 @@ def test_a_gradient_whose_zeros_all_have_a_minus_sign_is_not_taken_for_a_missing
     assert [tensors.is_missing(each) for each in found.values()] == [False, True]
 
 
+def test_a_single_number_that_is_conjugated_has_a_gradient() -> None:
+    weight = torch.ones(1, requires_grad=True)
+    output = (torch.complex(torch.ones(1), weight).conj() * 2j).real
+    found = tensors.pull_back([(output, torch.ones(1))], {"weight": weight})
+    assert tensors.encode(found) == tensors.encode({"weight": torch.full([1], 2.0)})
+
+
 def test_the_gradient_of_a_weights_sign_is_zero() -> None:
     weight = torch.ones(3, requires_grad=True)
     found = tensors.pull_back([(weight.sgn(), torch.ones(3))], {"weight": weight})

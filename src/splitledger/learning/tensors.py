@@ -86,7 +86,7 @@ def _marked(gradient: Tensor | None, of: Tensor) -> Tensor:
         return torch.full_like(of, MISSING)
     if gradient._is_zerotensor():  # as that of `sgn` is, which has no memory to encode
         return torch.zeros_like(of)
-    return torch.zeros_like(gradient) if is_missing(gradient) else gradient
+    return torch.zeros_like(gradient) if is_missing(gradient) else gradient.resolve_neg()
 
 
 class _Seed(torch.autograd.Function):
