@@ -17,4 +17,4 @@ the hospital as left out.
 servers at its next start.
 
 **Tried and failed.** At first a hospital scored again only if it found a damaged line. It cuts a torn line off, so a
-second start found none.
+second start found none. Then it read the file before it cut it, and so counted a line that lacked only its line break.

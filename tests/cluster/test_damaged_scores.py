@@ -42,6 +42,14 @@ def test_scores_that_were_cut_off_are_missed_at_every_start(tmp_path: Path) -> N
         assert not files.has_lost_scores(None)
 
 
+def test_a_line_that_lacks_only_its_end_is_missed_when_it_is_cut_off(tmp_path: Path) -> None:
+    with contextlib.closing(MetricsFiles(tmp_path, Waits())) as files:
+        asyncio.run(files.note_scores(1, 2, True, Scores(0.5, "AUROC", {})))
+    metrics_path(tmp_path).write_bytes(metrics_path(tmp_path).read_bytes().rstrip())
+    with contextlib.closing(MetricsFiles(tmp_path, Waits())) as files:
+        assert files.has_lost_scores(None) or metrics_path(tmp_path).read_bytes()
+
+
 def test_a_hospital_scores_again_what_damage_has_taken(tmp_path: Path) -> None:
     lines = "studies = [64, 64]", "epochs = 2", "trunk_servers = 2", "batch_size = 8"
     job_file = write_job(tmp_path, *lines, "[training]", "keep_best = true")

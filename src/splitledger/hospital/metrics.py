@@ -57,13 +57,14 @@ class MetricsFiles:
     """Implements `MetricsLog`."""
 
     def __init__(self, state: Path, waits: Waits) -> None:
-        self._waits, notes = waits, notes_in(lines_of(state))
-        self._noted = {None if each.final else each.epochs for each in notes if each.step is None}
+        self._waits = waits
         with contextlib.ExitStack() as files:
             self._metrics = _open_lines(metrics_path(state))
             files.callback(os.close, self._metrics)
+            notes = notes_in(lines_of(state))  # only now, as a torn line may have been cut off
             self._curves = files.enter_context(contextlib.closing(Curves(state / "tensorboard")))
             self._files = files.pop_all()
+        self._noted = {None if each.final else each.epochs for each in notes if each.step is None}
         self.loss: float | None = None
         self.scores: Scores | None = None
 
