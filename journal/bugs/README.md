@@ -39,7 +39,6 @@ These come from reading the code. Each needs a reproduction, and then a fix or a
 
 | Where | What may happen |
 |---|---|
-| `remove` | A full server may be unable to delete a job whose own node file must first be written again, as after the kit's node file was edited. |
 | `[start]` | The check of a model's constants does not compare changes to the network's code or options. |
 | `keep_best` | Under `serve`, no hospital may share its evaluation while another never gives its last score and is not retired. |
 | Slow hospitals | A hostile hospital that is quick and slow in turn may hold up the others. |

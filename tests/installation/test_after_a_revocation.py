@@ -7,9 +7,12 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger.concurrency import Waits
+from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.config.node import NodeConfig
 from splitledger.installation import duties, folders, serving, steward
 from splitledger.installation.copy import Copy
 from splitledger.protocol.notices import Cancelled, Dismissed, Ended, Offer, Removed
@@ -95,8 +98,9 @@ def test_a_server_whose_disk_is_full_holds_up_no_removal_and_gets_room_by_it(
         assert Copy(full.copy.node_file).queue.by_run[job.run].is_deleted
 
 
+@pytest.mark.parametrize("is_edited", [False, True])
 def test_a_job_that_was_removed_long_ago_keeps_no_full_server_from_deleting_another(
-    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, is_edited: bool
 ) -> None:
     no_room = mock.Mock(side_effect=OSError(errno.ENOSPC, "No space left on device"))
 
@@ -118,8 +122,11 @@ def test_a_job_that_was_removed_long_ago_keeps_no_full_server_from_deleting_anot
         state = make_folder(Path(folders.lay_out(node.copy, job := await finished(node)).state))
         async with own_records(state, f"a trunk server of run {job.run}", Waits()):
             (model := make_folder(state / "snapshots") / "0.safetensors").touch()
+        if is_edited:  # so that this job's own node file is out of date too
+            own = read_toml(node.copy.node_file, NodeConfig)
+            write_toml(node.copy.node_file, replace(own, threads=own.threads + 1))
         monkeypatch.setattr(folders, "write_durably", no_room)
-        with pytest.raises(OSError, match="No space"):
+        with contextlib.suppress(OSError):
             await remove(node, job)
         assert not model.exists()
 

@@ -32,7 +32,7 @@ from splitledger.installation import backups, code, keeping
 from splitledger.installation.children import Exit, run_command
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
-from splitledger.installation.folders import folder_of, inherit, lay_out
+from splitledger.installation.folders import folder_of, inherit, lay_out, state_of
 from splitledger.ledger.member.disk import Disk
 from splitledger.protocol.notices import Inheritance
 from splitledger.protocol.queue import Queued
@@ -156,13 +156,13 @@ class Node:
         await self._delete_removed(jobs)  # whose children, if they had any, are gone by now
 
     async def _delete_removed(self, jobs: list[Queued]) -> None:
-        """One job may need the room that another's deletion makes, to have its files laid out."""
+        """A job whose folder is damaged or unreadable must not keep the others on the disk."""
         errors = []
         for job in jobs:
             if job.is_to_be_deleted and self._role != "hospital" and job.run not in self._emptied:
                 try:
                     await self._note_final(job)
-                    await asyncio.to_thread(keeping.delete, self._state_of(job), job.run)
+                    await asyncio.to_thread(keeping.delete, state_of(self._copy, job), job.run)
                     await asyncio.to_thread(backups.delete_at_server, self._copy, job)
                     await self._note_final(job)
                     self._emptied.add(job.run)

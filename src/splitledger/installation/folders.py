@@ -76,6 +76,15 @@ def lay_out(copy: Copy, job: Queued) -> NodeConfig:
     return load_node(folder.node_file(name))
 
 
+def state_of(copy: Copy, job: Queued) -> Path:
+    """The state folder that `lay_out` would name. A full disk could not take the job's files."""
+    if job.plan is None:
+        return Path(copy.config.state)
+    folder = folder_of(copy, job)
+    state = _node_file(copy, job, job.plan, folder).state
+    return (folder.node_file(copy.config.name).parent / state).resolve()
+
+
 def note_servers(copy: Copy) -> None:
     """For the first job, whose node file is not ours to write: see `load_kit`."""
     _write(copy.kit.known_servers, msgspec.json.encode(copy.servers))
