@@ -12,5 +12,5 @@ two minutes begin at that moment.
 **Test.** `tests/installation/test_shared_best.py`, and
 `tests/installation/test_last_scores.py::test_the_time_for_evaluating_begins_when_the_best_epoch_is_known`.
 
-**Cost.** The message `Snapshots` has a new field. A job may end up to two minutes later. If a hospital never gives its last
-score and is not retired, the job ends with no shared evaluation.
+**Cost.** The message `Snapshots` has a new field. A job may end up to two minutes later.
+At first, [a hospital that never gave its last score](a-missing-score-cost-every-evaluation.md) kept all others from sharing.

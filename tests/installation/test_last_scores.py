@@ -8,6 +8,7 @@ import pytest
 
 from splitledger.config.job import Job
 from splitledger.installation import steward
+from splitledger.protocol.entries import StopWaiting
 from splitledger.protocol.snapshots import Snapshot
 
 
@@ -44,3 +45,21 @@ def test_the_time_for_evaluating_begins_when_the_best_epoch_is_known(
     final.scores["hospital-0"] = 0.5
     assert end_at(5 * steward.SCORING_S) is None
     assert end_at(6 * steward.SCORING_S) == 7
+
+
+def test_the_hospitals_are_told_when_a_silent_one_is_awaited_no_longer(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(steward, "_unretired", lambda _: ["hospital-0"])
+    job = mock.Mock(job=Job(studies=(32,)), stays_away=lambda _: False, site_is=lambda *_: False)
+    status = mock.Mock(snapshots=[Snapshot(10, True, 3, [], epochs=5)], steps_left=0)
+    copy, operator = mock.MagicMock(), mock.AsyncMock()
+    watch = steward._Watch(copy, operator, "run")
+
+    def orders_by(time_s: float) -> list[object]:
+        monkeypatch.setattr(steward, "now_s", lambda: time_s)
+        asyncio.run(watch._give_orders(job, status))
+        return [call.args[1].entry for call in operator.ask.call_args_list]
+
+    assert orders_by(0) == orders_by(job.job.retire_after_s - 1) == []
+    assert orders_by(job.job.retire_after_s) == [StopWaiting()]

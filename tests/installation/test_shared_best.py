@@ -1,7 +1,10 @@
 """Under `serve`, every hospital shares its evaluation of the same epoch: the job's best."""
 
 import json
+from collections.abc import Iterator
 from pathlib import Path
+
+import pytest
 
 from tests.clusters import splitledger, wait_until
 from tests.installation.served import OWN_NETWORK, Served
@@ -32,7 +35,9 @@ def build(setting):
 FROZEN = [f"{part}_learning_rate = 0" for part in ("bottom", "trunk", "head")]
 
 
-def test_a_hospital_that_has_scored_first_shares_the_best_epoch_too(tmp_path: Path) -> None:
+@pytest.fixture
+def kits(tmp_path: Path) -> Iterator[Served]:
+    """The job `best` has been trained, and one hospital has yet to score its epochs."""
     lines = "studies = [32, 32]", "trunk_servers = 1"
     with Served(tmp_path, *lines) as kits:
         for name in QUICK, SLOW:
@@ -50,8 +55,22 @@ def test_a_hospital_that_has_scored_first_shares_the_best_epoch_too(tmp_path: Pa
             return any(each and each["finished"] for each in json.loads(said or "{}").values())
 
         wait_until(is_trained)
-        splitledger("evaluate", kits.folder("best", QUICK), "--once", status=None)  # as by `serve`
-        hold.unlink()
-        kits.until("best", "finished")
-        shared = json.loads(splitledger("evaluate", kits.folder("best"), "--json").stdout)
-        assert shared.keys() == {QUICK, SLOW}
+        yield kits
+
+
+def who_has_shared(kits: Served) -> set[str]:
+    kits.until("best", "finished")
+    return {*json.loads(splitledger("evaluate", kits.folder("best"), "--json").stdout)}
+
+
+def test_a_hospital_that_has_scored_first_shares_the_best_epoch_too(kits: Served) -> None:
+    splitledger("evaluate", kits.folder("best", QUICK), "--once", status=None)  # as by `serve`
+    (kits.kit(SLOW) / "jobs/best/hold").unlink()
+    assert who_has_shared(kits) == {QUICK, SLOW}
+
+
+def test_a_hospital_that_withdraws_before_it_has_scored_keeps_no_other_from_sharing(
+    kits: Served,
+) -> None:
+    splitledger("decline", kits.kit(SLOW), "best")
+    assert who_has_shared(kits) == {QUICK}

@@ -18,6 +18,7 @@ from splitledger.protocol.entries import (
     Retire,
     Score,
     Stop,
+    StopWaiting,
 )
 from splitledger.protocol.snapshots import usual_snapshot
 from splitledger.protocol.state import State
@@ -213,3 +214,12 @@ def test_a_snapshot_that_ends_no_epoch_takes_no_score() -> None:
 def test_the_scores_are_named_by_the_runs_terms() -> None:
     land(state := State.initial(JOB, "run"), Begin("job", "", metric="Dice"))
     assert state.metric == "Dice"
+
+
+def test_the_last_scores_are_given_up_only_once_the_run_has_finished() -> None:
+    land(state := begun(), StopWaiting())
+    train(state, 20)
+    assert state.may_change_best
+    state.snapshots[-1].awaited = []
+    land(state, StopWaiting())
+    assert not state.may_change_best

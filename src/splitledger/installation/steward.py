@@ -25,7 +25,7 @@ from splitledger.installation.copy import Copy
 from splitledger.installation.desk import Desk
 from splitledger.installation.folders import folder_of, lay_out
 from splitledger.operations.operator import Operator
-from splitledger.protocol.entries import Add, Retire, Stop
+from splitledger.protocol.entries import Add, Order, Retire, Stop, StopWaiting
 from splitledger.protocol.messages import Done, Propose, Status
 from splitledger.protocol.notices import MOST_WORDS, Began, Ended, Grown, Reached
 from splitledger.protocol.queue import CANCELLED, NO_SITE, PLACES_AHEAD, Queued
@@ -184,15 +184,17 @@ class _Watch:
 
     async def _give_orders(self, job: Queued, status: Status) -> None:
         away = [site for site in _unretired(status) if job.stays_away(site) and not status.finished]
-        orders: list[Retire | Stop] = [] if job.has_no_site else [*map(Retire, away)]
+        orders: list[Order] = [] if job.has_no_site else [*map(Retire, away)]
         gone = self._copy.queue.gone.intersection(status.roster.at("added", "serving", "draining"))
         orders += [Retire(server) for server in sorted(gone) if status.roster.may_retire(server)]
         if job.is_cancelled and status.steps_left and not status.stopped:
             orders.append(Stop())
+        if status.finished and status.may_change_best and not self._yet_to_judge(job, status):
+            orders.append(StopWaiting())
         for order in orders:
             await self._propose(order)
 
-    async def _propose(self, order: Add | Retire | Stop) -> None:
+    async def _propose(self, order: Order) -> None:
         with contextlib.suppress(ClosedError):  # its process has yet to be started anew
             await self._operator.ask(self._name, Propose(order), Done)
 
@@ -218,24 +220,20 @@ class _Watch:
             self._since_s |= {"saved": status.saved, "stuck": now_s()}
         return why if self._has_held("stuck", STUCK_S) else None
 
-    def _yet_to_judge(self, job: Queued, status: Status, scoring: list[str]) -> list[str]:
+    def _yet_to_judge(self, job: Queued, status: Status) -> list[str]:
         """The best epoch is a result of the job, so it waits for them as long as for any step."""
         final, patience_s = status.snapshots[-1], job.job.retire_after_s
         if not final.epochs or self._has_held("finished", patience_s):
             return []
-        return [site for site in scoring if site not in final.scores]
+        return [site for site in _scoring(job, status) if site not in final.scores]
 
     async def _end_of_log(self, job: Queued, status: Status) -> int | None:
         """Where the log may be closed, once the sites have scored and two machines have it all."""
-        sites = _unretired(status)
-        scoring = [
-            site for site in sites if not (job.stays_away(site) or job.site_is(site, "done"))
-        ]
-        if unheard := self._yet_to_judge(job, status, scoring):
+        if unheard := self._yet_to_judge(job, status):
             self.awaited = f"{', '.join(unheard)} to score the epochs of job {job.name}"
             return None
         is_overdue = self._has_held("judged", SCORING_S)  # they evaluate the best epoch only now
-        if not status.settled or (scoring and not is_overdue):
+        if not status.settled or (_scoring(job, status) and not is_overdue):
             return None
         before = [each for each in (await self._operator.survey()).values() if each]
         if not (is_overdue or all(each.settled for each in before)):
@@ -264,6 +262,11 @@ def _ended(job: Queued, status: Status | None, failure: str, end: int = 0) -> En
 
 def _unretired(status: Status) -> list[str]:
     return [site for site in status.saved_by_hospital if site not in status.retired]
+
+
+def _scoring(job: Queued, status: Status) -> list[str]:
+    sites = _unretired(status)
+    return [site for site in sites if not (job.stays_away(site) or job.site_is(site, "done"))]
 
 
 def _was_cancelled(job: Queued, has_gone_on: bool) -> bool:

@@ -361,6 +361,10 @@ class Stop(Tagged, frozen=True):
     """The run ends early. Each hospital trains only the batches that may be in flight."""
 
 
+class StopWaiting(Tagged, frozen=True):
+    """The last scores are awaited no longer, so hospitals evaluate the best epoch as it stands."""
+
+
 class Prune(Tagged, frozen=True):
     """Old versions of the trunk are deleted.
 
@@ -374,7 +378,7 @@ class Prune(Tagged, frozen=True):
 
 
 # What only an operator may propose.
-Order = Mark | Retire | Admit | Add | Drain | Pause | Resume | Stop | Prune
+Order = Mark | Retire | Admit | Add | Drain | Pause | Resume | Stop | StopWaiting | Prune
 # What a hospital may propose, of itself.
 Proposal = Join | Refuse | Part | Score | NoScore | Evaluation | Waive
 Entry = (

@@ -13,6 +13,7 @@ from splitledger.protocol.entries import (
     Retire,
     Score,
     Stop,
+    StopWaiting,
     Waive,
 )
 from splitledger.protocol.messages import (
@@ -75,7 +76,7 @@ def may_propose(name: str, entry: Proposal | Order, is_own_serve: bool = False) 
             return name == entry.step.id.hospital
         case Part():
             return name == entry.party
-        case Retire() | Add() if is_own_serve:
+        case Retire() | Add() | StopWaiting() if is_own_serve:
             return True
         case Retire() if role_of(name) == "trunk":  # a site that has declined the job
             return role_of(entry.node) == "hospital"

@@ -66,6 +66,7 @@ from splitledger.protocol.entries import (
     Score,
     Seal,
     Stop,
+    StopWaiting,
     Stopped,
     Waive,
     decode_entry,
@@ -108,6 +109,7 @@ class State(msgspec.Struct):
     origin: bytes = b""  # the first chain hash, which stands for the run
     epochs_marked: int = 0  # the last epoch that has a snapshot
     stopped: bool = False
+    has_stopped_waiting: bool = False  # for the last scores
 
     def read(self, data: bytes) -> list[Fact]:
         """Takes the log's next entry, and returns what it decided."""
@@ -162,6 +164,9 @@ class State(msgspec.Struct):
                 return self._pause(entry)
             case Stop():
                 return self._stop()
+            case StopWaiting():
+                self.has_stopped_waiting = self.finished
+                return []
             case Prune():
                 return self._prune(entry)
             case Begin():
@@ -497,7 +502,8 @@ class State(msgspec.Struct):
     def may_change_best(self) -> bool:
         """Every hospital answers for the final snapshot last."""
         answered = self.snapshots[-1].scores if self.is_trained else {}
-        return self.keeps_best and not self.batches_by_hospital().keys() <= answered.keys()
+        is_waiting = self.keeps_best and not self.has_stopped_waiting
+        return is_waiting and not self.batches_by_hospital().keys() <= answered.keys()
 
     def _stop(self) -> list[Fact]:
         if self.stopped or self.is_trained:
