@@ -39,6 +39,5 @@ These come from reading the code. Each needs a reproduction, and then a fix or a
 
 | Where | What may happen |
 |---|---|
-| `[start]` | The check of a model's constants does not compare changes to the network's code or options. |
 | Slow hospitals | A hostile hospital that is quick and slow in turn may hold up the others. |
 | `run` | A copy of a run's folder that is started before its original may dial the servers that the original has added. |

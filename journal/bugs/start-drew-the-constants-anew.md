@@ -14,5 +14,5 @@ buffers that such a file sets.
 `test_pretrained_weights_must_stay_if_they_have_set_a_buffer`, and one test each for `run` and `submit`.
 
 **Cost.** If one of the three keys differs, the network is built a few more times, and `submit` needs all that it imports.
-`network.weights` must stay even if the file's buffers equal the build's own. Changes to the code or its options are not
-compared, as the user may mean them.
+`network.weights` must stay even if the file's buffers equal the build's own. Changes to the code or its options were
+[at first not compared](an-edit-drew-the-constants-anew.md).

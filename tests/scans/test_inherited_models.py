@@ -97,6 +97,49 @@ def test_pretrained_weights_must_stay_if_they_have_set_a_buffer(tmp_path: Path, 
             require_same_constants(job, earlier, tmp_path)
 
 
+DRAWING_MORE = PROJECTING.replace("(last.weight)", "(last.weight)\n    nn.init.normal_(last.bias)")
+EDITS = {
+    "draws more first": DRAWING_MORE,
+    "has another layer": PROJECTING.replace("nn.Identity()", "nn.Dropout()"),
+    "drops the projection": PROJECTING.replace("part == place", "False"),
+}
+
+
+@pytest.mark.parametrize("is_buffer", [True, False])
+@pytest.mark.parametrize("place", ["bottom", "nowhere"])
+@pytest.mark.parametrize("edit", EDITS)
+def test_an_edit_is_refused_only_if_it_would_draw_a_constant_anew(
+    tmp_path: Path, edit: str, place: str, is_buffer: bool
+) -> None:
+    earlier = projecting(tmp_path, place=place, is_buffer=is_buffer)
+    (edited := tmp_path / "edited").mkdir()
+    (edited / "projecting.py").write_text(EDITS[edit])
+    job = replace(earlier, network=replace(earlier.network, path=str(edited)))
+    if (edit, place) == ("draws more first", "bottom"):
+        with pytest.raises(BadInputError, match="draws other constants"):
+            require_same_constants(job, earlier, tmp_path)
+    else:
+        require_same_constants(job, earlier, tmp_path)
+
+
+def test_run_and_submit_compare_with_the_code_that_the_earlier_job_had(tmp_path: Path) -> None:
+    lines, job = ("studies = [32]", "trunk_servers = 1"), tmp_path / "next.toml"
+    with Served(tmp_path, *lines) as kits:
+        kits.serve()
+        (code := tmp_path / "code/tiny.py").write_text(PROJECTING)
+        kits.submit("second", *lines, OWN_NETWORK, CUTS, approved_by=(NAME,))
+        job.write_text("\n".join([*lines, OWN_NETWORK, CUTS]))
+        splitledger("run", job, "--dir", tmp_path / "alone/second")
+        kits.until("second", "finished")
+        code.write_text(DRAWING_MORE)
+        job.write_text(f'{job.read_text()}\n[start]\nrun = "alone/second"')
+        for command in (
+            ("submit", kits.root, job, "--name", "third"),
+            ("run", job, "--dir", tmp_path / "third"),
+        ):
+            assert "draws other constants" in splitledger(*command, status=2).stderr
+
+
 def test_run_refuses_a_seed_that_would_change_the_starting_model(home: Path) -> None:
     (home / "code/tiny.py").write_text(PROJECTING)
     job = job_file(home, SHARE, start="first")

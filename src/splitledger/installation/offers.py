@@ -112,12 +112,13 @@ def _jobs_at(copy: Copy, place: Path) -> list[Queued]:
     return copy.queue.named(copy.config.run if place.resolve() == copy.kit.root else place.name)
 
 
-def _require_same_constants(job: Job, earlier: Job, path: Path) -> None:
+def _require_same_constants(copy: Copy, job: Job, earlier: Queued, path: Path) -> None:
     if job.network.build != STAND_IN:  # which has none, so that `submit` needs no PyTorch
         from splitledger.learning.network.constants import require_same_constants
 
         network = replace(job.network, path=load_job(path).network.path)
-        require_same_constants(replace(job, network=network), earlier, path)
+        as_kept = load_job(Path(lay_out(copy, earlier).job))  # which leads to its code
+        require_same_constants(replace(job, network=network), as_kept, path)
 
 
 async def _inheritance(copy: Copy, path: Path, job: Job, start: Start) -> tuple[str, Inheritance]:
@@ -133,7 +134,7 @@ async def _inheritance(copy: Copy, path: Path, job: Job, start: Start) -> tuple[
     if earlier.is_removed:
         raise BadInputError(f"{path}: `start.run` is job {earlier.name}, which has been removed.")
     require_same_outputs(job, earlier.job, path)
-    _require_same_constants(job, earlier.job, path)
+    _require_same_constants(copy, job, earlier, path)
     with contextlib.closing(Operator(lay_out(copy, earlier))) as operator:
         try:
             asking = operator.until(lambda status: status.finished)

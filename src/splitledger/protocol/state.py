@@ -66,8 +66,8 @@ from splitledger.protocol.entries import (
     Score,
     Seal,
     Stop,
-    StopWaiting,
     Stopped,
+    StopWaiting,
     Waive,
     decode_entry,
 )

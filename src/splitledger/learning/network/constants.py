@@ -3,24 +3,31 @@
 A snapshot holds parameters and running statistics. Whatever else a network has, such as a random
 projection or a frozen norm's buffers, comes from its build. So it follows the job's seed, the
 choice of a common start and the file of pretrained weights, and the trained weights fit no other.
+All that a build draws comes from one stream, so an edit that draws more or less changes it too.
 """
 
+import logging
 from pathlib import Path
 
+import numpy as np
 import torch
 from msgspec.structs import replace
-from torch import Tensor
+from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _NormBase
+from torch.utils._pytree import tree_leaves
 
 from splitledger.config.job import Job
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, is_passing
 from splitledger.learning import draws
-from splitledger.learning.network.building import as_defined, as_received, network_of
+from splitledger.learning.network.building import as_defined, as_received, build_network, network_of
+from splitledger.learning.network.definition import Setting
 from splitledger.learning.network.parts import Part
+from splitledger.learning.network.user_code import code_digest
+from splitledger.protocol.steps import digest
 
 
 def require_same_constants(job: Job, earlier: Job, job_file: Path) -> None:
-    """It builds only this job's code, with each of the earlier job's settings in turn."""
+    """It builds this job's code with each of the earlier job's settings in turn."""
     others = {
         "seed": replace(job, seed=earlier.seed),
         "privacy.common_start": replace(
@@ -36,6 +43,44 @@ def require_same_constants(job: Job, earlier: Job, job_file: Path) -> None:
             "such as buffers, that follow that key and are in no snapshot, so the earlier weights "
             "would not fit them. Set the key as it was in that run."
         )
+    if _draws_anew(job, earlier):
+        raise BadInputError(
+            f"{job_file}: `network` draws other constants, such as buffers, than it did in "
+            "`start.run`. They are in no snapshot, so the earlier weights would not fit them. Let "
+            "the code and its options draw what they did in that run, and anything new after that."
+        )
+
+
+def _draws_anew(job: Job, earlier: Job) -> bool:
+    """Whether a constant has given way to a random one. Any other change may well be meant."""
+    findings = network_of(job).setting.findings
+    now = _constants(job, findings, job.seed)
+    if not (drawn := now - _constants(job, findings, job.seed ^ 1)):
+        return False
+    try:
+        if code_digest(job.network) == code_digest(earlier.network):
+            return False
+        then = _constants(earlier, len(earlier.data.findings) or findings, job.seed)
+    except BadInputError as error:
+        if is_passing(error):
+            raise
+        words = "Warning: the network's constants cannot be compared with those of `start.run`. %s"
+        logging.getLogger(__name__).warning(words, error)
+        return False
+    return bool({shape for shape, _ in drawn - then} & {shape for shape, _ in then - now})
+
+
+def _constants(job: Job, findings: int, seed: int) -> set[tuple[tuple[int, ...], bytes]]:
+    """The shape and the digest of each. They go without names, as a layer may be moved."""
+    network = build_network(job.network, Setting(findings, (seed,)))
+    whole = nn.ModuleDict(network.parts) if network.model is None else network.model
+    found = set()
+    for each in tree_leaves([vars(layer) for layer in whole.modules()]):
+        if isinstance(each, Tensor) and not (isinstance(each, nn.Parameter) or each.requires_grad):
+            each = each.to_dense().to(torch.complex64).numpy(force=True)
+        if isinstance(each, np.ndarray) and not each.dtype.hasobject:
+            found.add((each.shape, digest(each.tobytes())))
+    return found
 
 
 def _weights_of(job: Job) -> str | None:
