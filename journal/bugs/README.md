@@ -40,4 +40,3 @@ These come from reading the code. Each needs a reproduction, and then a fix or a
 | Where | What may happen |
 |---|---|
 | Slow hospitals | A hostile hospital that is quick and slow in turn may hold up the others. |
-| `run` | A copy of a run's folder that is started before its original may dial the servers that the original has added. |

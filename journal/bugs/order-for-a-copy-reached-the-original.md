@@ -27,3 +27,20 @@ saved steps were lost. A copy that was made a moment later dialled none of the o
 **Test.** `tests/cluster/test_stopped_runs.py`, `test_a_copy_is_not_run_beside_an_original_that_has_added_a_server`.
 
 **Cost.** A copy that was made well before the `add-server` is refused too, until the original is stopped.
+
+## A run and its copy took one port for an added server
+
+**How it showed.** A reader of the code found it. `run` was killed just after `add-server`, and its folder was copied. The
+copy put the new server on the port in the log, where the original's nodes would dial it and its own server would listen.
+The copy was not refused, because the original was not running.
+
+**Cause.** Neither logbook had the server.
+
+**Fix.** `add-server` notes the server's name in the folder before it gives the order. Each start of `run` gives a new port
+to every server that is noted.
+
+**Test.** `tests/cluster/test_stopped_runs.py`,
+`test_a_copy_has_its_own_port_for_a_server_that_was_added_as_the_run_was_killed`.
+
+**Cost.** If the order never takes effect, the node files name a server that does not run, as they do in an alliance
+between `provision` and `add-server`. The refusal above stays, as a copy of a live folder may lack the note.

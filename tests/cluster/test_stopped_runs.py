@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from splitledger.cluster.launcher import launch
+from splitledger.cluster.launcher import Cluster, launch
 from splitledger.cluster.preparation import prepared
 from splitledger.cluster.processes import node_command
 from splitledger.config.folder import RunFolder
@@ -38,11 +38,12 @@ def test_a_hospital_that_cannot_start_is_retired_and_the_run_finishes(tmp_path: 
     assert asyncio.run(run()).report["retired"] == ["hospital-1"]
 
 
+def with_an_idle_hospital(name: str, node_file: Path) -> Sequence[str]:
+    return ["sleep", "3600"] if name == "hospital-0" else node_command(name, node_file)
+
+
 def test_an_order_for_a_copy_does_not_reach_the_original(tmp_path: Path) -> None:
     job, copy = write_job(tmp_path, "studies = [32]", "trunk_servers = 1"), tmp_path / "copy"
-
-    def with_an_idle_hospital(name: str, node_file: Path) -> Sequence[str]:
-        return ["sleep", "3600"] if name == "hospital-0" else node_command(name, node_file)
 
     async def run() -> None:
         async with launch(job, tmp_path / "run", with_an_idle_hospital) as cluster:
@@ -76,3 +77,24 @@ def test_a_copy_is_not_run_beside_an_original_that_has_added_a_server(tmp_path: 
             pass
     with prepared(job, RunFolder(copy)):
         pass
+
+
+def test_a_copy_has_its_own_port_for_a_server_that_was_added_as_the_run_was_killed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    job = write_job(tmp_path, "studies = [32]", "trunk_servers = 1")
+
+    async def run() -> None:
+        with monkeypatch.context() as meanwhile:
+            meanwhile.setattr(Cluster, "_start_new_nodes", lambda _: asyncio.sleep(3600))
+            async with launch(job, root := tmp_path / "run", with_an_idle_hospital) as cluster:
+                await cluster.operator.newest()
+                await asyncio.to_thread(splitledger, "add-server", root, "trunk-1")
+        copy = shutil.copytree(root, tmp_path / "copy")
+        async with launch(job, copy, with_an_idle_hospital) as cluster:
+            status = await cluster.operator.until(lambda now: "trunk-1" in now.roster.at("serving"))
+            own = cluster.folder.node("trunk-1").listen
+            assert own != status.roster.addresses["trunk-1"]  # which the original would take too
+            assert own == cluster.folder.node("hospital-0").servers["trunk-1"]
+
+    asyncio.run(run())

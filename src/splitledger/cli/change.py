@@ -117,7 +117,8 @@ def add_server(root: LiveRun, server: Server) -> None:
             f"Put {server} under `[hosts]` in the alliance file, and run `splitledger provision` "
             "again."
         )
-    address = orders.give(folder, orders.add_server, server, address or free_address())
+    notes = folder.added_servers if folder.is_on_one_machine else None
+    address = orders.give(folder, orders.add_server, server, address or free_address(), notes)
     print(f"{server} is added, at {address}. {_how_to_start(folder)}")
 
 

@@ -19,6 +19,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.errors import FatalError
 from splitledger.process import dying_with_us
+from splitledger.whole_files import files_in
 
 CUTS = ("isolate", "mute", "deafen")
 _CORES_A_RELAY = 3
@@ -30,7 +31,9 @@ class Links(contextlib.ExitStack):
     def __init__(self, job: Job, folder: RunFolder) -> None:
         super().__init__()
         self._log = folder.log("relays")
-        listening = [*job.servers, *job.members]
+        # Otherwise an added server is dialled where the log says, as it is in every copy of a run.
+        added = (path.name for path in files_in(folder.added_servers, "trunk-*[0-9]"))
+        listening = [*dict.fromkeys([*job.servers, *added]), *job.members]
         addresses = self.enter_context(free_addresses(len(listening) + len(job.members)))
         self.listens = dict(zip(listening, addresses, strict=False))
         self.peer_listens = dict(zip(job.members, addresses[len(listening) :], strict=True))

@@ -232,6 +232,7 @@ def _create(job: Job, folder: RunFolder, inherited: dict[Path, bytes]) -> None:
 def write_node_files(job: Job, run: str, folder: RunFolder, links: Links) -> None:
     """Written afresh at every start, because the last one's ports may have been taken since."""
     make_folder(folder.node_file(OPERATOR).parent)
+    servers = [name for name in links.listens if role_of(name) == "trunk"]
     for name in (*job.nodes, OPERATOR):
         role = role_of(name)
         members = {
@@ -241,7 +242,7 @@ def write_node_files(job: Job, run: str, folder: RunFolder, links: Links) -> Non
         config = node_config(
             name,
             run,
-            servers={server: links.address(name, server) for server in job.servers},
+            servers={server: links.address(name, server) for server in servers},
             members=members,
             listen=links.listens.get(name),
             listen_peer=links.peer_listens.get(name),

@@ -62,6 +62,11 @@ class RunFolder:
         return self.root / "launcher"
 
     @property
+    def added_servers(self) -> Path:
+        """`add-server` names each here before the log does, which `run` may not live to read."""
+        return self.launcher / "added"
+
+    @property
     def is_on_one_machine(self) -> bool:
         """Made by `run`, which starts every node, and not by `provision`."""
         return self.launcher.exists()

@@ -10,6 +10,7 @@ changes nothing.
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
 from splitledger.concurrency import now_s
@@ -22,7 +23,7 @@ from splitledger.protocol.entries import Add, Admit, Drain, Pause, Prune, Resume
 from splitledger.protocol.messages import Status
 from splitledger.protocol.roster import FEWEST_STAYING
 from splitledger.protocol.snapshots import Snapshot
-from splitledger.storage.files import files_in, is_in_use
+from splitledger.storage.files import files_in, is_in_use, make_folder, write_durably
 
 T = TypeVar("T")
 Args = TypeVarTuple("Args")
@@ -126,13 +127,17 @@ def on_one_machine(server: str) -> str:
     )
 
 
-async def add_server(operator: Operator, server: str, address: str) -> str:
+async def add_server(
+    operator: Operator, server: str, address: str, notes: Path | None = None
+) -> str:
     """Returns its address, which is the earlier one if it had been added already."""
     roster = (await operator.newest()).roster
     if server not in (*roster.at("added", "serving"), roster.next_name):
         raise BadInputError(
             f"{server} cannot be added. The next server must be named {roster.next_name}."
         )
+    if notes:
+        write_durably(make_folder(notes) / server, b"")
     after = await operator.propose(Add(server, address), lambda now: server in now.roster.places)
     return after.roster.addresses.get(server, address)
 
