@@ -14,3 +14,6 @@ file. The queue itself does not read that note.
 `test_a_site_looks_for_the_first_job_at_the_servers_that_came_after_its_node_file`.
 
 **Cost.** One more small file in a hospital's kit.
+
+**Tried and failed.** At first `serve` wrote the note only once the first job was closed. A reader of that fix found that
+a hospital which lost its disk while the job still ran would know only the servers of its node file.

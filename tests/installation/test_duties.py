@@ -590,8 +590,9 @@ def test_a_drain_looks_at_the_running_job_again_after_the_closed_jobs_are_repair
         assert ("counted" if attempt else "drained") in steps
 
 
+@pytest.mark.parametrize("has_finished", [True, False])
 def test_a_site_looks_for_the_first_job_at_the_servers_that_came_after_its_node_file(
-    lonely: Lonelies,
+    lonely: Lonelies, has_finished: bool
 ) -> None:
     """Its own may all have left, and it needs the job's trunk to rebuild or to use its model."""
 
@@ -602,7 +603,8 @@ def test_a_site_looks_for_the_first_job_at_the_servers_that_came_after_its_node_
         own, path = dict([*addresses.items()][:2]), kit.node_file(SITE)
         write_toml(path, replace(read_toml(path, NodeConfig), servers=own))
         node.copy.config = replace(node.copy.config, servers=own)
-        await node.hears_that_first_has_finished()
+        if has_finished:
+            await node.hears_that_first_has_finished()
         for server in SERVERS[2:]:
             await node.hears(server, Enrolled(node.first, addresses[server]))
         await serving._Site(node.copy, node.contacts, "text", None)._note_addresses()

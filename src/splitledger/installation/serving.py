@@ -87,8 +87,7 @@ class _Site(Party):
         if (known := ([job.run for job in closed], self._copy.servers)) != self._laid_out:
             for job in closed:
                 lay_out(self._copy, job)
-                if job.plan is None:
-                    note_servers(self._copy)
+            note_servers(self._copy)  # also while the first job runs, in case the disk is lost
             self._laid_out = known
 
     def _takes_part_in(self, job: Queued) -> bool:
