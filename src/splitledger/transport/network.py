@@ -32,7 +32,7 @@ from splitledger.config.timing import (
 )
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
-from splitledger.protocol.entries import Drain, Prune, Retire, Stop
+from splitledger.protocol.entries import Drain, Prune, Retire, Stop, StopWaiting
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import (
     AskRevoked,
@@ -331,7 +331,8 @@ class TlsNetwork:
 
 
 def _cannot_be_undone(order: Message) -> bool:
-    return isinstance(order, Propose) and isinstance(order.entry, Prune | Stop | Retire | Drain)
+    final = Prune | Stop | StopWaiting | Retire | Drain
+    return isinstance(order, Propose) and isinstance(order.entry, final)
 
 
 def _is_order(caller: str, opening: Message) -> bool:
