@@ -317,7 +317,8 @@ def test_a_job_that_trains_on_after_a_cancellation_and_is_then_stopped_has_finis
         await node.hears("trunk-0", Ended(node.first, 0, CANCELLED, (SITE,)))
         await node.hears(OPERATOR, Offer(node.first, 1, None))
         await node.hears("trunk-0", Began(node.first, 1, 1))
-        ends = ready(stopped=had_stopped), ready(stopped=True, finished=True)
+        last = ready(stopped=True, finished=True, may_change_best=False)
+        ends = ready(stopped=had_stopped), last
         operator.inspect.side_effect = [ready(closed=True), *ends]
         ended = await steward._Watch(node.copy, operator, node.first).until_ended()
         assert ended.failure == (CANCELLED if had_stopped else "")

@@ -2,7 +2,7 @@
 
 import pytest
 
-from splitledger.protocol.entries import Add, Drain, Mark, Order, Retire, Stop
+from splitledger.protocol.entries import Add, Drain, Mark, Order, Retire, Stop, StopWaiting
 from splitledger.protocol.messages import Fetch, Message, Probe, Store
 from splitledger.protocol.rights import may_open, may_propose
 from splitledger.protocol.steps import Blob
@@ -35,6 +35,7 @@ def test_who_may_open(opening: Message, callers: list[str]) -> None:
         (Drain("trunk-1", 0), ["operator"]),
         (Retire("hospital-1"), ["trunk-0", "operator"]),
         (Stop(), ["trunk-0", "operator"]),
+        (StopWaiting(), ["operator"]),
     ],
 )
 def test_who_may_give_an_order(order: Order, callers: list[str]) -> None:
@@ -45,3 +46,7 @@ def test_a_servers_own_serve_may_change_the_servers_and_nothing_more() -> None:
     orders = Retire("trunk-1"), Add("trunk-2", "host:1"), Drain("trunk-1", 0), Mark(0)
     allowed = [may_propose("trunk-0", order, is_own_serve=True) for order in orders]
     assert allowed == [True, True, False, False]
+
+
+def test_a_servers_own_serve_may_end_the_wait_for_scores() -> None:
+    assert may_propose("trunk-0", StopWaiting(), is_own_serve=True)
