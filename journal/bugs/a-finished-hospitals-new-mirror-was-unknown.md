@@ -6,6 +6,7 @@
 **Cause.** Only `Join` told the log of a mirror, and a hospital that has finished does not join again.
 
 **Fix.** A `Waive` tells of the mirror too. A finished hospital sends one before it ends, even if it could copy nothing.
+Since [a later fix](a-late-waiver-speaks-for-a-new-mirror.md), it joins again instead.
 
 **Test.** `tests/simulation/test_mirror_losses.py`,
 `test_a_mirror_that_a_finished_hospital_adds_holds_pruning_back_until_it_is_written`.

@@ -276,9 +276,7 @@ class Reading:
     def _waive(self, hospital: str, steps: int, snapshots: int | None, incarnation: int, _) -> None:
         if incarnation != self.cursors[hospital][0]:
             return
-        if steps == snapshots == 0:
-            self._forget_waivers(hospital, has_mirror=True)
-        elif snapshots is not None:
+        if snapshots is not None:
             mirrored = self._mirrored.get(hospital) or 0
             self._mirrored[hospital] = max(mirrored, min(snapshots, len(self.snapshots)))
         needs = self._needs[hospital].items()

@@ -117,12 +117,3 @@ def test_a_waiver_that_lands_after_the_next_join_counts_for_nothing(state: State
     land(state, Waive(B, 3), Join(A, 2, DIGEST, (), has_mirror=True), late := Waive(A, 3, 1))
     assert kinds(state, Prune(None, 1), Prune(0)) == []
     assert not could_count(state, A, honest(late))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Both are of one incarnation.")
-def test_a_waiver_that_lands_after_a_waiver_of_nothing_counts_for_nothing(state: State) -> None:
-    """The hospital sent it to two servers, and has since moved to a mirror that fails."""
-    land(state, Join(A, 2, DIGEST, (), has_mirror=True))
-    complete_snapshot(state, 0)
-    land(state, late := Waive(A, 3, 1, 2), Waive(A, 0, 0, 2), late, Prune(0))
-    assert not state.pruned

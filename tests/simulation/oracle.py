@@ -314,8 +314,7 @@ class Oracle:
             f"mirrors: {name} waives snapshots {lacked}, which its mirror lacks",
         )
         return self._require(
-            not (waive.steps or waive.snapshots)  # it only makes its mirror known
-            or any(each.states[-1] in states[waive.steps :] for each in held),
+            any(each.states[-1] in states[waive.steps :] for each in held),
             f"mirrors: {name} waives {waive.steps} steps, which its mirror lacks",
         )
 

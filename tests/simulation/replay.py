@@ -54,11 +54,6 @@ class Site:
     mirrored: int | None = None  # snapshots, since it last joined with a mirror
     needs: dict[int, int] = field(default_factory=dict)  # checkpoints, until which step
 
-    def may_have_another_mirror(self) -> None:
-        self.mirrored = self.mirrored and 0
-        if saved := len(self.states) - 1:
-            self.needs[0] = max(self.needs.get(0, 0), saved)
-
 
 @dataclass
 class Marker:
@@ -185,8 +180,6 @@ class Replay:
                 if entry.snapshots is not None:
                     site.mirrored = max(site.mirrored or 0, entry.snapshots)
                 site.needs = {each: last for each, last in site.needs.items() if last > entry.steps}
-                if entry.steps == entry.snapshots == 0:
-                    site.may_have_another_mirror()
             case Prune(snapshot=None):
                 self._prune_what_is_waived(entry.version)
             case Prune():
@@ -395,7 +388,8 @@ class Replay:
                     self._world.seen["left open and fenced"] += 1
                     self._decide(step, "refused")
             site.cursor, site.mirrored = (join.incarnation, 0), 0 if join.has_mirror else None
-            site.may_have_another_mirror()
+            if saved := len(site.states) - 1:
+                site.needs[0] = max(site.needs.get(0, 0), saved)
 
     def _close(self, closing: Round) -> None:
         start, before = self.versions[-1]

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from splitledger.config.job import Disks, Job
 from splitledger.config.training import Training
+from splitledger.hospital.boundary import Boundary
 from splitledger.protocol.entries import Mark, Prune, Stop, encode
 from tests.simulation.disk import Harm
 from tests.simulation.machines import Alliance, Machine
@@ -204,3 +205,31 @@ def test_a_finished_hospital_that_moves_to_another_mirror_holds_pruning_back_aga
             run_for(alliance, 3)
             order(alliance, Prune(0))
             assert bool(alliance.oracle.replay.pruned) != bool(hospital.mirror.failing)
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+@pytest.mark.parametrize("moves", [1, 2])
+def test_no_late_entry_speaks_for_a_finished_hospitals_new_mirror(
+    monkeypatch, moves: int, is_wiped: bool
+) -> None:
+    """A server may hold a copy of any entry back. The mirror fails after every other start."""
+    proposed, propose = list[bytes](), Boundary.propose
+
+    async def noting(boundary: Boundary, server: str, entry) -> None:
+        proposed.append(encode(entry))
+        await propose(boundary, server, entry)
+
+    monkeypatch.setattr(Boundary, "propose", noting)
+    with training(BY_HAND) as (alliance, hospital):
+        order(alliance, Stop(), 3)
+        restart(hospital, is_wiped)
+        run_for(alliance, 5)
+        for hospital.mirror.failing in (1, 0)[:moves]:
+            assert hospital.has_finished
+            late = list(proposed)
+            restart(hospital)
+            run_for(alliance, 3)
+        for entry in late:
+            alliance.log.land(entry)
+        order(alliance, Prune(0))
+        assert bool(alliance.oracle.replay.pruned) != bool(hospital.mirror.failing)

@@ -130,9 +130,13 @@ class HomeServer:
             await self.insist(what, lambda server: self._boundary.propose(server, score))
 
     async def waive(self, waive: Waive) -> None:
-        what = "the ledger to accept an entry"
         with contextlib.suppress(ClosedError):
-            await self.insist(what, lambda server: self._boundary.propose(server, waive))
+            await self.offer(waive)
+
+    async def offer(self, entry: Join | Waive) -> None:
+        """Returns once a server has taken it, whether or not it counts."""
+        what = "the ledger to accept an entry"
+        await self.insist(what, lambda server: self._boundary.propose(server, entry))
 
     async def infer(
         self, version: int, activations: Parcel, statistics: Measurement | bytes | None

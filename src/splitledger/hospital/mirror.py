@@ -91,27 +91,26 @@ class Mirror:
             self._store.is_checkpoint_wanted |= self._does_without
             await self._waive(self._store.state.incarnation)
 
-    async def waive_the_rest(self, ask_incarnation: Callable[[], Awaitable[int]]) -> None:
+    async def waive_the_rest(self, join_again: Callable[[], Awaitable[int]]) -> None:
         """After `finish`. The servers may be gone by now, and then keep more than is needed."""
         with contextlib.suppress(TimeoutError, FatalError):
             async with asyncio.timeout(2 * MIRROR_EVERY_S):
                 if self.has_joined:
                     await self._waive(self._store.state.incarnation)
                 elif self._files or self._does_without:  # the log may not know of its mirror
-                    is_due = bool(self._files) and not any(self._waived)
-                    await self._waive(await ask_incarnation(), is_due)
+                    await self._waive(await join_again())
 
     @property
     def _does_without(self) -> bool:
         """Only if the job says so, as the state disk is then the only copy."""
         return self._job.disks.prune_unmirrored and not self._files
 
-    async def _waive(self, incarnation: int, is_due: bool = False) -> None:
+    async def _waive(self, incarnation: int) -> None:
         """Steps alone are worth an entry only if the job bounds its history."""
         store, before = self._store, self._waived
         now = _Progress(store.checkpointed_steps, 0) if self._does_without else self._mirrored
         has_more_steps = self._job.disks.history_mib and now.steps > before.steps
-        if has_more_steps or now.snapshots > before.snapshots or is_due:
+        if has_more_steps or now.snapshots > before.snapshots:
             snapshots = now.snapshots if self._files else None
             waive = Waive(self._hospital, now.steps, snapshots, incarnation)
             await self._home.waive(store.signer.signed(waive))

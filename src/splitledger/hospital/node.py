@@ -167,7 +167,7 @@ class Hospital:
         await self._history.resume(self.state.next_step(self._name))  # even if it has finished
         await race(self._train_or_report(), self._history.keep_writing(), self._mirror.run())
         await self._mirror.finish()
-        await self._mirror.waive_the_rest(self._ask_incarnation)
+        await self._mirror.waive_the_rest(self._join_again)
         if lost := self._mirror.lost_parts:
             raise LostPartError(
                 f"This hospital has finished, but has lost its part of these snapshots: "
@@ -219,12 +219,14 @@ class Hospital:
     # Joining.
 
     async def _join(self, last: int) -> None:
+        await self._home.propose(self._join_after(last), lambda: self.state.incarnation > last)
+
+    def _join_after(self, last: int) -> Join:
         voucher, studies = (None, 0) if last else (self._voucher, self._job.studies_of(self._name))
         left_open, has_mirror = self._history.left_open(last), bool(self._ports.mirror)
-        join = self._store.signer.signed(
+        return self._store.signer.signed(
             Join(self._name, last + 1, self._nonce, left_open, voucher, studies, has_mirror)
         )
-        await self._home.propose(join, lambda: self.state.incarnation > last)
 
     def _note_joined(self, joined: Joined) -> None:
         if self._has_joined:
@@ -237,17 +239,24 @@ class Hospital:
         self.state.incarnation, self.state.sequence = joined.incarnation, 0
         self._has_joined = self._mirror.has_joined = joined.nonce == self._nonce
 
-    async def _ask_incarnation(self) -> int:
-        """Once it has finished it hears no more facts, so it may have missed a `Join`."""
-        follow, incarnation, more = self.state.follow, self.state.incarnation, True
-        while more:
+    async def _join_again(self) -> int:
+        """It had finished, but may have another mirror now, for which no earlier waiver may speak.
+
+        Its state hears no more facts, so it looks through the feed for its own `Join`.
+        """
+        follow, last, more = self.state.follow, self.state.incarnation, False
+        while True:
+            if not more:
+                await self._home.offer(self._join_after(last))
             news = await self._home.news(self._history.vouched(follow))
             for item in news.items:
-                incarnation += isinstance(item.fact, Joined)
+                if isinstance(joined := item.fact, Joined):
+                    last = joined.incarnation
+                    if joined.nonce == self._nonce:
+                        return last
                 follow = Follow(follow.heard + 1, item.position, item.chain_hash)
             more = news.more
             await asyncio.sleep(FOLLOW_APART_S)
-        return incarnation
 
     def _require_own_key(self, logged: bytes) -> None:
         """The log would ignore everything that this hospital signs with a different key."""

@@ -307,11 +307,6 @@ class Waive(Tagged, frozen=True):
     incarnation: Number = 1  # the next may have another mirror
     signature: Signature = UNSIGNED
 
-    @property
-    def is_of_nothing(self) -> bool:
-        """From a hospital that has finished, and has started again with a mirror that fails."""
-        return (self.steps, self.snapshots) == (0, 0)
-
 
 class Retire(Tagged, frozen=True):
     """A hospital or a trunk server leaves the run permanently."""

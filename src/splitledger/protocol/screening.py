@@ -41,9 +41,7 @@ def could_count(state: State, hospital: str, entry: Proposal | Order) -> bool:
             is_news = entry.snapshot < len(snapshots) and entry != account.evaluation
         case Waive():
             is_news = any(until <= entry.steps for until in account.needs.values())
-            if entry.is_of_nothing:
-                is_news = account.mirrored != 0 or account.needs.get(0, 0) < account.batches.saved
-            elif entry.snapshots is not None:
+            if entry.snapshots is not None:
                 mirrored = min(entry.snapshots, len(snapshots))
                 is_news |= account.mirrored is None or account.mirrored < mirrored
             is_news &= entry.incarnation == account.incarnation

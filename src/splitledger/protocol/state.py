@@ -403,14 +403,11 @@ class State(msgspec.Struct):
     # Pruning.
 
     def _waive(self, waive: Waive) -> list[Fact]:
-        """It also makes a mirror known, as a hospital that has finished does not join again."""
         account = self.accounts.get(waive.hospital)
         is_current = account is not None and waive.incarnation == account.incarnation
         if account and is_current and self.is_from(waive.hospital, waive):
             account.waive(waive.steps)
-            if waive.is_of_nothing:
-                account.note_restart(has_mirror=True)
-            elif waive.snapshots is not None:
+            if waive.snapshots is not None:
                 mirrored = min(waive.snapshots, len(self.snapshots))
                 account.mirrored = max(account.mirrored or 0, mirrored)
         return []
