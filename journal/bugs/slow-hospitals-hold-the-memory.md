@@ -13,8 +13,9 @@ reclaimed, even for a site that was just as slow.
 
 **Fix.** `protocol/lags.py` calls a site slow if it keeps servers waiting much longer than the quickest site does. Slow
 sites together get half of the memory, in which their oldest passes are safe, or half of the servers if each holds one
-pass. They are scheduled apart from the quick ones. `protocol/occupancy.py` is deleted. No budget is refused: at a lone
-server with room for one pass, the slow sites train when the quick ones have finished.
+pass. They are scheduled apart from the quick ones. `protocol/occupancy.py` is deleted. At a lone
+server with room for one pass, the slow sites train when the quick ones have finished, so that layout
+[is now refused](a-lone-server-is-kept-idle.md).
 
 | On real processes | Before | After |
 |---|---|---|

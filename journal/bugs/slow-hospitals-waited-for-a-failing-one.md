@@ -14,4 +14,5 @@ measure of the others until it saves a step.
 **Test.** `test_a_quick_site_that_saves_nothing_does_not_keep_the_only_server` in `tests/simulation/test_slow_sites.py`.
 
 **Cost.** At such a server, a quick site that rebuilds or scores for longer than 10 s, while no other saves a step, takes
-turns with the slow ones until it has saved one. A quick site that saves steps seldom [still keeps the server](a-lone-server-is-kept-idle.md).
+turns with the slow ones until it has saved one. A quick site that saves steps seldom still keeps the server, so
+[no job may begin with that layout](a-lone-server-is-kept-idle.md).

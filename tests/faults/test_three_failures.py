@@ -15,7 +15,7 @@ import pytest
 
 from splitledger.cluster.launcher import Cluster, launch
 from splitledger.config.folder import RunFolder
-from tests.clusters import Run, write_job
+from tests.clusters import Run, splitledger, write_job
 from tests.faults.strikes import POINTS, Strikes
 
 FULL_SIZE = f"studies = {[6400] * 40}\ntrunk_servers = 16"
@@ -127,12 +127,15 @@ def test_paused_hospitals_cannot_exhaust_a_server(
 
 
 def test_others_train_on_wherever_a_hospital_stops(tmp_path: Path) -> None:
-    """There is room for one step, and no lease ends: the others get on only if it is reclaimed."""
+    """One server of one step is left, and no lease ends: others get on only if it is reclaimed."""
     strikes = Strikes(tmp_path, signal.SIGSTOP)
-    size = "studies = [32000, 32000]\ntrunk_servers = 1\ntrunk_memory_mib = 64\nlease_s = 6000"
+    size = "studies = [32000, 32000]\ntrunk_servers = 2\ntrunk_memory_mib = 64\nlease_s = 6000"
 
     async def train() -> None:
         async with launch(write_job(tmp_path, size), tmp_path / "run", strikes.command) as cluster:
+            await cluster.until_saved(1)
+            await asyncio.to_thread(splitledger, "retire", tmp_path / "run", "trunk-1")
+            cluster.nodes["trunk-1"].vanish()
             for point in STEP_POINTS:
                 strikes.arm(point, "hospital-0")
                 await strikes.until_struck(point, cluster.changed)

@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 from splitledger.cluster.launcher import Cluster, launch
+from splitledger.errors import BadInputError
 from tests.independent.evidence import lines_in
 
 _SLOW, _OTHERS = "hospital-3", ("hospital-0", "hospital-1", "hospital-2")
@@ -43,7 +44,10 @@ def time_stalls(home: Path) -> None:
     for (servers, budget_mib), is_paused in itertools.product(_SERVERS_AND_MIB, (True, False)):
         job = f"studies = {[64000] * 4}\ntrunk_servers = {servers}\ntrunk_memory_mib = {budget_mib}"
         (job_file := home / "job.toml").write_text(f"{job}\n{'' if is_paused else _TRICKLE}")
-        result = asyncio.run(_watch(job_file, home.absolute() / "run", is_paused))
-        shutil.rmtree(home / "run")
+        try:
+            result = asyncio.run(_watch(job_file, home.absolute() / "run", is_paused))
+            shutil.rmtree(home / "run")
+        except BadInputError as refusal:
+            result = f"refused: {refusal}"
         how = "paused" if is_paused else "thin link"
         print(f"{servers} servers of {budget_mib} MiB, {how}: {result}", flush=True)

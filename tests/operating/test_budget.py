@@ -1,10 +1,12 @@
 """A server's memory must do for any hospital that may yet be admitted, and should do for two."""
 
+import asyncio
 import re
 from pathlib import Path
 
 import pytest
 
+from splitledger.cluster.launcher import launch
 from splitledger.config.job import MEMBERS, Job
 from splitledger.errors import BadInputError
 from splitledger.protocol.budget import ROUND_COPIES, bytes_for_passes
@@ -43,6 +45,34 @@ def test_a_budget_of_one_pass_is_told_what_would_hold_two(caplog: pytest.LogCapt
     caplog.clear()
     check_budget(Job(studies=(4, 4), trunk_memory_mib=advised_mib), path, pass_bytes, weights_bytes)
     assert not caplog.text
+
+
+@pytest.mark.parametrize("weights_mib", [1, 16])
+def test_a_lone_server_must_hold_two_steps_of_several_hospitals(weights_mib: int) -> None:
+    pass_bytes, weights_bytes = 1400 << 20, weights_mib << 20
+
+    def check(budget_mib: int, *studies: int) -> None:
+        job = Job(studies=studies, trunk_servers=1, trunk_memory_mib=budget_mib)
+        check_budget(job, Path("job.toml"), pass_bytes, weights_bytes)
+
+    check(2500, 4)
+    with pytest.raises(BadInputError, match=r"job.toml: `trunk_memory_mib`.*only trunk") as refusal:
+        check(2500, 4, 4)
+    [advised_mib] = re.findall(r"Raise it to (\d+)", str(refusal.value))
+    check(int(advised_mib), 4, 4)
+
+
+def test_no_second_hospital_is_admitted_to_a_lone_server_of_one_step(tmp_path: Path) -> None:
+    job = write_job(tmp_path, "studies = [64000]\ntrunk_servers = 1\ntrunk_memory_mib = 64")
+
+    async def admit() -> None:
+        async with launch(job, tmp_path / "run") as cluster:
+            await cluster.until_saved(1)
+            words = "admit", tmp_path / "run", "hospital-1", "--studies", 64
+            refused = await asyncio.to_thread(splitledger, *words, status=2)
+            assert "memory for one step" in refused.stderr
+
+    asyncio.run(admit())
 
 
 @pytest.mark.parametrize("weights_mib", [2, 9, 32, 500])

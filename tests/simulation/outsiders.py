@@ -66,13 +66,19 @@ class Operator:
     def admit(self, studies: int) -> None:
         replay, name = self._replay, f"hospital-{len(self._replay.sites)}"
 
+        def is_moot_or_else_make_room() -> bool:
+            if name in replay.sites or replay.is_closing or replay.is_stopped:
+                return True
+            if (
+                len(replay.servers_at("added", "serving", "draining")) == 1
+                and not self._is_adding()
+            ):
+                self._world.seen["server added so that a hospital can be admitted"] += 1
+                self.add_server()
+            return False
+
         async def admit() -> None:
-            await self._insist(
-                lambda: name in replay.sites or replay.is_closing or replay.is_stopped,
-                orders.admit,
-                name,
-                studies,
-            )
+            await self._insist(is_moot_or_else_make_room, orders.admit, name, studies)
             if name in replay.sites:
                 self._alliance.welcome(name)
 

@@ -9,6 +9,7 @@ import pytest
 from splitledger.concurrency import now_s
 from splitledger.config.job import Job
 from splitledger.hospital.boundary import Exchange
+from splitledger.protocol.entries import Retire, encode
 from splitledger.protocol.messages import ActivationGradient, Ask, Redirect
 from splitledger.protocol.models import TrunkPass
 from splitledger.protocol.ports import DeclinedError
@@ -97,6 +98,16 @@ def test_the_slow_sites_finish_too(monkeypatch, servers: int, passes: int) -> No
         assert finishes(alliance, within_s=600)
 
 
+@pytest.mark.parametrize("lost", [0, 1])
+def test_a_job_that_is_left_with_one_server_of_one_step_finishes(monkeypatch, lost: int) -> None:
+    job = Job(studies=(3200, 160, 160, 160), trunk_servers=2)
+    with slowed(monkeypatch, job, 1, "upload", all_but_the_first(12)) as alliance:
+        alliance.world.run(lambda: alliance.world.now_s > 5)
+        alliance.servers[lost].go_down(power=True)
+        alliance.log.land(encode(Retire(job.servers[lost])))
+        assert finishes(alliance, within_s=600)
+
+
 def test_a_quick_site_that_saves_nothing_does_not_keep_the_only_server(monkeypatch) -> None:
     """The trunk fails on each of its batches, and it tries for ever."""
     forward = Passes._forward
@@ -179,12 +190,9 @@ def test_twelve_sites_that_turn_slow_at_the_same_moment_do_not_add_up(monkeypatc
         assert longest_gap_s(alliance, QUICK, from_s=8, until_s=25) < calm_s + 2
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the only server is kept for the site that lags least",
-)
-def test_a_site_that_is_slow_to_load_does_not_keep_the_only_server_idle(monkeypatch) -> None:
+@pytest.mark.parametrize(("servers", "passes"), [(1, 2), (2, 1)])
+def test_a_site_that_is_slow_to_load_does_not_keep_the_servers_idle(monkeypatch, servers, passes):
+    """These are the least that a job of several sites may have."""
     run = FakeWorkers.run
 
     async def loading(workers: FakeWorkers, function, *args):
@@ -193,6 +201,6 @@ def test_a_site_that_is_slow_to_load_does_not_keep_the_only_server_idle(monkeypa
         return await run(workers, function, *args)
 
     monkeypatch.setattr(FakeWorkers, "run", loading)
-    job = Job(studies=(STUDIES,) * 3, trunk_servers=1, in_flight=1)
-    with slowed(monkeypatch, job, 1, "upload", all_but_the_first(2)) as alliance:
+    job = Job(studies=(STUDIES,) * 3, trunk_servers=servers, in_flight=1)
+    with slowed(monkeypatch, job, passes, "upload", all_but_the_first(2)) as alliance:
         assert longest_gap_s(alliance, "hospital-1", from_s=30, until_s=90) < 15

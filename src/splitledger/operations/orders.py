@@ -96,6 +96,13 @@ async def stop(operator: Operator) -> Status:
 async def admit(operator: Operator, hospital: str, studies: int) -> None:
     if problem := name_problem(hospital):  # the log would ignore it, and this would wait in vain
         raise BadInputError(problem)
+    before = await operator.newest()
+    is_alone = len(before.roster.at("added", "serving", "draining")) == 1
+    if is_alone and before.holds_one_step and hospital not in before.studies_by_hospital:
+        raise BadInputError(
+            "The only trunk server has memory for one step at a time, so the hospitals would wait "
+            "for each other. First run `splitledger add-server`, or raise `trunk_memory_mib`."
+        )
     after = await operator.propose(
         Admit(hospital, studies),
         lambda now: hospital in now.studies_by_hospital or now.stopped or not now.steps_left,

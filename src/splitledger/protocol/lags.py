@@ -13,8 +13,9 @@ and then a slow site is put *on trial*, and counts as quick until it lags again.
 can delay the quick sites as a stalled hospital does, so trials come one at a time, and ever more
 seldom for the same site. While any site lags, one that has shown nothing yet needs a trial too.
 
-A lone server with room for one pass has no half for the slow sites. They would wait for ever for a
-quick site whose steps all fail, so there one that saves no step is no measure of the others.
+A job may lose all but one of its servers. If that has room for one pass, it has no half for the
+slow sites. They would wait for ever for a quick site whose steps all fail, so there one that saves
+no step is no measure of the others.
 """
 
 import collections

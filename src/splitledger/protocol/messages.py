@@ -507,6 +507,7 @@ class Status(Tagged, frozen=True):
     keepers: list[str] = []  # the servers that may hold replicas. A closed log cannot say.
     to_be_pruned: int = 0  # the oldest version that the coordinator means to keep, once `finished`
     may_change_best: bool = False  # as in `Snapshots`
+    holds_one_step: bool = False  # its memory has no room for two
 
 
 class Examine(Tagged, frozen=True):

@@ -20,7 +20,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.learning.network.approval import require_code
 from splitledger.ledger.client import EtcdLedger
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
-from splitledger.protocol.budget import budget_for, holds_a_pass
+from splitledger.protocol.budget import budget_for, holds_a_pass, left_by_rounds
 from splitledger.protocol.machines import FEWEST_MACHINES, Machines
 from splitledger.protocol.models import ModelError
 from splitledger.storage.blobs import BlobFiles, BlobStore
@@ -47,7 +47,7 @@ def check_budget(job: Job, path: Path, pass_bytes: int, weights_bytes: int) -> N
     """`pass_bytes` is for a full batch, however small the sites are: a larger one may be admitted.
 
     No site may hold more than half of the budget, but it may always hold one pass. With less than
-    two passes, slow sites get half of the servers, which is none if there is only one.
+    two passes, slow sites get half of the servers, so a job of several sites then needs two.
     """
     whole_bytes = pass_bytes + beside_a_pass(weights_bytes)
     rounds = weights_bytes, ROUNDS_FORK_BYTES
@@ -61,13 +61,19 @@ def check_budget(job: Job, path: Path, pass_bytes: int, weights_bytes: int) -> N
             f"{setting}, too small for one step beside the updates of a trunk that has "
             f"{weights_bytes / 2**20:,.1f} MiB of weights. {fix}"
         )
-    if job.trunk_memory_mib < advised_mib and len(job.hospitals) > 1:
-        log.warning(
-            "%s, so a trunk server may hold only one step at a time. Slow hospitals then get "
-            "only half of the servers, and may have to wait until the others have finished. %s",
-            setting,
-            fix,
+    if len(job.hospitals) == 1 or left_by_rounds(budget_bytes, *rounds) >= 2 * whole_bytes:
+        return
+    if job.trunk_servers == 1:
+        raise BadInputError(
+            f"{setting}, so the only trunk server would hold one step at a time, and the hospitals "
+            f"would wait for each other. {fix}"
         )
+    log.warning(
+        "%s, so a trunk server holds only one step at a time. Slow hospitals then get only half of "
+        "the servers, and wait for the quick ones while only one server is running. %s",
+        setting,
+        fix,
+    )
 
 
 async def run_server(config: NodeConfig, closing: Closing | None = None) -> None:

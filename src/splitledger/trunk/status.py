@@ -84,6 +84,7 @@ class Inspection:
             settled=is_written and self._holds_all(),
             held_bytes=self._budget.held_bytes,
             peak_held_bytes=self._budget.peak_bytes,
+            holds_one_step=self._budget.limit_bytes < 2 * self._budget.pass_bytes,
             studies_by_hospital={name: each.planned for name, each in state.accounts.items()},
             steps_by_hospital={name: each.batches.total for name, each in state.accounts.items()},
             roster=state.roster,
