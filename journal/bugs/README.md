@@ -32,11 +32,3 @@ about 0.7 s longer, on a machine whose cores were all busy, and we have not foun
 |---|---|---|---|
 | e50d3e7 | 93.9, 106.0 and 109.0 | 0.851, 0.854 and 0.852 | 3.5, 2.3 and 2.2 s |
 | 1dde1b1 | 102.0, 105.0 and 104.5 | 0.853, 0.853 and 0.850 | 3.9, 3.0 and 3.0 s |
-
-## Suspected, and not yet reproduced
-
-These come from reading the code. Each needs a reproduction, and then a fix or an argument.
-
-| Where | What may happen |
-|---|---|
-| Slow hospitals | A hostile hospital that is quick and slow in turn may hold up the others. |

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import Callable, Iterator
 
 import pytest
@@ -144,6 +145,21 @@ def test_a_site_that_was_late_once_does_not_queue_behind_the_slow_ones(monkeypat
     job = Job(studies=(STUDIES,) * 4, trunk_servers=2)
     with slowed(monkeypatch, job, 2, "upload", delay_s) as alliance:
         assert longest_gap_s(alliance, QUICK, from_s=15, until_s=45) < 5
+
+
+@pytest.mark.parametrize(("servers", "passes"), [(1, 2), (2, 1), (2, 2)])
+def test_a_site_that_is_quick_and_slow_in_turn_keeps_nobody_for_a_lease(
+    monkeypatch, servers: int, passes: int
+) -> None:
+    """Beside its quick passes the others are slow, so its slow passes share their half."""
+    job, turns_s = Job(studies=(STUDIES,) * 3, trunk_servers=servers), itertools.cycle([30, 0])
+
+    def delay_s(site: str, at_s: float) -> float:
+        return next(turns_s) if site == "hospital-2" and at_s >= 15 else 1.5
+
+    with slowed(monkeypatch, job, passes, "upload", delay_s) as alliance:
+        for honest in job.hospitals[:2]:
+            assert longest_gap_s(alliance, honest, from_s=15, until_s=135) < job.usual_lease_s
 
 
 def test_a_small_site_is_not_passed_over_where_each_server_holds_one_step(monkeypatch) -> None:

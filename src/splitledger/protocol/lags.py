@@ -52,10 +52,25 @@ class _Site:
     )
     last_s: float | None = None  # the last lag that has shown anything
     shown_s: float = -math.inf  # when that was
+    waited_s: float = 0.0  # for that pass, even if it was cut short
     active_s: float = -math.inf  # when it last wanted anything
     slow_since_s: float = math.inf
     is_on_trial: bool = False
     is_in_the_way: bool = False  # the slow sites have waited for it, and it has saved no step since
+
+
+def _quickest_s(sites: list[_Site]) -> float:
+    """The quick sites are forgiven a hitch, unless all have lagged too long even beside the rest.
+
+    Or one site could make all others slow with a quick pass, and keep their half with the next.
+    """
+    least_s = min((min(site.lately_s) for site in sites), default=math.inf)
+    longest_s = longest_lag_s(Slowness(least_s))
+    waits_s = [site.waited_s for site in sites if min(site.lately_s) < longest_s]
+    if not waits_s:
+        return least_s
+    next_s = _quickest_s([site for site in sites if min(site.lately_s) >= longest_s])
+    return next_s if min(waits_s) >= longest_lag_s(Slowness(next_s)) else least_s
 
 
 class Lags:
@@ -116,6 +131,7 @@ class Lags:
             site.slow_since_s = math.inf
             self._trials_earned += 2 * site.is_on_trial  # so that many newcomers are soon through
         site.last_s, site.shown_s, site.is_on_trial = lag_s, now_s, False
+        site.waited_s = lag.for_s
 
     def judge(self, hospitals: Collection[str], now_s: float) -> Slowness:
         sites = {name: self._sites[name] for name in hospitals}
@@ -123,8 +139,7 @@ class Lags:
         if len(active) < 2:
             self.slowness = Slowness()
             return self.slowness
-        measures = (site for site in active if not site.is_in_the_way)
-        quickest_s = min((min(site.lately_s) for site in measures), default=math.inf)
+        quickest_s = _quickest_s([site for site in active if not site.is_in_the_way])
         longest_s = longest_lag_s(Slowness(quickest_s))
         unknown_s = math.inf if now_s - self._lagged_s < timing().reclaim_s else 0.0
 
