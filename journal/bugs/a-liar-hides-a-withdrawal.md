@@ -12,12 +12,12 @@ with one of three machines down.
 A liar could also say that the job had ended, and the hospital then waited for no other server before it shared its scores.
 That is fixed: a hospital whose policy shares scores now waits for an ended job as for any other.
 
-To run `decline` again protects the hospital, even if no server takes it. But `decline` refuses a job that the liar says has
-finished. The hospital may then rebuild that job's model and share its scores.
+To run `decline` again protects the hospital, even if no server takes it. `decline` used to refuse a job that the liar said had
+finished, and now records the refusal of any job.
 
 **Test.** `tests/installation/test_thieves_and_liars.py`: `test_a_lying_server_hides_no_withdrawal_from_a_site_with_an_old_disk` is
 expected to fail. The fix has `test_a_site_scores_no_job_that_is_said_to_have_ended_before_it_has_heard_the_servers`.
-`test_a_site_with_an_old_disk_can_decline_again_whatever_a_liar_says` is expected to fail for a job that is said to have finished.
+`test_a_site_with_an_old_disk_can_decline_again_whatever_a_liar_says` tests `decline`.
 
 **Cost.** A hospital that shares scores rebuilds a finished job's model only once it has heard from as many trunk machines as
 it needs to start training.

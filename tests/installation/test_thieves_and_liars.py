@@ -12,7 +12,7 @@ from splitledger import cli
 from splitledger.concurrency import Waits
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.policy import Policy
-from splitledger.errors import BadInputError, FatalError
+from splitledger.errors import FatalError
 from splitledger.identity.authorities import Authorities
 from splitledger.installation import children, commands, consent, duties, serving
 from splitledger.installation.copy import Copy
@@ -185,10 +185,7 @@ def test_a_lying_server_hides_no_withdrawal_from_a_site_with_an_old_disk(
         assert await site._prepare(Duty(job.run, job.attempt))
 
 
-_REFUSED = pytest.mark.xfail(strict=True, raises=BadInputError, reason="One server's word ends it.")
-
-
-@pytest.mark.parametrize("has_ended", [False, pytest.param(True, marks=_REFUSED)])
+@pytest.mark.parametrize("has_ended", [False, True])
 def test_a_site_with_an_old_disk_can_decline_again_whatever_a_liar_says(
     lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, has_ended: bool
 ) -> None:

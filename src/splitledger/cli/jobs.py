@@ -100,6 +100,11 @@ def decline(kit: Kit, name: Name) -> None:
     job, site = asyncio.run(commands.decline(copy, name)), copy.config.name
     how = "withdrawn from" if job.is_approved_by(site) else "declined"
     print(f"{site} has {how} job {name}.")
+    if job.has_final_snapshot and site in job.hospitals:
+        print(
+            "The job had already ended. `serve` will no longer rebuild, mirror or score this "
+            "hospital's model of that job, so keep a backup of the model if you need it."
+        )
 
 
 @app.command(rich_help_panel=_PANEL)

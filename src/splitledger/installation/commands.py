@@ -207,11 +207,13 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
 
 
 async def decline(copy: Copy, name: str) -> Queued:
-    """A site can stop its part in a job that it knows of, even if no server answers."""
+    """A site can stop its part in a job that it knows of, whatever the servers answer.
+
+    That a job has ended is only a server's word, and the site may still rebuild and score it.
+    """
     with _in_touch(copy) as contacts:
         await contacts.compare_with_all()
-        if (job := _offered(copy, name)).has_final_snapshot:
-            raise BadInputError(f"Job {name} has ended, so there is nothing to decline.")
+        job = _offered(copy, name)
         await say(copy, contacts, consent.answer(copy, job, "declined"))
         return copy.queue.by_run[job.run]
 
