@@ -1,8 +1,10 @@
 """Several stolen keys, or a liar, meet a kept job, a full disk, an old disk or a lost one."""
 
+import asyncio
 import contextlib
 import errno
 import io
+import shutil
 from pathlib import Path
 from unittest import mock
 
@@ -15,12 +17,13 @@ from splitledger.config.policy import Policy
 from splitledger.errors import FatalError
 from splitledger.identity.authorities import Authorities
 from splitledger.installation import children, commands, consent, duties, serving
+from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.duties import Duty
 from splitledger.protocol.notices import Answer, Began, Offer, Removed
 from splitledger.storage.files import make_folder
 from splitledger.storage.ownership import own_records
-from tests.installation.test_duties import SERVERS, SITE, Lonelies, alliance, lonely, played
+from tests.installation.test_duties import SERVERS, SITE, Lonelies, Lonely, alliance, lonely, played
 from tests.installation.test_stolen_keys import compares, revoking
 
 __all__ = ["alliance", "lonely"]  # fixtures
@@ -170,7 +173,67 @@ def test_a_server_is_told_how_long_a_revoked_key_has_said_that_the_log_is(
         assert arguments[2:6] == ["--closed-at", 0, "--reached", 9]
 
 
-@pytest.mark.xfail(strict=True, reason="A withdrawal is on two machines, and one of them may lie.")
+async def awaited_by(node: Lonely, *answering: Lonely) -> str:
+    """Before the site trains in the running job, after a new start of its `serve`."""
+    node.copy = copy = Copy(node.copy.node_file)
+    with Contacts(copy, copy.config.answers_egress_path) as node.contacts:
+        for server in answering:
+            await compares(node, server)
+        site, job = serving._Site(copy, node.contacts, "text", None), copy.queue.running
+        await site._answer()
+        return await site._prepare(Duty(job.run, job.attempt))
+
+
+@pytest.mark.parametrize("restored", ["jobs", "the kit", "changed files", "a kit before any start"])
+def test_a_lying_server_hides_no_withdrawal_from_a_site_that_is_restored_from_a_backup(
+    lonely: Lonelies, tmp_path: Path, restored: str
+) -> None:
+    @played
+    async def _() -> None:
+        node, (down, *others) = lonely(SITE), map(lonely, SERVERS)
+        kit, backup = node.copy.kit.root, tmp_path / "backup"
+        for each in node, down, *others:
+            job = await each.hears_that_a_job_has_begun()
+        if restored == "a kit before any start":
+            shutil.copytree(kit, backup)
+        await node.copy.say(approval := consent.answer(node.copy, job, "approved"))
+        for server in down, *others:
+            await server.hears(SITE, approval)
+        assert not await awaited_by(node, *others)  # a mere restart does not wait for a machine
+        if not backup.exists():
+            shutil.copytree(kit, backup)
+        await node.copy.say(withdrawal := consent.answer(node.copy, job, "declined"))
+        await down.hears(SITE, withdrawal)  # a liar stored it too, and has dropped it
+
+        if restored == "changed files":  # as by rsync
+            for path in filter(Path.is_file, kit.rglob("*")):
+                if not (old := backup / path.relative_to(kit)).exists():
+                    path.unlink()
+                elif old.read_bytes() != path.read_bytes():
+                    shutil.copy2(old, path)
+        else:
+            shutil.rmtree(kit / (part := "jobs" if restored == "jobs" else ""))
+            shutil.copytree(backup / part, kit / part)
+        for _ in range(2):
+            assert "trunk-0" in await awaited_by(node, *others)
+        assert await awaited_by(node, down, *others)
+        assert SITE in node.copy.queue.running.declined
+
+
+def test_a_restored_site_waits_for_every_server_only_once(lonely: Lonelies, tmp_path: Path) -> None:
+    @played
+    async def _() -> None:
+        node, (down, *others) = lonely(SITE), map(lonely, SERVERS)
+        assert not await awaited_by(node, *others)  # a new site does not wait for a machine
+        assert not await awaited_by(node, down, *others)
+        backup = shutil.copytree(kit := node.copy.kit.root, tmp_path / "backup")
+        shutil.copytree(backup, kit, dirs_exist_ok=True)
+        assert await awaited_by(node, *others)
+        assert not await awaited_by(node, down, *others)
+        assert not await awaited_by(node, *others)
+
+
+@pytest.mark.xfail(strict=True, reason="Nothing on this disk shows that it is old.")
 def test_a_lying_server_hides_no_withdrawal_from_a_site_with_an_old_disk(
     lonely: Lonelies, tmp_path: Path
 ) -> None:
@@ -199,6 +262,20 @@ def test_a_site_with_an_old_disk_can_decline_again_whatever_a_liar_says(
             await commands.decline(node.copy, "first")
         site = serving._Site(copy := Copy(node.copy.node_file), node.contacts, "text", None)
         assert not site._takes_part_in(copy.queue.jobs[0])
+
+
+@pytest.mark.parametrize("holders", [2, 3])
+def test_decline_says_if_too_few_machines_have_it_to_outweigh_a_liar(
+    lonely: Lonelies,
+    monkeypatch: pytest.MonkeyPatch,
+    caplog: pytest.LogCaptureFixture,
+    holders: int,
+) -> None:
+    node = lonely(SITE)
+    monkeypatch.setattr(commands, "_in_touch", lambda _: contextlib.nullcontext(node.contacts))
+    node.contacts.with_each.return_value = [*SERVERS[:holders]]
+    asyncio.run(commands.decline(node.copy, "first"))
+    assert ("Fewer than three" in caplog.text) == (holders < 3)
 
 
 def test_no_words_in_an_error_pass_for_a_further_line(capsys: pytest.CaptureFixture[str]) -> None:

@@ -105,6 +105,11 @@ class Credentials:
         return self.enrolment / "mirror-disk"
 
     @property
+    def queue_note(self) -> Path:
+        """Tells a hospital's copy of the queue from one that has been restored."""
+        return self.enrolment / "queue-mark"
+
+    @property
     def core_authority(self) -> Path:
         return self.enrolment / "core-authority.pem"
 

@@ -6,6 +6,7 @@ and none of a job's code. `protocol/notices.py` and `protocol/queue.py` say what
 
     copy.py      this node's copy of the queue
     contacts.py  how copies are compared, and how a job's code is fetched
+    restores.py  whether a hospital's copy may have come from a backup
     code.py      a job's code: what may be in it, and whether it is still what was offered
     folders.py   a job's folder in a kit, and the snapshot that the job starts from
     keeping.py   whether the node still holds all of a job that has ended

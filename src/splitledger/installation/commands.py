@@ -23,6 +23,7 @@ from splitledger.installation.copy import MOST_OFFERS, Copy
 from splitledger.installation.folders import fetch_trunk, folder_of, lay_out, policy_of
 from splitledger.monitoring.escaping import one_line
 from splitledger.operations.operator import Operator
+from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Revoked
 from splitledger.protocol.notices import Cancelled, LeftOut, Offer, Removed, Statement, Warranted
 from splitledger.protocol.queue import NO_START, Queued
@@ -214,7 +215,13 @@ async def decline(copy: Copy, name: str) -> Queued:
     with _in_touch(copy) as contacts:
         await contacts.compare_with_all()
         job = _offered(copy, name)
-        await say(copy, contacts, consent.answer(copy, job, "declined"))
+        holders = await say(copy, contacts, consent.answer(copy, job, "declined"))
+        if not Machines.at(copy.servers).are_enough(holders, 3, among=copy.servers):
+            log.warning(
+                "Fewer than three trunk machines have stored this, so one that lies could hide it "
+                "from this site if an image of its disk is restored. Run the command again when "
+                "more servers answer."
+            )
         return copy.queue.by_run[job.run]
 
 
@@ -314,11 +321,13 @@ async def revoke(place: Path, lists: Revoked) -> dict[str, bool] | None:
     return has_heard
 
 
-async def say(copy: Copy, contacts: Contacts, statement: Statement) -> None:
+async def say(copy: Copy, contacts: Contacts, statement: Statement) -> list[str]:
+    """Returns the servers that have stored it."""
     if isinstance(statement, Warranted):
         statement = authorities_of(copy).warrant(statement)
     _require_kept(copy, holders := await contacts.say(statement))
     _warn_of_silence(copy, holders, "continues as before until this command reaches it")
+    return holders
 
 
 def _warn_of_silence(copy: Copy, answering: list[str], so_it: str) -> None:

@@ -118,7 +118,12 @@ class Contacts(contextlib.ExitStack):
 
     @property
     def has_heard_all(self) -> bool:
-        """Whether this copy has every notice that was on two machines when this process began."""
+        """Whether this copy has every notice that was on two machines when this process began.
+
+        A restored hospital waits for all, as one of the two may leave out what it has answered.
+        """
+        if self.silent and self._copy.may_be_restored:
+            return False
         machines = Machines.at(servers := self._copy.servers)
         return machines.count(self.silent) <= min(1, max(0, machines.count(servers) - 2))
 

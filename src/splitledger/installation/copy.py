@@ -23,6 +23,7 @@ from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
 from splitledger.identity.revocations import lists_of
+from splitledger.installation.restores import Mark
 from splitledger.protocol import notices
 from splitledger.protocol.belief import Signed, belief_in, capped
 from splitledger.protocol.entries import encode
@@ -72,6 +73,7 @@ class Copy:
         self._taking = asyncio.Lock()
         self._first_job = load_job(Path(config.job)).grown(config.admitted)
         self._folder = make_folder(self.kit.queue)
+        self.mark = Mark(self._folder / "mark", own.queue_note)
         core, edge = map(Certificate.read, (own.core_authority, own.edge_authority))
         self._authorities = core.der, edge.der
         self._lists = lists_of(own)
@@ -115,6 +117,16 @@ class Copy:
         """How many certificates of each authority it knows to be revoked."""
         return len(self._lists[0].serials), len(self._lists[1].serials)
 
+    @property
+    def may_be_restored(self) -> bool:
+        """Of a hospital's copy. One without a mark is new, unless the hospital has answered."""
+        if self.mark.was_made:
+            return not self.mark.is_intact
+        own = (
+            notice.statement for slot, notice in self.held.items() if slot[1] == self.config.name
+        )
+        return any(isinstance(each, Answer) for each in own)
+
     def since(self, count: int) -> list[tuple[int, Notice]]:
         """Each with the count at its coming."""
         numbered = ((self._numbers[slot], notice) for slot, notice in self.held.items())
@@ -152,6 +164,8 @@ class Copy:
         async with self._taking:
             if not is_due():
                 return None
+            if isinstance(statement, Answer) and not self.may_be_restored:
+                await asyncio.to_thread(self.mark.make)
             await self._take([notice])
         return notice
 

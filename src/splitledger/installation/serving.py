@@ -77,6 +77,7 @@ class _Site(Party):
         self._laid_out: object = None
         self._mirror_due_s: dict[str, float] = {}  # by run: when it is next checked
         self._unseen_s: dict[Duty, float] = {}  # since when, while it waits to start
+        self._has_caught_up = False
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         return [*super()._chores(), self._answer, self._note_addresses, self._check_mirrors]
@@ -191,6 +192,13 @@ class _Site(Party):
         self._lacking.setdefault(job.run, REFILL_TURN_S)
         return FAILED_APART_S
 
+    async def _note_caught_up(self) -> None:
+        """Once every server has told it, the site has all its answers, whatever disk it had."""
+        if not (self._has_caught_up or self._contacts.silent):
+            self._has_caught_up = True
+            if not self._copy.mark.is_intact:
+                await asyncio.to_thread(self._copy.mark.make)
+
     async def _repeat_answers(self) -> None:
         """At the servers a thief's may have replaced them, and a new disk would then lack them."""
         for job in self._copy.queue.jobs:
@@ -201,6 +209,7 @@ class _Site(Party):
     async def _answer(self) -> None:
         """One job at a time, as each answer bears on the privacy that is left for the next."""
         await self._copy.until_taken()
+        await self._note_caught_up()
         await self._repeat_answers()
         for job in self._copy.queue.jobs:
             if self._name not in job.unanswered or job.is_over:
