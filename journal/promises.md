@@ -141,3 +141,42 @@ may have flipped other bits. The other scenarios have not been played on that so
 
 With the fix for V2, on 3750367, the scenario `scores` broke nothing with seed 404. A run with seed 405 on that commit was
 ended after seven scenarios, because the source had changed again. It had broken only R3 and P10.
+
+## a6a7d67, seed 406
+
+All scenarios but `partitions` ran. Of 78 rows, 76 held, and **R3 and P10 were broken.**
+
+## 7ee005d, seeds 501 and 502
+
+With seed 501, all scenarios but `partitions` ran once, with 24,354 saved steps and 131 faults, in 27 minutes on 8 cores
+that other scenarios shared. Of 78 rows, 76 held, and **R3 and P10 were broken.** All 24 kinds of forged record were
+caught. No saved step was lost, and no weight was wrong. With seed 502, nothing was broken in `partitions`, in 40 rows
+and 1,205 saved steps. It took 524 s.
+
+We also played scenarios that are not in the checker, on the same commit, for rows that it leaves out or checks only
+in a healthy cluster. **They broke O7 and X3,** each in two runs of two, and neither without its trigger. They also broke
+P10 in another way, and the wording of P4.
+
+| Rows | Scenario | What happened |
+|---|---|---|
+| R3, P10 | `prune` | As before, `replay` [could not check the pruned steps](bugs/pruned-steps-cannot-be-replayed.md), and exited with 3. |
+| O7 | Two copies of a hospital under `serve` | The older copy stopped, but its `serve` started it again, and it then fenced the newer copy. In one run it saved 1,739 more steps. Under `start` it stayed stopped. |
+| X3 | `revoke` while the operator and one trunk machine are cut off from the rest | The command named the silent servers, but exited with 0, and the hospital saved 70 steps in the next 25 s. That machine was then lost, and the revocation with it. `status` called the certificate revoked while the hospital trained. |
+| P10 | `verify` and `replay` while servers are down | They exited with 3, as the docs say, but the row allows only 0, 1 and 2. |
+| P4 | `stop` in a pause | The run did not end. The command said that the run would end once it was resumed. |
+
+The rest held, each in one run unless the table says otherwise.
+
+| Rows | What was tried |
+|---|---|
+| O8 | The time of day jumped by up to 20 days at servers, members and the operator during other faults, and then beyond the certificates' validity. The clocks of the hospitals and of etcd did not jump. |
+| Q10, Q11 | A hospital answered six offers by its policy, while machines failed and its kit twice went back to a backup. It spent exactly its limit. `remove` refused a running job and its start, and lost no start in three races with `submit`. |
+| V4 | A trained label or picture was changed, with and without the loss of the state folder. The hospital refused all four times, and named the file. |
+| B7, B9 | All 1,104 gradients that rebuilds sent again had the same bytes as before. Planted activations were on no server's disk. The statistics of B7 were not checked. |
+| X7 | The console refused a missing or wrong token, and a POST. It showed no planted name. |
+| R4, R5 | `verify`, `replay` and `egress` never exited with 1 on a live run under faults. `verify` found a flipped bit in each of six kinds of record. |
+| R6, B8 | A server and a hospital refused to start with edited code. |
+| L8 | A restart took about 4 s of processor time after 328 steps, and after 6,177. That is too short a run to settle the row. |
+| C1, C10 | In two runs, nodes lost their routes to only some machines, or ran out of file descriptors or memory. Nothing was lost, and no node stopped. Once a server's child process printed a traceback, as it could open no file to import Python's own modules, and the server carried on. |
+
+S12, R7, V5, X4, X5 and X6 were not checked.
