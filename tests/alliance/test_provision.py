@@ -97,3 +97,15 @@ def test_a_bad_alliance_file_names_the_fix(tmp_path: Path, hosts: str, words: st
     kits.file.write_text(f'job = "job.toml"\n[hosts]\n{hosts}')
     assert words in splitledger("provision", kits.file, "--dir", kits.root, status=2).stderr
     assert not kits.root.exists()
+
+
+@pytest.mark.parametrize("lost", ["*", "edge.pem", "core-key.pem"])
+def test_provisioning_again_never_founds_another_alliance(tmp_path: Path, lost: str) -> None:
+    kits = Kits(tmp_path, "studies = [32]", "trunk_servers = 2")
+    kits.provision("--trial")
+    for path in [*(kits.root / "authorities").glob(lost)]:
+        path.rename(tmp_path / path.name)
+    before = {path: path.read_bytes() for path in kits.root.rglob("*.pem")}
+    refused = splitledger("provision", kits.file, "--dir", kits.root, "--trial", status=2)
+    assert "authorities lacks" in refused.stderr
+    assert {path: path.read_bytes() for path in kits.root.rglob("*.pem")} == before

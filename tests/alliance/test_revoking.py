@@ -4,16 +4,18 @@ import asyncio
 import contextlib
 import errno
 import secrets
+import threading
 from collections.abc import AsyncIterator
 from pathlib import Path
 
 import pytest
 
+from splitledger.cli import alliance as commands
 from splitledger.concurrency import Waits, race, stop
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
-from splitledger.identity import revocations
+from splitledger.identity import authorities, revocations
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials
 from splitledger.operations.operator import Operator
@@ -172,3 +174,46 @@ def test_the_kits_from_which_machines_are_replaced_get_the_revocation(tmp_path: 
         splitledger("certificate", "revoke", kits.root, "hospital-0", status=1)  # no server runs
     spare = Credentials(RunFolder(kits.root).kit("trunk-0").credentials("trunk-0"))
     assert spare.edge_revoked.read_bytes() == Authorities(kits.root / "authorities").revoked().edge
+
+
+def test_two_revocations_at_once_are_both_kept(tmp_path: Path, monkeypatch) -> None:
+    alliance, write = Alliance(tmp_path), authorities.write_private
+    own = Authorities(tmp_path / "authorities")
+    other = threading.Thread(target=own.revoke, args=["operator", own.issued("operator")])
+
+    def write_late(path: Path, content: bytes) -> None:
+        if threading.current_thread() is not other:
+            other.start()
+            other.join(1)  # which is in vain if it must wait for this one
+        write(path, content)
+
+    monkeypatch.setattr(authorities, "write_private", write_late)
+    alliance.revoke()
+    other.join()
+    assert not own.in_force()[THIEF] and not own.in_force()["operator"]
+
+
+@pytest.mark.parametrize(
+    ("hosts", "holders", "node", "is_done"),
+    [
+        ("abc", "0", "hospital-0", False),
+        ("aab", "01", "hospital-0", False),  # the list would be lost with one machine
+        ("abcd", "01", "hospital-0", False),  # the other two can save steps
+        ("abc", "01", "hospital-0", True),
+        ("abcc", "01", "hospital-0", True),
+        ("ab", "0", "trunk-1", True),
+    ],
+)
+def test_revoke_succeeds_only_if_the_node_is_shut_out_for_good(
+    tmp_path: Path, monkeypatch, hosts: str, holders: str, node: str, is_done: bool
+) -> None:
+    async def hear(self: Operator, _: Revoked) -> dict[str, bool]:
+        return {name: name[-1] in holders for name in self.network.servers}
+
+    with Kits(tmp_path, "studies = [64]", f"trunk_servers = {len(hosts)}") as kits:
+        addresses = [*kits.hosts.values()]
+        kits.hosts |= {f"trunk-{n}": addresses["abcd".index(at)] for n, at in enumerate(hosts)}
+        kits.provision("--trial")
+    monkeypatch.setattr(Operator, "revoke", hear)
+    with contextlib.nullcontext() if is_done else pytest.raises(FatalError, match="not be shut"):
+        commands.revoke(kits.root, node)

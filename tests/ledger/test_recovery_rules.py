@@ -12,7 +12,7 @@ from unittest import mock
 import pytest
 
 from splitledger.config.timing import LOSS_NOTICED_S
-from splitledger.errors import BadInputError, FatalError
+from splitledger.errors import BadInputError, ClosedError, FatalError
 from splitledger.operations import recovery
 from splitledger.protocol.generations import (
     AWAITED_LOG,
@@ -33,6 +33,7 @@ class Server:
     log: str  # a letter for each entry
     waits: str = AWAITED_RECOVERY
     ready: bool = False
+    closed: bool = False
     stages: dict[str, Stage] = field(default_factory=dict)  # as its log has them
     generation: Generation = PRESENT
     unread: str = ""  # what it reads from the old ledger before it stops
@@ -56,7 +57,7 @@ class Server:
     def status(self) -> mock.Mock:
         places = {name: Place(stage) for name, stage in self.stages.items()}
         return mock.Mock(
-            **{name: getattr(self, name) for name in ("generation", "ready", "durable")},
+            **{name: getattr(self, name) for name in ("generation", "ready", "closed", "durable")},
             once_stored=self.once_stored,
             saved=0,
             position=len(self.log),
@@ -263,3 +264,10 @@ def test_a_log_that_is_lost_as_the_old_ledger_ends_is_not_cut_off(tmp_path: Path
     with pytest.raises(FatalError, match="--accept-loss-after 3"):
         alliance.recover()
     assert [each.is_ending for each in alliance.declared] == [True]
+
+
+def test_a_job_that_has_ended_says_nothing_of_the_running_jobs_ledger(tmp_path: Path) -> None:
+    alliance = Alliance(tmp_path, *(Server("abc", "", ready=True, closed=True) for _ in range(2)))
+    with pytest.raises(ClosedError, match="jobs/NAME"):
+        alliance.recover()
+    assert not alliance.declared

@@ -110,9 +110,15 @@ class Aftermath:
         self._restart_servers()
 
     async def rot_a_part(self) -> None:
-        """While its server runs."""
+        """While its server runs. A failed job may leave a file that no stored log names."""
+
+        def is_named(number: int) -> bool:
+            entry = "log", self._replay.markers[number].trunk_filed_at
+            return any(server.disk.records.whole(entry) for server in self._servers)
+
         parts = self._chance.choice(self._servers).disk.parts
-        if sound := {key: part for key, part in parts.durable.items() if parts.whole(key)}:
+        whole = filter(parts.whole, parts.durable)
+        if sound := {key: parts.durable[key] for key in filter(is_named, whole)}:
             parts.rot(self._chance.choice(list(sound)))
             await self._until(lambda: sound.items() <= parts.durable.items(), "a part to be mended")
 

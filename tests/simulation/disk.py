@@ -221,6 +221,9 @@ class FakeBlobFiles(_Store):
     def found(self) -> list[Blob]:
         return [blob for blob, data in self._shelf.visible.items() if data != Harm.MISSING]
 
+    async def absent(self, blobs: Sequence[Blob]) -> list[Blob]:
+        return [each for each in blobs if self._shelf.visible.get(each) in (None, Harm.MISSING)]
+
     async def read(self, blob: Blob) -> tuple[bytes, bytes]:
         await asyncio.sleep(self._disk.delay_s() / 4)
         self._disk.may_fail("blobs", 0.8)

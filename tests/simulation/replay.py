@@ -61,6 +61,7 @@ class Marker:
     version: int  # the newest at the time
     states: dict[str, bytes]  # of the hospitals
     parts: dict[str, bytes] = field(default_factory=dict)  # that have been filed
+    trunk_filed_at: int = 0  # the position in the log of the trunk's part
     epochs: int = 0  # that it ends, if the job keeps its best
     scores: dict[str, int] = field(default_factory=dict)  # in units of 10⁻⁹
     statistics: dict[str, bytes] = field(default_factory=dict)  # that have been filed
@@ -432,6 +433,7 @@ class Replay:
         state = self.state_at(marker, part.party) or b""
         if part.party == TRUNK:
             expected, counts = digest(state), True
+            marker.trunk_filed_at = marker.trunk_filed_at or self.position
         else:
             expected = private_digest(secret_of(part.party), state)
             counts = part.incarnation == self.sites[part.party].cursor[0]

@@ -1,5 +1,8 @@
 """Disks that fill up leave a way out, in simulated time."""
 
+import pytest
+
+from splitledger.operations import orders
 from tests.simulation.outsiders import Operator
 from tests.simulation.test_lost_servers import training_on
 from tests.simulation.test_recoveries import run_for, saves_within
@@ -50,3 +53,25 @@ def test_a_server_that_lags_does_not_pass_the_last_snapshot_off_as_a_new_one() -
         alliance.wires.slowness.update(dict.fromkeys(current, 10))
         give(after_s=5)
         assert numbers == [0, 1]
+
+
+@pytest.mark.parametrize("given", [("pause", "resume", "pause"), ("pause", "resume")])
+def test_nor_does_it_confirm_a_pause_that_has_ended_or_miss_one_that_has_begun(given) -> None:
+    with training_on(*"abcd") as alliance:
+        *current, lagging = (server.host for server in alliance.servers)
+        (operator := Operator(alliance)).is_calm = True
+
+        def give(order: str, after_s: float) -> None:
+            operator._begin(operator._give(getattr(orders, order)))
+            run_for(alliance, after_s)
+
+        for order in given[:-2]:
+            give(order, after_s=1)
+        alliance.wires.cuts.update((member.host, lagging) for member in alliance.members)
+        give(given[-2], after_s=0.3)
+        unreached = {pair for host in current for pair in (("operator", host), (host, "operator"))}
+        alliance.wires.cuts.update(unreached)
+        give(given[-1], after_s=3)
+        alliance.wires.cuts.clear()
+        run_for(alliance, 8)
+        assert saves_within(alliance, 2) == (given[-1] == "resume")

@@ -163,3 +163,17 @@ def test_a_scrub_finds_a_damaged_part_of_a_snapshot(monkeypatch: pytest.MonkeyPa
         second.disk.failing = 0
         run_for(alliance, 2)
         assert second.disk.parts.visible[0] == part
+
+
+def test_files_that_were_deleted_under_a_server_do_not_count_and_are_made_again() -> None:
+    with training_on(*"ab") as alliance:
+        run_for(alliance, 2)
+        stop_training(alliance)
+        first, second = alliance.servers
+        for contents in first.disk.blobs.visible, first.disk.blobs.durable:
+            contents.update(dict.fromkeys(contents, Harm.MISSING))
+        first.disk.failing = 1
+        assert lacking(alliance, first) and not status_at(alliance, second).whole
+        first.disk.failing = 0
+        run_for(alliance, 10)
+        assert not lacking(alliance, first) and status_at(alliance, second).whole

@@ -162,15 +162,18 @@ def revoke(
     from splitledger.installation import commands
     from splitledger.operations.operator import Operator
     from splitledger.operations.orders import is_at_rest
+    from splitledger.protocol.machines import Machines
 
-    async def tell_servers() -> dict[str, bool]:
+    async def tell_servers() -> tuple[dict[str, bool], dict[str, str]]:
+        """Returns which have stored the lists, and the addresses of those that have not left."""
         if is_at_rest(folder):
-            return {}
+            return {}, {}
         if folder.queue.exists() and (heard := await commands.revoke(root, authorities.revoked())):
-            return heard
+            return heard, commands.open_copy(root).servers
         with contextlib.closing(Operator(folder.node(OPERATOR))) as operator:
             await operator.finds_a_server()  # and so learns of the servers that were added
-            return await operator.revoke(authorities.revoked())
+            heard = await operator.revoke(authorities.revoked())
+            return heard, await operator.in_the_run(filter(heard.__getitem__, heard))
 
     folder = RunFolder(root)
     authorities = _authorities(folder, node)
@@ -184,19 +187,30 @@ def revoke(
         raise BadInputError(
             f"{node} has no such certificate. See `splitledger certificate list {root}`."
         )
-    authorities.revoke(node, doomed)
-    for kit in folder.kits():  # from which a lost machine is replaced
-        if (own := Credentials(kit.credentials(kit.root.name))).core_revoked.exists():
-            authorities.introduce(own)
-    has_heard = asyncio.run(tell_servers())
+    with authorities.changing:  # so that an older list overtakes no newer one
+        authorities.revoke(node, doomed)
+        for kit in folder.kits():  # from which a lost machine is replaced
+            if (own := Credentials(kit.credentials(kit.root.name))).core_revoked.exists():
+                authorities.introduce(own)
+        has_heard, servers = asyncio.run(tell_servers())
     if not any(has_heard.values()):
         raise FatalError(
             f"The revocation is recorded in {folder.authorities}, but no trunk server has stored "
             f"it, so {node} is not shut out yet. Run this command again when a server is "
             "running and can write to its disk."
         )
+    machines, others = Machines.at(servers), [server for server in servers if server != node]
+    absent = [server for server in others if not has_heard.get(server)]
+    # Servers on two machines can save steps by themselves, and a list on one can be lost.
+    holders = servers.keys() & filter(has_heard.__getitem__, has_heard)
+    if machines.count(absent) > 1 or not machines.survive_a_loss(holders, among=others):
+        raise FatalError(
+            f"The revocation is recorded in {folder.authorities}, but {', '.join(absent)} did not "
+            f"store it, so {node} may not be shut out yet. Run this command again when more "
+            "servers answer, or when you have retired those that will never return."
+        )
     print(f"Revoked {len(doomed)} certificate(s) of {node}.")
-    if absent := [server for server, has in has_heard.items() if not has and server != node]:
+    if absent:
         print(
             f"{', '.join(absent)} did not answer, and will get the revocation from the other "
             "servers."

@@ -13,10 +13,12 @@ ledger, and whose certificates are no good for a server.
 
 import datetime
 import ipaddress
+import itertools
 import secrets
 from collections.abc import Iterable
 from pathlib import Path
 
+import filelock
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -48,6 +50,8 @@ class Authorities:
     def __init__(self, folder: Path, job: str = "") -> None:
         """`job` is whose ledger's generation is meant: see `Credentials.job`."""
         self._folder, self._job = folder, job
+        # Held by whoever reads a file here and then writes, as commands may run side by side.
+        self.changing = filelock.FileLock(folder / "changing")
 
     @classmethod
     def found(cls, folder: Path) -> "Authorities":
@@ -60,6 +64,15 @@ class Authorities:
                 write_private(folder / f"{kind}.crl", _revoked_list(own, key, []))
                 write_private(folder / f"{kind}.pem", own.pem)
         return cls(folder)
+
+    def require_those_of(self, run: str) -> None:
+        """A volume that is not mounted looks like a folder in which an alliance may be founded."""
+        fix = "Mount or restore that folder, and run the command again."
+        for kind, ending in itertools.product(("core", "edge"), (".pem", "-key.pem", ".crl")):
+            if not (self._folder / f"{kind}{ending}").exists():
+                raise BadInputError(f"{self._folder} lacks {kind}{ending}. {fix}")
+        if self.run != run:
+            raise BadInputError(f"{self._folder} is of alliance {self.run}, not of {run}. {fix}")
 
     @property
     def run(self) -> str:
@@ -103,17 +116,19 @@ class Authorities:
             .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
             .sign(read_key(self._folder / f"{kind}-key.pem"), hashes.SHA256())
         )
-        write_private(self._record(name, len(self.issued(name))), certificate.pem)
+        with self.changing:
+            write_private(self._record(name, len(self.issued(name))), certificate.pem)
         return certificate
 
     def revoke(self, name: str, certificates: Iterable[Certificate]) -> None:
         kind = _kind(name)
         path, key = self._folder / f"{kind}.crl", read_key(self._folder / f"{kind}-key.pem")
-        entries = {each.serial_number: each for each in x509.load_der_x509_crl(path.read_bytes())}
-        if serials := {each.serial for each in certificates} - entries.keys():
+        with self.changing:
+            entries = [*x509.load_der_x509_crl(path.read_bytes())]
+            serials = {each.serial for each in certificates} - {e.serial_number for e in entries}
             new = [x509.RevokedCertificateBuilder(serial, utc_now()).build() for serial in serials]
-            longer = _revoked_list(self._certificate(kind), key, [*entries.values(), *new])
-            write_private(path, longer)
+            if new:
+                write_private(path, _revoked_list(self._certificate(kind), key, [*entries, *new]))
 
     def warrant(self, statement: Warranted) -> Warranted:
         return warranted(statement, read_key(self._folder / "edge-key.pem"))

@@ -107,9 +107,14 @@ async def plan_of(copy: Copy, path: Path, name: str, job: Job, digest: str, draf
     return plan
 
 
-def _jobs_at(copy: Copy, place: Path) -> list[Queued]:
-    """`start.run` is an earlier job's name, or its folder."""
-    return copy.queue.named(copy.config.run if place.resolve() == copy.kit.root else place.name)
+def _jobs_at(copy: Copy, job_file: Path, place: Path) -> list[Queued]:
+    """`start.run` is an earlier job's name, or else its folder in this kit."""
+    if place.parent == job_file.parent.absolute() and (named := copy.queue.named(place.name)):
+        return named
+    if (folder := place.resolve()) == copy.kit.root:
+        return copy.queue.named(copy.config.run)
+    is_a_jobs = folder == copy.kit.later_job(folder.name).root.resolve()
+    return copy.queue.named(folder.name) if is_a_jobs else []
 
 
 def _require_same_constants(copy: Copy, job: Job, earlier: Queued, path: Path) -> None:
@@ -122,7 +127,7 @@ def _require_same_constants(copy: Copy, job: Job, earlier: Queued, path: Path) -
 
 
 async def _inheritance(copy: Copy, path: Path, job: Job, start: Start) -> tuple[str, Inheritance]:
-    named = _jobs_at(copy, Path(start.run))
+    named = _jobs_at(copy, path, Path(start.run))
     if len(named) != 1:
         names = ", ".join(each.name for each in copy.queue.jobs)
         raise BadInputError(f"{path}: `start.run` must name one earlier job. Use one of: {names}.")

@@ -6,7 +6,7 @@ server answers it keeps asking, and the caller sets a limit.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -33,6 +33,11 @@ from splitledger.protocol.ports import DeclinedError, LinkError, M
 from splitledger.protocol.snapshots import MOST_MARKS, Snapshot
 from splitledger.transport.network import TlsNetwork
 
+JOB_HAS_ENDED = (
+    "This job has ended, so it accepts no more commands. A later job's folder is jobs/NAME: see "
+    "`splitledger jobs DIR`."
+)
+
 
 class Operator:
     def __init__(self, config: NodeConfig, job: str | None = None) -> None:
@@ -53,10 +58,7 @@ class Operator:
                 return await channel.receive(answer)
         except LinkError as error:
             if isinstance(error, DeclinedError) and error.reason == "closed":
-                raise ClosedError(
-                    "This job has ended, so it accepts no more commands. A later job's folder is "
-                    "jobs/NAME: see `splitledger jobs DIR`."
-                ) from None
+                raise ClosedError(JOB_HAS_ENDED) from None
         return None
 
     async def revoke(self, lists: Revoked) -> dict[str, bool]:
@@ -97,6 +99,14 @@ class Operator:
         while unasked := [name for name in self.network.servers if name not in statuses]:
             statuses |= zip(unasked, await asyncio.gather(*map(self.inspect, unasked)), strict=True)
         return statuses
+
+    async def in_the_run(self, asked: Iterable[str]) -> dict[str, str]:
+        """The address of each server that has not left, as far as those that are `asked` know."""
+        statuses = [each for each in await asyncio.gather(*map(self.inspect, asked)) if each]
+        gone = {name for each in statuses for name in each.roster.at("drained", "retired")}
+        known = {name for each in statuses for name in each.roster.places} or self.network.servers
+        addresses = self.network.addresses.items()
+        return {name: at for name, at in addresses if name in known and name not in gone}
 
     async def counted(self, statuses: dict[str, Status | None]) -> dict[str, Status | None]:
         """The same statuses, each with one server's fresh count of whether the job is whole."""
@@ -167,7 +177,7 @@ class Operator:
     async def snapshot(self) -> int:
         """Marks a snapshot, and returns its number. Once all is trained, that is the final one."""
         async with self._marking:
-            status = await self._as_of_now()
+            status = await self.as_of_now()
             number = len(status.snapshots)
             if number and status.snapshots[-1].final:
                 return number - 1
@@ -179,7 +189,7 @@ class Operator:
             await self.propose(Mark(number), lambda status: len(status.snapshots) > number)
             return number
 
-    async def _as_of_now(self) -> Status:
+    async def as_of_now(self) -> Status:
         """A server may be ready and yet seconds behind, so this has one read the log to its end."""
 
         async def ask(server: str) -> Status:

@@ -74,7 +74,7 @@ async def snapshot(operator: Operator, wait_s: float) -> tuple[int, Snapshot]:
 
 
 async def pause(operator: Operator) -> Status:
-    before = await operator.newest()
+    before = await operator.as_of_now()
     if before.finished:
         raise FatalError("The run has finished, so there is nothing to pause.")
     return await operator.propose(
@@ -83,7 +83,7 @@ async def pause(operator: Operator) -> Status:
 
 
 async def resume(operator: Operator) -> Status:
-    before = await operator.newest()
+    before = await operator.as_of_now()
     if not before.paused:
         return before
     return await operator.propose(Resume(before.pauses), lambda now: now.pauses > before.pauses)
@@ -151,7 +151,7 @@ async def add_server(
 
 async def drain(operator: Operator, server: str) -> None:
     """Returns once the server is draining, if not gone."""
-    statuses, roster = await operator.survey(), (await operator.newest()).roster
+    statuses, roster = await operator.survey(), (await operator.as_of_now()).roster
     if roster.stage_of(server) in ("draining", "drained"):
         return
     if roster.stage_of(server) != "serving":

@@ -183,6 +183,8 @@ def _check_folder(folder: RunFolder, job: Job, alliance: Alliance) -> None:
             f"{difference(folder.job().identity(), job.identity())}. Name a new folder. To add a "
             "node to this run, put it in `hosts` or `admitted` and leave the job file unchanged."
         )
+    if folder.node_file(OPERATOR).exists() and folder.node_file(OPERATOR).stat().st_size:
+        Authorities(folder.authorities).require_those_of(folder.node(OPERATOR).run)
 
 
 def _same_code(folder: RunFolder, job: Job, alliance: Alliance) -> str | None:

@@ -30,10 +30,10 @@ from splitledger.concurrency import now_s
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import MEMBERS
 from splitledger.config.timing import LOSS_NOTICED_S, ORDER_PATIENCE_S, RETRY_S
-from splitledger.errors import BadInputError, FatalError
+from splitledger.errors import BadInputError, ClosedError, FatalError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials
-from splitledger.operations.operator import Operator
+from splitledger.operations.operator import JOB_HAS_ENDED, Operator
 from splitledger.protocol.generations import (
     AWAITED_LOG,
     AWAITED_RECOVERY,
@@ -130,6 +130,8 @@ class _Recovery:
                 self._require_no_loss(statuses, present)
                 return True
             if all(statuses[server].ready for server in _counted(statuses) if server in statuses):
+                if any(status.closed for status in statuses.values()):  # ready without a ledger
+                    raise ClosedError(JOB_HAS_ENDED)
                 return False
             if now_s() >= until_s:
                 waits = "".join(

@@ -168,6 +168,9 @@ class Blobs(Protocol):
     def doubts(self, blob: Blob) -> bool:
         """Whether its last read failed. It is kept all the same, as the next may succeed."""
 
+    async def look_again(self) -> None:
+        """Doubts those whose files somebody has deleted. It reads no others."""
+
     async def read(self, blob: Blob) -> bytes | None:
         """None if it is missing, damaged, or cannot be read just now."""
 

@@ -6,6 +6,7 @@ as no replica, and stays where it is until it reads well, a good one replaces it
 """
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -32,7 +33,11 @@ def blob_folder(state: Path) -> Path:
 
 
 def blob_path(state: Path, blob: Blob) -> Path:
-    return blob_folder(state) / f"{blob.kind}.{blob.label}.{blob.digest.hex()}.safetensors"
+    return blob_folder(state) / _name_of(blob)
+
+
+def _name_of(blob: Blob) -> str:
+    return f"{blob.kind}.{blob.label}.{blob.digest.hex()}.safetensors"
 
 
 def blob_at(path: Path) -> Blob | None:
@@ -50,6 +55,9 @@ class Medium(Protocol):
 
     def found(self) -> Iterable[Blob]:
         """Those that were there at the start."""
+
+    async def absent(self, blobs: Sequence[Blob]) -> Sequence[Blob]:
+        """Those of them that are not there now."""
 
     async def read(self, blob: Blob) -> tuple[bytes, bytes]:
         """What is there, and its digest, which takes too long to make on the event loop."""
@@ -77,6 +85,12 @@ class BlobStore:
 
     def doubts(self, blob: Blob) -> bool:
         return not self._is_whole.get(blob, True)
+
+    async def look_again(self) -> None:
+        held = list(filter(self.holds, self._is_whole))
+        with contextlib.suppress(OSError):  # which says nothing of any file
+            for blob in await self._medium.absent(held):
+                await self.read(blob)  # as it may have been written again since
 
     async def read(self, blob: Blob) -> bytes | None:
         if blob not in self._is_whole:
@@ -126,6 +140,9 @@ class BlobFiles:
     def found(self) -> Iterable[Blob]:
         return list(filter(None, map(blob_at, self._folder.iterdir())))
 
+    async def absent(self, blobs: Sequence[Blob]) -> Sequence[Blob]:
+        return await asyncio.wrap_future(self._threads.submit(self._absent, blobs))
+
     async def read(self, blob: Blob) -> tuple[bytes, bytes]:
         return await asyncio.wrap_future(self._threads.submit(self._read, blob))
 
@@ -138,6 +155,10 @@ class BlobFiles:
     def close(self) -> None:
         """Waits for the work under way, which must not touch a successor's files."""
         self._threads.shutdown()
+
+    def _absent(self, blobs: Sequence[Blob]) -> list[Blob]:
+        names = {path.name for path in self._folder.iterdir()}
+        return [blob for blob in blobs if _name_of(blob) not in names]
 
     def _read(self, blob: Blob) -> tuple[bytes, bytes]:
         path = blob_path(self._state, blob)

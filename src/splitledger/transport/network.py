@@ -101,6 +101,10 @@ class TlsNetwork:
     def servers(self) -> list[str]:
         return list(self._servers)
 
+    @property
+    def addresses(self) -> Mapping[str, str]:
+        return self._servers
+
     def learn(self, addresses: Mapping[str, str]) -> None:
         for server, address in addresses.items():
             if re.fullmatch("trunk-[0-9]{1,3}", server):  # so no liar can make these grow for ever

@@ -192,6 +192,7 @@ class Census:
 
     async def _own_holdings(self) -> Holdings:
         await self._archive.until_durable(self._state.position, FLUSH_S)
+        await self._blobs.look_again()
         return Holdings(
             blobs=list(filter(self._blobs.holds, self._blobs.held())),
             placing=self._replicas.placing,
