@@ -65,12 +65,19 @@ def hospital(
     kit: Kit,
     form: Format = "text",
     metrics_file: MetricsFile = None,
-    ended: Annotated[bool, typer.Option("--ended", hidden=True)] = False,  # for `serve`
+    # These are for `serve`, which knows how a job that is not running stands.
+    ended: Annotated[bool, typer.Option("--ended", hidden=True)] = False,
+    unfinished: Annotated[bool, typer.Option("--unfinished", hidden=True)] = False,
 ) -> None:
     """Run a hospital, until it has trained on all its studies and stored its final snapshot."""
     with _started("hospital", kit, form) as config:
         numerics.pin()
         keep_heap_small()
+        if unfinished:
+            from splitledger.hospital.keeping import keep_unfinished
+
+            asyncio.run(keep_unfinished(config))
+            return
         with _lasting_objects():
             from splitledger.hospital.process import run_hospital
 

@@ -1,16 +1,18 @@
-"""Keeps a finished model whole at a hospital that can no longer open the studies that trained it.
+"""Keeps what a hospital has of a job whole, without the job's code, its studies or a server.
 
 A site corrects and adds studies for its next job. No step of an earlier job can then be computed
-again, but none need be while the state folder or the mirror has the model.
+again, but none need be while the state folder or the mirror has the model. The same goes for a job
+that has stopped unfinished, whose last checkpoint may be the only way past its pruned history.
 """
 
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import Any, cast
 
 from splitledger.concurrency import Signal, Waits
 from splitledger.config.node import NodeConfig
+from splitledger.errors import FatalError
 from splitledger.hospital.mirror import Mirror
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.store import TABLES, Store, worth_taking_back
@@ -50,6 +52,23 @@ def mirror_of(config: NodeConfig) -> MirrorFolder | None:
 
 async def keep_model(config: NodeConfig) -> bool:
     """Mends the state folder and the mirror from each other. Returns whether the model is whole."""
+    return await _mend(config, Mirror.finish)
+
+
+async def keep_unfinished(config: NodeConfig) -> None:
+    """A part that neither has is made again if the job goes on."""
+
+    async def copy(mirror: Mirror) -> None:
+        if not await mirror.mend():
+            raise FatalError(
+                f"This hospital cannot use its mirror {config.mirror}, so it may have only one "
+                "copy of this job's weights. Repair the mirror."
+            )
+
+    await _mend(config, copy)
+
+
+async def _mend(config: NodeConfig, copy: Callable[[Mirror], Awaitable[None]]) -> bool:
     name, run, job = config.name, config.run, config.own_job()
     secret, is_whole = Credentials(Path(config.credentials)).secret(), False
     no_server = cast(Any, None)  # as nothing is proposed
@@ -60,7 +79,7 @@ async def keep_model(config: NodeConfig) -> bool:
             store = Store(name, run, job, cast(Any, _NoModel()), secret, records)
             files, state = PartFiles(Path(config.state), waits), store.state
             rest = store, no_server, Signal(), waits
-            await Mirror(name, run, job, mirror_of(config), records, files, *rest).finish()
+            await copy(Mirror(name, run, job, mirror_of(config), records, files, *rest))
             parts = OwnParts(name, files, *rest, _measuring=no_server)
             restored = [await parts.restore(snapshot) for snapshot in state.parts]
             is_whole = state.final_version is not None and not state.unfiled and all(restored)

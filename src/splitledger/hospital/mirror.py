@@ -150,11 +150,15 @@ class Mirror:
         if not self._files:
             return
         with self._waits.on("its mirror, to copy the final snapshot"):
-            if not await race(self._synchronise(), self._until_silent()):
+            if not await self.mend():
                 log.warning(
                     "its mirror may lack the final snapshot. Repair the mirror and start this "
                     "hospital again, unless it runs `serve`, which tries again by itself"
                 )
+
+    async def mend(self) -> bool:
+        """Gives the state disk and the mirror what the other has. Returns whether that worked."""
+        return not self._files or await race(self._synchronise(), self._until_silent())
 
     async def _until_silent(self) -> bool:
         """A share that is only slow gets all the time that it needs."""

@@ -60,6 +60,7 @@ class Duty(NamedTuple):
     without: tuple[str, ...] = ()  # those that are absent, for whose replicas it must make up
     leaving: tuple[str, ...] = ()  # and those that still answer, but are about to go
     closed_at: int = 0  # the position up to which it waits for a closed job's log
+    is_unfinished: bool = False  # so a hospital has no model to make, and only keeps what it has
 
 
 class Node:

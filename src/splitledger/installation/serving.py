@@ -1,7 +1,7 @@
 """`splitledger serve`, and the duties that each role reads from the queue.
 
 ledger member  the running job
-hospital       the running job, if it takes part in it; and a finished job whose model it lacks
+hospital       the running job, if it takes part in it; and a closed job that it may lack some of
 trunk server   the running job; and closed jobs, when somebody asks for one or the server lacks its
                replicas
 """
@@ -84,7 +84,7 @@ class _Site(Party):
 
     async def _note_addresses(self) -> None:
         """The site's commands look for a closed job's servers in that job's node file."""
-        closed = list(filter(self._takes_part_in, self._copy.queue.closed))
+        closed = self._kept()
         if (known := ([job.run for job in closed], self._copy.servers)) != self._laid_out:
             for job in closed:
                 lay_out(self._copy, job)
@@ -97,8 +97,11 @@ class _Site(Party):
         return consents and self._name in job.hospitals and not is_retired
 
     def _kept(self) -> list[Queued]:
-        whole = (job for job in self._copy.queue.jobs if job.has_final_snapshot)
-        return [job for job in whole if self._takes_part_in(job) and not job.is_removed]
+        """Also a job that has failed, or waits to go on, as its history may be pruned."""
+        return list(filter(self._takes_part_in, self._copy.queue.closed))
+
+    def _keeping(self, job: Queued) -> Duty:
+        return Duty(job.run, job.attempt, is_unfinished=not job.has_final_snapshot)
 
     def _wants_code_of(self, job: Queued) -> bool:
         """Offers may be many. A person who reviews one fetches its code with `jobs`."""
@@ -111,7 +114,7 @@ class _Site(Party):
         running = filter(self._takes_part_in, filter(None, [self._copy.queue.running]))
         undone = (job for job in running if not job.site_is(self._name, "done"))
         # A process that refills a job must never pass for one that trains, if the job goes on.
-        refills = (Duty(job.run, job.attempt, is_closed=True) for job in self._to_refill())
+        refills = (self._keeping(job)._replace(is_closed=True) for job in self._to_refill())
         return [*(Duty(job.run, job.attempt) for job in undone), *refills]
 
     async def _prepare(self, duty: Duty) -> str:
@@ -119,6 +122,9 @@ class _Site(Party):
 
         One server's word ends a job, and the site may then still share a score.
         """
+        if duty.is_unfinished:  # it needs neither the code nor consent, as it sends nothing
+            lay_out(self._copy, self._job(duty))
+            return ""
         may_tell = not (job := self._job(duty)).is_over or policy_of(self._copy).share_scores
         if may_tell and not (self._contacts.has_heard_all and self._takes_part_in(job)):
             await self._show_itself(duty)
@@ -140,13 +146,15 @@ class _Site(Party):
             self._unseen_s[duty] = now_s()
 
     def _arguments(self, duty: Duty) -> list[object]:
+        if duty.is_unfinished:
+            return ["--unfinished"]
         if self._job(duty).is_over:
             return ["--ended"]
         return ["--metrics-file", self._metrics_file] if self._metrics_file else []
 
     async def _report(self, duty: Duty, error: str) -> None:
         """The error itself may name a study, and stays here."""
-        if error or self._job(duty).site_is(self._name, "failing"):
+        if not duty.is_closed and (error or self._job(duty).site_is(self._name, "failing")):
             await self._say(duty, "failing" if error else "running")
 
     async def _say(self, duty: Duty, says: Literal["running", "failing", "done"]) -> None:
@@ -156,26 +164,37 @@ class _Site(Party):
             await self._contacts.say(SiteReport(job.run, job.attempt, turn, says))
 
     async def _finish(self, duty: Duty, is_retired: bool) -> None:
-        was_refill, duty = duty.is_closed, Duty(duty.run, duty.attempt)
+        was_refill, duty = duty.is_closed, duty._replace(is_closed=False)
         if is_retired:
             self._given_up.add(duty)
             return
-        # The alliance's table of evaluations is in the job's log, which closes when the job ends.
+        if not was_refill:
+            await self._share_evaluation(duty)
+        await self._note_whole(duty)
+        if not was_refill:
+            await self._say(duty, "done")
+
+    async def _share_evaluation(self, duty: Duty) -> None:
+        """The alliance's table of them is in the job's log, which closes when the job ends."""
         while policy_of(self._copy).share_evaluation and not (job := self._job(duty)).is_over:
             folder = folder_of(self._copy, job).root
             if not (await run_command("evaluate", folder, "--once", is_quiet=True)).status:
                 break
             await asyncio.sleep(10 * LOOK_S)
-        await self._note_whole(duty)
-        if not was_refill:
-            await self._say(duty, "done")
+
+    async def _check(self, duty: Duty) -> None:
+        """Only an unfinished job's own process can tell whether its mirror is behind."""
+        if duty.is_unfinished and self._copy.config.mirror:
+            self._lacking.setdefault(duty.run, REFILL_TURN_S)
+        await super()._check(duty)
 
     async def _check_mirrors(self) -> None:
         """Only a job's own process writes its mirror, so it is started if that lacks anything."""
         await asyncio.sleep(LOOK_S)
         for job in self._kept() if self._copy.config.mirror else ():
             is_busy = job.run in self._lacking or any(d.run == job.run for d in self._children)
-            if not is_busy and now_s() > self._mirror_due_s.get(job.run, -math.inf):
+            is_due = now_s() > self._mirror_due_s.get(job.run, -math.inf)
+            if job.has_final_snapshot and is_due and not is_busy:
                 self._mirror_due_s[job.run] = now_s() + await self._check_mirror(job)
 
     async def _check_mirror(self, job: Queued) -> float:

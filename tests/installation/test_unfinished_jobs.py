@@ -1,0 +1,97 @@
+"""A hospital keeps two copies of its weights in a job that has stopped, and may go on."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from splitledger.concurrency import Waits
+from splitledger.config.files import read_toml, write_toml
+from splitledger.config.folder import OPERATOR
+from splitledger.config.node import NodeConfig
+from splitledger.hospital.keeping import records_of
+from splitledger.hospital.state import HospitalState
+from splitledger.installation import duties, serving
+from splitledger.installation.copy import Copy
+from splitledger.protocol.accounts import Batches
+from splitledger.protocol.entries import encode
+from splitledger.protocol.notices import Ended, Offer
+from splitledger.protocol.queue import CANCELLED
+from splitledger.protocol.steps import private_digest
+from splitledger.storage.files import make_folder, part_path
+from tests.installation.test_duties import SITE, Lonelies, Lonely, alliance, lonely, played
+
+__all__ = ["alliance", "lonely"]  # fixtures
+
+
+@pytest.fixture
+def node(lonely: Lonelies, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Lonely:
+    monkeypatch.setattr(duties, "LOOK_S", 0)
+    node = lonely(SITE)
+    own = read_toml(path := node.copy.node_file, NodeConfig)
+    write_toml(path, replace(own, mirror=str(make_folder(tmp_path / "share"))))
+    node.copy = Copy(path)
+    return node
+
+
+async def stops(node: Lonely, is_retried: bool) -> None:
+    await node.hears("trunk-0", Ended(node.first, 0, CANCELLED, (SITE,)))
+    if is_retried:
+        await node.hears(OPERATOR, Offer(node.first, 1, None))
+
+
+async def checked(node: Lonely) -> serving._Site:
+    """A `serve` that has just started."""
+    site = serving._Site(node.copy, node.contacts, "text", None)
+    await site._scrub()
+    return site
+
+
+@pytest.mark.parametrize("is_retried", [False, True])
+def test_the_weights_outlast_the_loss_of_each_disk_in_turn(node: Lonely, is_retried: bool) -> None:
+    config = node.copy.config
+    parts = {0: private_digest(node.copy.credentials.secret(), b"part")}
+    last = encode(HospitalState(Batches(2), [b"weights"], b"", heard=9, parts=parts))
+    marked = encode(HospitalState(Batches(2), [b"part"], b"", heard=5, parts=parts))
+
+    @played
+    async def _() -> None:
+        async with records_of(config, Waits()) as records:
+            await records.write([("checkpoint", 0, last), ("snapshots", 0, marked)])
+        await stops(node, is_retried)
+        mirror = Path(config.mirror, f"{node.first}.{SITE}")
+        for lost in None, mirror, node.state:
+            if lost:
+                shutil.rmtree(lost)
+            site = await checked(node)
+            assert "checked and repaired: first" in site._describe_repairs()
+            await site._do(*site._duties())
+            assert not (site._describe_repairs() or site._duties())
+        async with records_of(config, Waits()) as records:
+            assert records.read("checkpoint", 0) == last
+        assert part_path(node.state, 0).read_bytes() == b"part"
+        assert not node.copy.queue.jobs[0].sites
+
+
+def test_a_mirror_that_is_away_is_not_called_whole_and_fails_no_job(node: Lonely) -> None:
+    @played
+    async def _() -> None:
+        shutil.rmtree(node.copy.config.mirror)
+        await stops(node, is_retried=True)
+        [duty] = (site := await checked(node))._duties()
+        status, error = await site._run_once(duty)
+        assert status == 1 and "cannot use its mirror" in error
+        await site._report(duty, error)
+        assert not node.copy.queue.jobs[0].sites
+
+
+def test_a_job_that_was_kept_unfinished_is_completed_once_it_has_finished(node: Lonely) -> None:
+    @played
+    async def _() -> None:
+        await stops(node, is_retried=False)
+        site = await checked(node)
+        await site._finish(*site._duties(), is_retired=False)
+        await node.hears_that_first_has_finished()
+        await site._scrub()
+        assert site._arguments(*site._duties()) == ["--ended"]
