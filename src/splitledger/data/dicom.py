@@ -213,10 +213,12 @@ def _shown(frames: NDArray[Any], study: pydicom.Dataset, window: Window) -> NDAr
 def _by_its_own_window(values: NDArray[Any], study: pydicom.Dataset) -> NDArray[Any]:
     """By the first window or table in the file, as in part 3 of the standard, C.11.2."""
     centre, width = study.get("WindowCenter"), study.get("WindowWidth")
+    function = study.get("VOILUTFunction")
+    narrowest = 0 if function in ("SIGMOID", "LINEAR_EXACT") else 1
     shown: NDArray[Any]
-    if centre is not None and width and (width := float(np.ravel(width)[0])) > 1:
+    if centre is not None and width and (width := float(np.ravel(width)[0])) > narrowest:
         offsets = values - float(np.ravel(centre)[0])
-        match study.get("VOILUTFunction"):
+        match function:
             case "SIGMOID":
                 shown = 0.5 + 0.5 * np.tanh(2 * offsets.astype(np.float64) / width)
             case "LINEAR_EXACT":
@@ -224,8 +226,11 @@ def _by_its_own_window(values: NDArray[Any], study: pydicom.Dataset) -> NDArray[
             case _:
                 shown = np.clip((offsets + 0.5) / (width - 1) + 0.5, 0, 1)
     elif tables := study.get("VOILUTSequence"):
-        white = 2 ** tables[0].LUTDescriptor[2] - 1
-        shown = processing.apply_voi(np.rint(values).astype(np.int64), study) / white
+        # pydicom holds the table's indices in the type of its entries, where they would wrap.
+        count, first, bits = tables[0].LUTDescriptor
+        tables[0].LUTDescriptor = [count, first, 16]
+        within = np.clip(np.rint(values).astype(np.int64), first, first + (count or 2**16) - 1)
+        shown = processing.apply_voi(within, study) / (2**bits - 1)
     else:
         shown = windowed(values, _whole_range(study))
     return shown

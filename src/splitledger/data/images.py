@@ -1,6 +1,6 @@
 """Turns a study's files into a scan: upright, as a viewer shows it, from -2 to 2.
 
-Whatever has no scale of its own, as a 16-bit PNG, a NIfTI file or a DICOM file without a window, is
+A file of more than 8 bits has no scale of its own, unless it is DICOM and has a window. It is
 stretched from its darkest pixel to its brightest, unless the hospital names a window. The picture
 is then resized to the network's input, without keeping its proportions. It is grey unless the
 network takes three channels and the file has colour.
@@ -37,24 +37,35 @@ def scans_in(folder: Path, shape: Shape) -> Iterator[Path]:
     return iter(found)
 
 
-def _files_below(folder: Path) -> Iterator[Path]:
-    """And each folder that this user may not list. `rglob` would take it for an empty one."""
+def _files_below(folder: Path, above: frozenset[Path] = frozenset()) -> Iterator[Path]:
+    """And each broken link, and each folder that this user may not list. `rglob` would skip them.
+
+    It follows links, but not one that leads back to a folder `above`.
+    """
     try:
         paths = [(path, path.lstat().st_mode) for path in folder.iterdir()]
     except PermissionError:
         yield folder
         return
+    above |= {folder.resolve()}
     for path, mode in paths:
+        if stat.S_ISLNK(mode):
+            try:
+                mode = path.stat().st_mode
+            except OSError as error:
+                raise_if_passing(error)
         if stat.S_ISDIR(mode):
-            yield from _files_below(path)
-        elif path.is_file() and not path.name.startswith("."):
+            if not any(each.is_relative_to(path.resolve()) for each in above):
+                yield from _files_below(path, above)
+        elif (stat.S_ISREG(mode) or stat.S_ISLNK(mode)) and not path.name.startswith("."):
             yield path
 
 
 def _may_be_read(path: Path) -> bool:
     try:
         path.open("rb").close()
-    except (PermissionError, IsADirectoryError):
+    except OSError as error:
+        raise_if_passing(error)
         return False
     return True
 
@@ -107,6 +118,7 @@ def _read(path: Path, shape: Shape, window: Window) -> Picture:
                 f"{shape[0]}. Remove the extra channels from the file, or ask for another "
                 "`input_shape`."
             )
+        window = window or nifti.whole_range(path)
         picture = picture._replace(values=np.stack([windowed(c, window) for c in picture.values]))
     elif path.is_dir():
         picture = dicom.read_series(path, frames, window)

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from splitledger.data.pictures import Picture
+from splitledger.data.pictures import Picture, Window
 from splitledger.errors import BadInputError
 
 # NIfTI's x and y run the other way from DICOM's. Its axes are columns, rows and then slices.
@@ -38,6 +38,16 @@ def read(path: Path, may_turn: bool = True) -> Picture:
         return picture.upright(affine) if may_turn and is_placed else picture
     is_made_up = np.array_equal(image.affine, np.eye(4))  # as a script writes a bare array
     return picture._replace(plane=affine) if is_placed and not is_made_up else picture
+
+
+def whole_range(path: Path) -> Window:
+    """Of all that the file could store, if it has 8 bits."""
+    image = _load(path)
+    if (kind := image.get_data_dtype()).itemsize > 1:
+        return None
+    stored = np.array([np.iinfo(kind).min, np.iinfo(kind).max])
+    values = stored * image.dataobj.slope + image.dataobj.inter
+    return float(values.min()), float(values.max())
 
 
 def write(path: Path, values: NDArray[Any], affine: NDArray[Any] | None, source: Path) -> None:

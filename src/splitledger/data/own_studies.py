@@ -188,7 +188,10 @@ class OwnStudies:
 
     def _known(self, study: Study, scan: Floats) -> Known:
         whole, patient = digest(scan.tobytes()), study.read_patient()
-        pixels = digest(scan[:-1].tobytes()) if self._wanted.has_masks else whole
+        shown = scan[:-1] if self._wanted.has_masks else scan
+        if (shown == shown[:1]).all():  # a grey picture is the same in one channel as in three
+            shown = shown[:1]
+        pixels = whole if len(shown) == len(scan) else digest(shown.tobytes())
         return Known(whole, pixels, patient_digest(patient), study.digest_file())
 
     def _check_overlap(self, is_folder: bool) -> None:

@@ -17,7 +17,7 @@ from splitledger.data.decoders import Decode, raise_if_passing, why
 from splitledger.data.names import Names, require_no_identifier
 from splitledger.data.tables import Row, Table
 from splitledger.errors import BadInputError
-from splitledger.learning.network.user_code import imported
+from splitledger.learning.network.user_code import imported, own_modules
 from splitledger.learning.studies import Floats, Shape
 from splitledger.learning.tasks.task import Task
 from splitledger.protocol.steps import digest
@@ -25,6 +25,7 @@ from splitledger.protocol.steps import digest
 log = logging.getLogger(__name__)
 
 _IN_THE_CACHE = np.empty(0, np.float32)  # the labels of a study that has a mask
+_WAY_OF_READING = 2  # raise it when a file is decoded differently, as a cache may be older
 _ITEMS_READ_TWICE = 8
 
 
@@ -168,7 +169,7 @@ def _stamp(paths: list[Path], asked: object) -> bytes:
     except PermissionError:  # its decoder will say so, among the other studies' problems
         return b""
     stamps = [(name, each.st_size, each.st_mtime_ns, each.st_ctime_ns) for name, each in statuses]
-    return repr((stamps, asked)).encode()
+    return repr((_WAY_OF_READING, stamps, asked)).encode()
 
 
 def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
@@ -201,11 +202,13 @@ def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool |
     """Each comes after what its items are called, and whether they are held out."""
     module, _, function = str(scans.dataset).partition(":")
     try:
-        made = getattr(imported(module, scans.path), function)(hospital)
+        with own_modules(scans.path):
+            made = getattr(imported(module, scans.path), function)(hospital)
         found: list[tuple[str, bool | None, Any]] = [("item", None, made)]
         if isinstance(made, tuple):
             training, held_out = made
             found = [("item", False, training), ("held-out item", True, held_out)]
+        found = [(kind, side, _AtHome(dataset, scans.path)) for kind, side, dataset in found]
         for _, _, dataset in found:
             len(dataset)  # one without a length fails here, where the fix is said
         return found
@@ -216,6 +219,21 @@ def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool |
             "function must take the hospital's name, and return a `Dataset` with a length, or two: "
             "one to train on and one to hold out."
         ) from error
+
+
+class _AtHome:
+    """A `Dataset`, which may import a module of its folder only as it reads an item."""
+
+    def __init__(self, dataset: Any, folder: str | None) -> None:
+        self._dataset, self._folder = dataset, folder
+
+    def __len__(self) -> int:
+        with own_modules(self._folder):
+            return len(self._dataset)
+
+    def __getitem__(self, index: int) -> Any:
+        with own_modules(self._folder):
+            return self._dataset[index]
 
 
 def scan_of(dataset: Any, index: int, shape: Shape) -> Floats:

@@ -147,15 +147,20 @@ class BottomAndHead:
         return self._results(logits, torch.tensor(studies.labels))
 
     def _results(self, logits: torch.Tensor, labels: torch.Tensor) -> bytes:
-        losses = self._network.loss(logits, labels).expand(len(labels))
+        # A user's loss may write to its arguments.
+        losses = self._network.loss(logits.clone(), labels.clone()).expand(len(labels))
+        known = (~labels.isnan()).reshape(len(labels), -1).sum(1)
         # In double precision, or the probabilities of sure findings would all be 1.
         predictions, labels = self.task.condense(self.task.predict(logits.double()), labels)
-        return encode({"predictions": predictions, "labels": labels, "losses": losses})
+        rows = {"predictions": predictions, "labels": labels, "losses": losses, "known": known}
+        return encode(rows)
 
     def held_out(self, results: list[bytes]) -> HeldOut:
         batches = [decode(each) for each in results]
         rows = {name: torch.cat([each[name] for each in batches]).numpy() for name in batches[0]}
-        return HeldOut(rows["predictions"], rows["labels"], float(rows["losses"].mean()))
+        known = rows["known"]  # a batch's loss is a mean over its known labels
+        loss = (rows["losses"][known > 0] * known[known > 0]).sum() / max(1, known.sum())
+        return HeldOut(rows["predictions"], rows["labels"], float(loss))
 
     def score(self, state: bytes, results: list[bytes]) -> Scores:
         predictions, labels, loss = self.held_out(results)

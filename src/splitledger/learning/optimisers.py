@@ -175,22 +175,41 @@ def step_with(
 ) -> None:
     """Makes the user's optimiser afresh, hands it what it kept last time, and takes that back."""
     parameters = {name: nn.Parameter(state[name]) for name in gradients}  # of the same memory
-    optimiser = factory(list(parameters.values()))
-    for group in optimiser.param_groups:
+    optimiser, part = factory(list(parameters.values())), min(parameters).partition(".")[0]
+    # Beside what it keeps for each weight, it may keep tensors for a group or for all weights.
+    shared: dict[str, Any] = {f"{part}:all": optimiser.state}
+    for number, group in enumerate(optimiser.param_groups):
         group["lr"] = group["lr"] * share
+        shared[f"{part}:group-{number}"] = group
     for key, tensor in state.items():
         what, _, name = key.removeprefix(KEPT).partition(".")
         if name in parameters and what != "lead":
             optimiser.state[parameters[name]][what] = tensor
+        elif name in shared:
+            shared[name][what] = tensor
+    step_once(optimiser, parameters, gradients)
+    for name, place in shared.items():
+        for what, value in place.items():
+            if isinstance(what, str) and what != "lr" and isinstance(value, Tensor):
+                state[f"{KEPT}{what}.{name}"] = value
     for name, parameter in parameters.items():
-        parameter.grad = gradients[name]
-    with _ExactRoots():
-        optimiser.step()
-    for name, parameter in parameters.items():
+        if not parameter.is_set_to(state[name]):  # it has assigned to `data`
+            state[name].copy_(parameter.detach())
         for what, value in optimiser.state[parameter].items():
             if not isinstance(value, Tensor):
                 raise TypeError(f"it keeps `{what}`, which is not a tensor")
             state[f"{KEPT}{what}.{name}"] = value
+
+
+def step_once(
+    optimiser: torch.optim.Optimizer,
+    parameters: Mapping[str, nn.Parameter],
+    gradients: Mapping[str, Tensor | None],
+) -> None:
+    for name, parameter in parameters.items():
+        parameter.grad = gradients[name]
+    with _ExactRoots():
+        optimiser.step()
 
 
 class _ExactRoots(TorchFunctionMode):

@@ -92,7 +92,8 @@ class Trunk(Adding):
                 "`start` names has no common running statistics for that layer, as each hospital "
                 "had its own. Let the layer run in training mode."
             )
-        return optimisers.first_state(self._network.trunk.initial, self._start)
+        start = self._start and self.served(self._start)  # with its lead, as it was scored
+        return optimisers.first_state(self._network.trunk.initial, start)
 
     @_users_code()
     def forward(self, served: bytes, activations: Buffer) -> TrunkPass:

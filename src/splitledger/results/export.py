@@ -72,11 +72,17 @@ def as_weights(model: OwnModel, trunk_part: bytes) -> bytes:
     recipe = {"build": choice.build, "options": choice.options, "seed": model.job.seed}
     about = msgspec.json.encode(_about(model) | recipe).decode()
     tensors = {name: each.detach().contiguous().clone() for name, each in held.items()}
-    fix = "Keep whatever the bottom draws at random in a tensor of one of its modules."
+    fix = (
+        "Export it as `model.pt2`, or keep whatever it draws at random in a parameter or a "
+        "persistent buffer."
+    )
+    # Whoever loads a `state_dict` without splitledger builds the model with other random numbers.
+    seeds = [model.job.seed] if trained.model is None else [model.job.seed, model.job.seed ^ 1]
     with blamed(choice, "its tensors alone do not give the trained model", fix):
         build = cast(Callable[..., SplitNetwork], load_function(choice))
-        again = restored(build, json.loads(about), tensors)
-        _require_same_logits(again, _of_the_parts(trained), model.network.made_up_scans(3))
+        for seed in seeds:
+            again = restored(build, json.loads(about) | {"seed": seed}, tensors)
+            _require_same_logits(again, _of_the_parts(trained), model.network.made_up_scans(3))
     return safetensors.torch.save(tensors, {"about.json": about})
 
 

@@ -114,6 +114,9 @@ def _check_modules(choice: NetworkChoice, network: SplitNetwork) -> None:
         for weight in module.parameters():
             if nn.parameter.is_lazy(weight):
                 raise fault(choice, f"the {name} has a lazy layer. Give every layer its sizes.")
+            if weight._post_accumulate_grad_hooks:
+                problem = f"the {name} uses `register_post_accumulate_grad_hook`, which never runs."
+                raise fault(choice, f"{problem} Use `register_hook`, or an optimiser of your own.")
             if (owner := owners.setdefault(id(weight), name)) != name:
                 raise fault(
                     choice,

@@ -7,10 +7,11 @@ replay needs, that its loss and optimisers work, and that its bottom does not ha
 import logging
 import random
 from collections.abc import Callable
+from typing import Any
 
 import numpy as np
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 
 from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN, NetworkChoice
@@ -198,12 +199,16 @@ def _check_optimiser(network: BuiltNetwork, part: Part) -> None:
     if not part.trained or part.name not in network.optimisers:
         return
 
+    factory = network.optimisers[part.name]
+
+    def gradients(step: int) -> Tensors:
+        return {name: part.initial[name] + step + 1 for name in part.trained}
+
     def two_steps() -> Tensors:
         state = encode(part.initial)
-        for _ in range(2):
+        for step in range(2):
             tensors = decode(state)
-            gradients = {name: part.initial[name] + 1 for name in part.trained}
-            optimisers.step_with(network.optimisers[part.name], tensors, gradients, share=1)
+            optimisers.step_with(factory, tensors, gradients(step), share=1)
             state = encode(tensors)
         return decode(state)
 
@@ -211,7 +216,34 @@ def _check_optimiser(network: BuiltNetwork, part: Part) -> None:
         "Give a function that returns an optimiser that needs no closure and keeps only tensors, "
         "such as `lambda weights: torch.optim.AdamW(weights, lr=0.001)`."
     )
-    _check_repeats(network, f"the {part.name}'s optimiser", fix, two_steps)
+    ours = _check_repeats(network, f"the {part.name}'s optimiser", fix, two_steps)
+    # A node makes the optimiser afresh for each step. Here it is made once, as in plain PyTorch.
+    with blamed(network.choice, f"the {part.name}'s optimiser cannot be saved with a step", fix):
+        weights = {name: nn.Parameter(part.initial[name].clone()) for name in part.trained}
+        optimiser = factory([*weights.values()])
+        held = {id(each) for group in optimiser.param_groups for each in group["params"]}
+        if held - {*map(id, weights.values())}:
+            raise ValueError("it has other weights than it was given")
+        before = _numbers_in(optimiser)
+        for step in range(2):
+            optimisers.step_once(optimiser, weights, gradients(step))
+        if changed := _numbers_in(optimiser) - before:  # which may count only many steps later
+            raise ValueError(
+                f"it keeps `{min(name for _, name, _ in changed)}`, which is no tensor"
+            )
+        for name, weight in weights.items():
+            if not torch.allclose(weight, ours[name], atol=1e-7, equal_nan=True):
+                raise ValueError("it keeps something outside its `state` and its `param_groups`")
+
+
+def _numbers_in(optimiser: torch.optim.Optimizer) -> set[tuple[int, str, float]]:
+    places: list[Any] = [vars(optimiser), optimiser.state, *optimiser.param_groups]
+    return {
+        (number, str(name), value)
+        for number, place in enumerate(places)
+        for name, value in place.items()
+        if isinstance(value, int | float) and not isinstance(value, bool)
+    }
 
 
 def _check_loss(network: BuiltNetwork, logits: Tensor) -> None:
@@ -249,13 +281,16 @@ def loss_takes(network: BuiltNetwork, labels: Floats) -> bool:
         return False
 
 
-def _check_repeats(network: BuiltNetwork, what: str, fix: str, work: Callable[[], Tensors]) -> None:
+def _check_repeats(
+    network: BuiltNetwork, what: str, fix: str, work: Callable[[], Tensors]
+) -> Tensors:
     with blamed(network.choice, f"{what} fails", fix):
         first, second = encode(work()), encode(work())
     if first != second:
         raise fault(
             network.choice, f"{what} is not deterministic. It must not draw random numbers."
         )
+    return decode(first)
 
 
 def _check_scans_stay(network: BuiltNetwork) -> None:

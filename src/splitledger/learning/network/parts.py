@@ -47,6 +47,11 @@ class Part:
         self.name = name
         parameters = dict(module.named_parameters(name))
         self.trained = [each for each, weight in parameters.items() if weight.requires_grad]
+        self._hooks = [
+            (each, hook)
+            for each, weight in parameters.items()
+            for hook in (weight._backward_hooks or {}).values()
+        ]
         self.momenta = _take_over_statistics(name, module)
         buffers = dict(module.named_buffers(name))
         weights = parameters | {each: buffers[each] for each in self.momenta}
@@ -69,6 +74,9 @@ class Part:
     ) -> "PartPass":
         """Runs forward in training mode. Whatever it draws is a function of `key`."""
         trained = {each: weights[each].detach().requires_grad_() for each in self.trained}
+        for name, hook in self._hooks:
+            if name in trained:
+                trained[name].register_hook(hook)  # type: ignore[no-untyped-call]
         statistics = {each: weights[each].clone() for each in self.momenta}
         taken = [skip.detach().requires_grad_(skip.requires_grad) for skip in skips]
         _this_pass.calls = calls = collections.Counter[str]()

@@ -11,7 +11,8 @@ import functools
 import importlib
 import importlib.util
 import sys
-from collections.abc import Callable
+import threading
+from collections.abc import Callable, Iterator
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import ModuleType
@@ -25,6 +26,9 @@ from splitledger.errors import BadInputError
 from splitledger.whole_files import copy_whole, files_under
 
 PIP_FOLDERS = "site-packages", "dist-packages"
+
+_added: list[str] = []  # the users' folders in `sys.path`, in its order
+_swapping = threading.RLock()
 
 
 def code_digest(choice: NetworkChoice) -> str:
@@ -73,16 +77,12 @@ def load_function(choice: NetworkChoice) -> Callable[..., object]:
 @functools.cache
 def imported(module: str, folder: str | None) -> ModuleType:
     """Leaves in place any package of the same name that was imported from elsewhere."""
-    if folder is not None and folder not in sys.path:
-        sys.path.append(folder)  # last, so that its other files replace nothing that is installed
+    _add_to_path(folder)
     spec, package = _spec_in(folder, module), module.partition(".")[0]
     if spec is None:
         return importlib.import_module(module)
 
-    def taken_out() -> dict[str, ModuleType]:
-        names = [name for name in [*sys.modules] if name.partition(".")[0] == package]
-        return {name: sys.modules.pop(name) for name in names}
-
+    taken_out = functools.partial(_taken_out, {package})
     others = taken_out()
     try:
         sys.modules[package] = importlib.util.module_from_spec(spec)
@@ -96,6 +96,59 @@ def imported(module: str, folder: str | None) -> ModuleType:
         if others:
             taken_out()
             sys.modules.update(others)
+
+
+@contextlib.contextmanager
+def own_modules(folder: str | None) -> Iterator[None]:
+    """Meanwhile `import` finds this folder's modules, and not their namesakes in an earlier one.
+
+    The network's folder and each hospital's may all have a `utils.py`.
+    """
+    names, own = _namesakes(folder)
+    if folder is None or not names:
+        yield
+        return
+    with _swapping:
+        others = _taken_out(names)
+        sys.modules.update(own)
+        place = min(sys.path.index(each) for each in _added if each in sys.path)
+        sys.path.insert(place, folder)
+        try:
+            yield
+        finally:
+            sys.path.remove(folder)
+            own.update(_taken_out(names))
+            sys.modules.update(others)
+
+
+@functools.cache
+def _namesakes(folder: str | None) -> tuple[set[str], dict[str, ModuleType]]:
+    """The folder's names that an earlier folder hides, and a place for the modules of those."""
+    _add_to_path(folder)
+    if folder not in _added:
+        return set(), {}
+    installed = [each for each in sys.path if each not in _added]
+    earlier = _added[: _added.index(folder)]
+    paths = Path(folder).iterdir() if earlier and Path(folder).is_dir() else ()
+    return {
+        name
+        for name in {path.name.partition(".")[0] for path in paths}
+        if name.isidentifier()
+        and PathFinder.find_spec(name, [folder])
+        and PathFinder.find_spec(name, earlier)
+        and not (PathFinder.find_spec(name, installed) or name in sys.stdlib_module_names)
+    }, {}
+
+
+def _add_to_path(folder: str | None) -> None:
+    if folder is not None and folder not in sys.path:
+        sys.path.append(folder)  # last, so that its other files replace nothing that is installed
+        _added.append(folder)
+
+
+def _taken_out(packages: set[str]) -> dict[str, ModuleType]:
+    names = [name for name in [*sys.modules] if name.partition(".")[0] in packages]
+    return {name: sys.modules.pop(name) for name in names}
 
 
 def copy_code(choice: NetworkChoice, target: Path) -> None:

@@ -1,0 +1,15 @@
+# Three kinds of file got the wrong shades
+
+**How it showed.** A tester of the hospital's side found it. A 12-bit DICOM file with a VOI table of 8 bits was
+scrambled. A `LINEAR_EXACT` or `SIGMOID` window of width 1 or less was ignored. An 8-bit NIfTI file was stretched,
+against the documentation. Of 30 predictions, 15, 7 and 7 changed sides.
+
+**Cause.** pydicom holds a table's indices in the type of its entries, where they wrap. The least width of a plain
+window was applied to all three kinds. The NIfTI reader did not look at the file's bits.
+
+**Fix.** The values are clipped to the table, which is then read with 16 bits. Those two kinds of window may have any
+width above 0. An 8-bit NIfTI file spans all that it could store.
+
+**Test.** The first four tests in `tests/scans/test_odd_files.py`.
+
+**Cost.** Such files give other scans than before.
