@@ -96,6 +96,23 @@ def test_a_retired_hospital_cannot_replay_and_is_not_called_wrong(tmp_path: Path
         assert "is retired" in splitledger("replay", kits.kit(SITE), status=3).stderr
 
 
+def test_a_log_that_may_be_stale_is_not_taken_for_the_whole(tmp_path: Path) -> None:
+    with Kits(tmp_path, "studies = [8000]", *LIGHT) as kits:
+        kits.provision("--trial")
+        kits.start(*kits.job.nodes)
+        kits.until_more_saved(SITE)
+        splitledger("snapshot", kits.root)
+        splitledger("pause", kits.root)
+        for name in "trunk-0", SITE, *kits.job.members:
+            kits.processes[name].kill()
+        wait_until(lambda: "ledger" in kits.waiting("trunk-1"))
+        export = "export", kits.root, "--out", tmp_path / "trunk.safetensors"
+        wait_until(lambda: "trunk-0" in splitledger("log", kits.root).stderr)
+        assert "later steps" in splitledger("replay", kits.root, status=3).stdout
+        assert "--snapshot 0" in splitledger(*export, status=1).stderr
+        splitledger(*export, "--snapshot", 0)
+
+
 def test_a_hospitals_replay_says_that_it_waits_for_the_servers(kits: Kits, monkeypatch, caplog):
     def pause_the_servers(done: int, total: int) -> None:
         if done == 1:

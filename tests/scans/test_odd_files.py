@@ -2,6 +2,7 @@
 
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import nibabel
 import numpy as np
@@ -10,11 +11,13 @@ import pytest
 from PIL import Image
 
 from splitledger.config.scans import Scans
+from splitledger.data import sides
 from splitledger.data.images import read_scan, scans_in
 from splitledger.data.own_studies import OwnStudies
 from splitledger.data.sources import Wanted, datasets
 from splitledger.learning.network import user_code
 from splitledger.learning.tasks.findings import Findings
+from splitledger.results import predict
 from tests.scans.sites import small_site
 from tests.scans.test_images import BYTES, GREY, PICTURE, assert_is_picture
 
@@ -112,3 +115,14 @@ def studies(hospital):
     }
     for whose, dataset in (found | {"network": network}).items():
         assert dataset[0] == (whose, whose)
+
+
+@pytest.mark.parametrize("then", [None, (0, 100)])
+def test_predict_uses_the_window_that_trained_the_model(tmp_path: Path, then) -> None:
+    job, shape = small_site(tmp_path, window=then), (1, 8, 8)
+    own = OwnStudies(job, "hospital-0", job.scans, Wanted(job.data.findings, Findings(), shape))
+    sides.note(tmp_path, own.sides())
+    config = Mock(credentials=str(tmp_path), scans=Scans(folder="next", window=(0, 50)))
+    model = Mock(config=config, network=Mock(input_shape=shape))
+    [read] = predict.in_files([path := tmp_path / "scans/3.png"], model).values()
+    np.testing.assert_array_equal(read(), read_scan(path, shape, then))

@@ -177,6 +177,11 @@ class RunFolder:
         files = self.node_files()
         return load_node(files[0]) if len(files) == 1 else None
 
+    def as_placed(self) -> "RunFolder":
+        """A hospital may keep its things outside its kit, where its node file says."""
+        owner = self.lone_node()
+        return _Placed(self.root, owner) if owner and role_of(owner.name) == "hospital" else self
+
     def run_id(self) -> str:
         return self.node(OPERATOR).run
 
@@ -187,6 +192,21 @@ class RunFolder:
                 f"{self.root} is not the folder of a run, because it has no job.toml. Name a kit, "
                 "or the folder that was given to `run` or `provision` as `--dir`."
             )
+
+
+@dataclass(frozen=True)
+class _Placed(RunFolder):
+    owner: NodeConfig
+
+    def credentials(self, name: str) -> Path:
+        own = name == self.owner.name
+        return Path(self.owner.credentials) if own else super().credentials(name)
+
+    def state(self, name: str) -> Path:
+        return Path(self.owner.state) if name == self.owner.name else super().state(name)
+
+    def history(self, hospital: str) -> Path:
+        return self.owner.history_path if hospital == self.owner.name else super().history(hospital)
 
 
 def load_kit(path: Path) -> NodeConfig:

@@ -40,6 +40,7 @@ class OwnStudies:
     ) -> None:
         self._job, self._hospital, self._wanted = job, hospital, wanted
         self._cache = Cache(scans.cache)
+        self._window = (scans.window or ()) if scans.folder else None
         self.origin, listed, problems, self.names = (
             sources.list_folder(scans, wanted)
             if scans.folder
@@ -83,7 +84,7 @@ class OwnStudies:
     def sides(self) -> Sides:
         each = (self.known[study.name].digest + study.labels.tobytes() for study in self.held_out)
         scored = digest(b"".join(sorted(each)))
-        return replace(self._relations.sides(self._division), scored=scored)
+        return replace(self._relations.sides(self._division), scored=scored, window=self._window)
 
     def warnings(self) -> list[str]:
         usual = self.patients_warning(), self.names_warning()

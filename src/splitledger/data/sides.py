@@ -26,6 +26,8 @@ class Sides(msgspec.Struct, frozen=True):
     held_out: frozenset[Mark] = frozenset()
     npz: bytes = b""  # the digest of all the studies in the job's `data.npz`
     scored: bytes = b""  # and of the hospital's own held-out pictures, with their labels
+    # The `scans.window` that its files were read with: empty for none, and None if it read no file.
+    window: tuple[float, ...] | None = None
 
     @staticmethod
     def name_mark(name: str) -> Mark:

@@ -14,7 +14,7 @@ from splitledger.config.names import in_order
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.data.opening import inherited_sides, open_studies, past_of
 from splitledger.data.sides import Past, Sides
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import own_statistics
 from splitledger.learning.network.approval import load_approved_job, require_approved
 from splitledger.learning.studies import Identity
@@ -84,7 +84,12 @@ def fetch_trunk_part(
     Beside it are the running statistics of the hospital that it is for, and no other's.
     """
     with TrunkServers(operator) as servers:
-        chosen = choose(servers.read_log(Findings()).state.snapshots, number)
+        chosen = choose((log := servers.read_log(Findings())).state.snapshots, number)
+        if number is None and (why := servers.why_stale(log)):
+            raise FatalError(
+                f"The run may have a later or better snapshot, because {why}. Start those "
+                f"servers, or ask for this one with `--snapshot {chosen.number}`."
+            )
         if hospital and hospital not in chosen.snapshot.parts:
             raise BadInputError(
                 f"Snapshot {chosen.number} does not include {hospital}. Check `--hospital`, or "

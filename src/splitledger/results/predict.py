@@ -11,7 +11,7 @@ import numpy as np
 import torch
 
 from splitledger.config.scans import Scans
-from splitledger.data import images, sources
+from splitledger.data import images, sides, sources
 from splitledger.data.decoders import Decode, decoded
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import privacy
@@ -29,6 +29,9 @@ def in_files(paths: list[Path], model: TrainedModel) -> NewScans:
     """A folder stands for all the scans in it and below it."""
     own = model.config.scans
     shape, window = model.network.input_shape, own.window if own else None
+    # The node file has one `[scans]` for all jobs, and may have been changed for a later one.
+    if (trained := sides.past_in(Path(model.config.credentials)).own.window) is not None:
+        window = (trained[0], trained[1]) if trained else None
 
     def files() -> Iterator[Path]:
         for path in paths:

@@ -48,6 +48,13 @@ class TrunkServers(contextlib.ExitStack):
         is_settled = not self.silent and all(status.settled for status in answering)
         return dataclasses.replace(log, is_settled=is_settled)
 
+    def why_stale(self, log: Log) -> str | None:
+        """Why there may be more to the log than this. A server that is ready has all of it."""
+        is_over = log.state.finished and not log.state.keeps_best  # or scores may have followed
+        if is_over or not self.silent or any(each.ready for each in self.statuses.values()):
+            return None
+        return f"no trunk server is ready, and {', '.join(self.silent)} did not answer"
+
     @property
     def is_any_keeper_silent(self) -> bool:
         """Also a later server of a closed job, which is not due, but may hold replicas."""

@@ -46,7 +46,7 @@ class Source:
 
 @contextlib.contextmanager
 def open_source(folder: RunFolder) -> Iterator[Source]:
-    owner = folder.lone_node()
+    folder, owner = folder.as_placed(), folder.lone_node()
     if owner is None:
         require_code_in(folder, folder.job())
         early, log, findings = _in_order(folder, hospitals_in(folder), lambda _: read_facts(folder))
