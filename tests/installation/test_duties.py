@@ -420,6 +420,23 @@ def test_a_server_is_listed_until_it_has_the_code_of_every_closed_job(lonely: Lo
             assert (f"the code of: {job.name}" in server._describe_repairs()) != is_here
 
 
+def test_a_server_checks_and_counts_the_code_of_a_job_that_waits(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-2")
+        server = node.as_server()
+        node.contacts.waiting |= dict.fromkeys(SERVERS, "")
+        node.contacts.fetch_code = mock.AsyncMock(return_value=False)
+        job = await node.hears_of_an_offer()
+        with mock.patch.object(serving.code, "discard_if_damaged") as check:
+            for _ in range(2):
+                await server._fetch_code()
+        assert [call.args[0] for call in check.call_args_list] == [job.plan]
+        assert "the code of" not in server._describe_repairs()  # which no server may ever have had
+        with mock.patch.object(Queued, "is_approved_by", return_value=True):
+            assert f"the code of: {job.name}" in server._describe_repairs()
+
+
 def test_a_node_counts_the_servers_that_have_come_and_not_those_that_have_left(
     lonely: Lonelies,
 ) -> None:

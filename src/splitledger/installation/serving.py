@@ -258,6 +258,7 @@ class _Server(Party):
         self._ends: dict[str, LogEnd] = {}  # of this server's log of each closed job
         self._was_whole: dict[str, bool] = {}  # as each closed job's last process was told
         self._ends_checked: dict[str, object] = {}  # how each job stood then
+        self._code_due_s: dict[str, float] = {}  # by run: when a waiting job's is next checked
 
     def open(self, caller: str, label: str) -> bool:
         """Somebody has asked for a job that has no process here. Returns whether one is coming."""
@@ -371,12 +372,29 @@ class _Server(Party):
             return f"{', '.join(unheard)}, before it checks and repairs the earlier jobs"
         names = ", ".join(job.name for job in self._desk.backups.lacking())
         unsaved = names and f"the ledger members' backups, to finish the repair of: {names}"
-        bare = [job.name for job in self._kept() if job.plan and job.run not in self._with_code]
+        # An offer's code may never have arrived, but a site that has approved it has had the code.
+        waiting = (job for job in self._not_begun() if not job.is_over)
+        approved = (job for job in waiting if any(map(job.is_approved_by, job.job.hospitals)))
+        needed = *self._kept(), *approved
+        bare = [job.name for job in needed if job.plan and job.run not in self._with_code]
         uncopied = f"a copy of the code of: {', '.join(bare)}" if bare else ""
         present = self._copy.servers.keys() - self._contacts.absent
         is_alone = self._kept() and not self._copy.survive_a_loss(present)
         alone = "a trunk server on a second machine, to hold the earlier jobs" if is_alone else ""
         return "; ".join(filter(None, [super()._describe_repairs(), unsaved, uncopied, alone]))
+
+    def _not_begun(self) -> list[Queued]:
+        offered = (job for job in self._copy.queue.jobs if job.plan and not job.has_begun)
+        return [*filter(self._wants_code_of, offered)]
+
+    async def _fetch_code(self) -> None:
+        """The code of a job that has begun is checked with the rest of that job."""
+        for job in self._not_begun():
+            if now_s() >= self._code_due_s.get(job.run, -math.inf):
+                self._code_due_s[job.run] = now_s() + FAILING_APART_S  # if it cannot be read
+                await self._check_code(job)
+                self._code_due_s[job.run] = now_s() + ENDED_SCRUB_S
+        await super()._fetch_code()
 
     async def _check_code(self, job: Queued) -> None:
         await asyncio.to_thread(code.discard_if_damaged, job.plan, folder_of(self._copy, job).code)
