@@ -164,7 +164,7 @@ def test_a_dataset_is_read_where_it_lies_though_the_run_has_a_copy_of_its_file(t
     build = load_function(NetworkChoice(build="both:where", path=str(tmp_path / "copy")))
     scans = Scans(dataset="both:where", path=str(tmp_path / "original"))
     assert build() == [str(tmp_path / "copy/both.py")]
-    assert datasets(scans, "hospital-0", "")[0][2] == [str(tmp_path / "original/both.py")]
+    assert [*datasets(scans, "hospital-0", "")[0][2]] == [str(tmp_path / "original/both.py")]
 
 
 @pytest.mark.parametrize("spoilt", [None, "lone scan"])
