@@ -238,6 +238,11 @@ async def leave_out(copy: Copy, name: str, sites: list[str]) -> list[str]:
             raise BadInputError(f"Job {name} has ended, so nobody can be left out of it.")
         if strangers := [site for site in sites if site not in job.job.hospitals]:
             raise BadInputError(f"Job {name} has no site {strangers[0]}. Check the name.")
+        if not sites and job.unanswered and not contacts.has_heard_all:
+            raise FatalError(
+                f"{', '.join(contacts.silent)} did not answer, and may know of a site's approval. "
+                "Run the command again when more servers answer, or name the sites to leave out."
+            )
         sites = sites or [*job.unanswered, *sorted(job.left_out)]
         if sites and not {*job.hospitals, *job.unanswered} - {*sites}:
             raise BadInputError(

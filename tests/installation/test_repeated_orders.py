@@ -1,0 +1,48 @@
+"""An operator's command about the queue does no harm when it is repeated, or told too little."""
+
+import asyncio
+import contextlib
+from pathlib import Path
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from splitledger.config.folder import OPERATOR
+from splitledger.errors import FatalError
+from splitledger.installation import commands, offers
+from splitledger.protocol.notices import Offer, Plan
+from tests.clusters import write_job
+from tests.installation.test_consent import LATECOMER, Site, alliance, site
+
+__all__ = ["alliance", "site"]  # fixtures
+
+
+def offer(site: Site, text: str):
+    plan = Plan(site.copy.config.run, "second", text, "stand-in", {}, site.copy.config.servers)
+    return site.hears(OPERATOR, Offer(plan.run, site.copy.queue.next_attempt, plan))
+
+
+def test_a_job_that_is_submitted_again_keeps_its_servers(site: Site, tmp_path: Path) -> None:
+    offer(site, "studies = [64]\ntrunk_servers = 1")
+    config = site.copy.config
+    site.copy.config = replace(config, servers=config.servers | {"trunk-1": "127.0.0.9:7443"})
+    path = write_job(tmp_path, "studies = [64]")
+    for name, servers in ("second", 1), ("third", 2):
+        assert offers.read_job(site.copy, path, name, tmp_path)[0].trunk_servers == servers
+
+
+@pytest.mark.parametrize("has_heard_all", [False, True])
+def test_nobody_is_left_out_for_an_answer_that_a_silent_server_may_have(
+    site: Site, monkeypatch, has_heard_all: bool
+) -> None:
+    site.says(offer(site, "studies = [64, 64]\ntrunk_servers = 1"), "approved")
+    contacts = mock.Mock(has_heard_all=has_heard_all, silent=["trunk-1", "trunk-2"])
+    monkeypatch.setattr(commands, "up_to_date", lambda _: contextlib.nullcontext(contacts))
+    monkeypatch.setattr(commands, "say", mock.AsyncMock())
+    if has_heard_all:
+        assert asyncio.run(commands.leave_out(site.copy, "second", [])) == [LATECOMER]
+    else:
+        with pytest.raises(FatalError, match="trunk-1, trunk-2"):
+            asyncio.run(commands.leave_out(site.copy, "second", []))
+    assert asyncio.run(commands.leave_out(site.copy, "second", [LATECOMER])) == [LATECOMER]
