@@ -210,7 +210,12 @@ class Schedule:
         raise AssertionError("a job never ends")
 
 
-@pytest.mark.parametrize("seeds", [range(40), range(40, 80)])
+LISTED_AGAIN = pytest.mark.xfail(strict=True, reason="the removal's notes are lost with two disks")
+
+
+@pytest.mark.parametrize(
+    "seeds", [range(40), range(40, 80), pytest.param(range(743, 744), marks=LISTED_AGAIN)]
+)
 def test_once_the_stolen_keys_are_revoked_jobs_run_and_only_the_removed_are_gone(
     seeds: range,
 ) -> None:
