@@ -1,8 +1,10 @@
 """Networks with BatchNorm in the trunk, and with unusual ways to run a BatchNorm layer."""
 
+import dataclasses
+
 from torch import Tensor, nn
 
-from splitledger import Setting, SplitNetwork
+from splitledger import Regression, Setting, SplitNetwork
 
 
 class Twice(nn.Module):
@@ -65,3 +67,7 @@ def as_in_the_readme(setting: Setting) -> SplitNetwork:
     trunk = nn.Sequential(block(8, 16), nn.Flatten(), nn.Linear(16 * 16 * 16, 64))
     head = nn.Linear(64, setting.findings)
     return SplitNetwork(bottom=block(1, 8), trunk=trunk, head=head, input_shape=(1, 64, 64))
+
+
+def measuring(setting: Setting) -> SplitNetwork:
+    return dataclasses.replace(as_in_the_readme(setting), task=Regression(0, 100))

@@ -146,7 +146,19 @@ def test_a_hospital_that_has_finished_early_gets_its_own_statistics_of_the_final
 def striped(seed: int, share_ill: float, gain: float, offset: float) -> Studies:
     draws = np.random.default_rng(seed)
     labels = np.float32(draws.random((1792, 1)) < share_ill)
-    stripes = 0.02 * labels[:, :, None, None] * np.tile([1, 1, -1, -1], 16)
+    return _with_stripes(draws, labels, 0.02, gain, offset)
+
+
+def graded(seed: int, mean: float, gain: float, offset: float) -> Studies:
+    draws = np.random.default_rng(seed)
+    labels = np.float32(draws.normal(mean, 12, (1792, 1)).clip(0, 100))
+    return _with_stripes(draws, labels, 0.002, gain, offset)
+
+
+def _with_stripes(
+    draws: np.random.Generator, labels: np.ndarray, depth: float, gain: float, offset: float
+) -> Studies:
+    stripes = depth * labels[:, :, None, None] * np.tile([1, 1, -1, -1], 16)
     scans = np.float32(gain * (draws.normal(0, 0.5, (1792, 1, 64, 64)) + stripes) + offset)
 
     def read(rows: np.ndarray) -> Batch:
@@ -156,13 +168,18 @@ def striped(seed: int, share_ill: float, gain: float, offset: float) -> Studies:
 
 
 def losses_of(
-    *turns: tuple[int, ...], optimiser: Optimiser = "muon", studies: tuple[int, ...] = (1280,) * 3
+    *turns: tuple[int, ...],
+    optimiser: Optimiser = "muon",
+    studies: tuple[int, ...] = (1280,) * 3,
+    is_regression: bool = False,
 ) -> tuple[list[float], list[float]]:
     """Each site's at its own end, and at the job's. Site 1 differs. The groups train in turn."""
-    network = NetworkChoice(build=f"{normed.__name__}:as_in_the_readme", cut="float32")
+    build = "measuring" if is_regression else "as_in_the_readme"
+    network = NetworkChoice(build=f"{normed.__name__}:{build}", cut="float32")
     training, data = Training(optimiser=optimiser), Data(findings=("stripes",))
     job = Job(studies=studies, epochs=10, network=network, training=training, data=data)
-    kinds = striped(0, 0.3, 1, 0), striped(1, 0.8, 1.3, 0.4), striped(2, 0.3, 1, 0)
+    draw, usual, other = (graded, 60, 35) if is_regression else (striped, 0.3, 0.8)
+    kinds = draw(0, usual, 1, 0), draw(1, other, 1.3, 0.4), draw(2, usual, 1, 0)
     sites = [
         BottomAndHead(job, n, n.encode(), own) for n, own in zip(job.hospitals, kinds, strict=True)
     ]
@@ -207,6 +224,17 @@ def test_a_long_late_finish_leaves_the_probabilities_of_a_hospital_that_differs(
     """And those of the others. With GroupNorm and nobody late, each loss is 0.2 to 0.3."""
     for at_its_own_end, at_the_end in zip(*losses_of(*turns), strict=True):
         assert at_the_end < min(0.33, 1.25 * at_its_own_end)
+
+
+def test_a_small_hospital_that_comes_late_reaches_its_own_mean_measurement() -> None:
+    """To predict the hospital's own mean for every study gives a loss of 0.23."""
+    _, losses = losses_of((0,), (1, 2), studies=(1280, 160, 160), is_regression=True)
+    assert max(losses) < 0.1
+
+
+def test_a_small_hospital_that_comes_late_reaches_its_own_prevalence_with_adam() -> None:
+    _, losses = losses_of((0,), (1, 2), studies=(1280, 160, 160), optimiser="adam")
+    assert losses[1] < 0.5
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The trunk moves on without a head.")

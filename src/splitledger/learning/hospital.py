@@ -124,11 +124,7 @@ class BottomAndHead:
         network = self._network
         rules = hyperparameters.hospital_rules(self._job, updates, done, progress, network.schedule)
         of_offsets = hyperparameters.offset_rule(self._job, rules["head"], updates)
-        head, has_odds = network.head, self.task.label_kind == "yes or no"
-        for name in head.trained if has_odds else ():
-            if name.endswith(".bias") and head.initial[name].shape == network.logit_shape:
-                rules[name] = of_offsets
-        return rules
+        return rules | dict.fromkeys(network.offsets, of_offsets)
 
     def update(self, state: Tensors, gradients: Tensors, rules: dict[str, Rule]) -> None:
         parts = [self._bottom, self._network.head]

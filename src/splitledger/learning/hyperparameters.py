@@ -89,16 +89,17 @@ def hospital_rules(
 
 
 def offset_rule(job: Job, of_head: Rule, updates: int) -> Rule:
-    """For the bias of a head's logits, which must reach its own site's prevalences in good time.
+    """For the bias of a head's logits, which must reach its own site's mean labels in good time.
 
     Otherwise the trunk learns them for that site, and so shifts the logits of every other site.
     """
-    training = job.training
-    is_default = training.optimiser == "muon" and training.head_learning_rate is None
-    if not is_default or job.network.build == STAND_IN:
-        return of_head
-    haste = max(1, min(30, _OFFSET_STEPS / updates))
+    haste = max(1, min(30, _OFFSET_STEPS / updates)) if hastens_offsets(job) else 1
     return of_head._replace(learning_rate=of_head.learning_rate * haste)
+
+
+def hastens_offsets(job: Job) -> bool:
+    is_default = job.training.optimiser != "sgd" and job.training.head_learning_rate is None
+    return is_default and job.network.build != STAND_IN
 
 
 def centring(job: Job) -> float:

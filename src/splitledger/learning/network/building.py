@@ -146,6 +146,8 @@ class BuiltNetwork:
         if choice.build != STAND_IN:  # whose nodes should start quickly
             self._require_a_gradient(scans)
         self.logit_shape = tuple(logits.shape[1:])
+        biases = (name for name in self.head.trained if name.endswith(".bias"))
+        self.offsets = [n for n in biases if self.head.initial[n].shape == self.logit_shape]
         # Not the setting's, if that is made up and the head is of a fixed size.
         self.findings = findings if self.fits(findings) else self.logit_shape[0]
         self.label_shape = self.task.label_shape(self.findings, self.input_shape)
