@@ -1,25 +1,49 @@
 # A hospital that finishes long before the others gets poorly calibrated probabilities
 
-This bug is **open**.
+This bug is **open**. It is mended in part.
 
 **How it showed.** In [the experiment with a late hospital](batchnorm-trunk-drifts-to-a-late-hospital.md), we let the hospital whose patients differ
-train all its steps before the other two began. With BatchNorm in the trunk, its held-out loss ended between 0.47 and 0.69 over three seeds, where
-training together gives 0.23. Before that fix, it ended between 0.90 and 1.02, and with GroupNorm between 0.25 and 0.41. The reported loss is true of
-the model.
+train all its steps before the other two began. With BatchNorm in the trunk, its held-out loss ended at up to 0.69, where training together gives
+0.23. The same happened if that hospital was small and trained as fast as the others. With `optimiser = "adam"`, a hospital that came last harmed all
+the others. The reported loss is true of the model.
 
-Two more cases show it, each on two seeds. If that hospital has a quarter of the others' studies and trains as fast, its loss rises from 0.34 to 0.56,
-or from 0.42 to 0.70, after its own end. The scheduler normally prevents that, by letting the hospitals finish together. And with `optimiser = "adam"`,
-if that hospital comes last, the others' loss rises from about 0.3 to between 1.4 and 1.9. Before that fix it rose to 2.3.
+**Cause.** The trunk does most of its learning after that hospital's head has stopped, and so adds one constant to all of its logits.
 
-**Cause.** The trunk does most of its learning after that hospital's head has stopped. With Adam, the trunk has no centring and the heads have no
-faster bias. Nor do a network's own optimisers, which we did not measure.
+**Fix.** Once a hospital has finished, a pass takes the whole of the batch's mean out of the features' gradient. The trunk's state records that, and
+each served version carries it in its header, so replay finds the same. And the bias of a late hospital's logits learns up to 11 times faster again,
+because the trunk no longer helps it. The table gives the held-out loss of the hospital that finished early, from one process.
 
-**Fix.** None. The head would have to train again on the final trunk, which is what a further run with `[start]` does.
+| Case | Seeds | At its own end | At the job's end, before | **Now** |
+|---|---|---|---|---|
+| It finishes before the others begin. | 6 | 0.25 to 0.35 | 0.30 to 0.69 | 0.23 to 0.45 |
+| The same in a regression, as the mean absolute error | 2 | 4.2 to 4.4 | 24 to 26 | 4.4 to 5.7 |
+| It has a quarter of the others' studies, and trains as fast. | 2 | 0.37 | 0.60 to 0.61 | 0.45 to 0.50 |
+| With Adam, the others finish before it begins. These are their losses. | 1 | 0.36 to 0.43 | 1.7 to 2.0 | 0.41 to 0.51 |
+| **Open:** it finishes first, with Adam. | 1 | 0.29 | 1.7 | 1.7 |
+| **Open:** it finishes first, with SGD. | 1 | 0.32 | 5.1 | 5.1 |
+| **Open:** it finishes first, with `head_learning_rate = 0.001`. | 1 | 0.28 | 0.98 | 0.98 |
+| **Open:** it has only 32 studies, and trains as fast. | 1 | 0.73 | 1.1 | 1.5 |
 
-**Test.** `tests/learning/test_own_statistics.py::test_a_long_late_finish_leaves_the_probabilities_of_a_hospital_that_differs`, whose last case is
-expected to fail, and `test_so_does_any_other_uneven_finish` beside it.
+A further run of two epochs from the final weights, as `[start]` makes, brought the cases with Adam and SGD to 0.30 and 0.29, in one process.
 
-**Cost.** None.
+**Test.** `tests/learning/test_own_statistics.py::test_a_long_late_finish_leaves_the_probabilities_of_a_hospital_that_differs`,
+`test_no_batch_shifts_all_logits_while_a_hospital_has_finished`, and `test_so_does_any_other_uneven_finish`, whose last two cases are expected to fail.
 
-**Tried and failed.** Centring of 1, on top of that fix, gave 0.43 to 0.49, but raised the worst loss with a late hospital from 0.28 to 0.33.
-With Adam, the faster bias left the others at 1.1 to 1.4. Centring as well left them at 0.8 to 1.0, and raised every loss when all trained together.
+**Cost.** Older logs replay to other weights. The first case got worse on one seed of the six, from 0.30 to 0.45, and so did the table's last case.
+The other hospitals' losses rose by at most 0.02, and their errors in a regression by 0.2. We did not measure a large network.
+
+**Tried and failed.** Each figure is from one seed.
+
+- *Training the finished heads again on the final trunk* cures it, and the bias alone is enough: 0.69 became 0.24. But a batch would be trained twice,
+  and a hospital's weights would have more updates than it has saved steps.
+- *Keeping the last fifth of each hospital's steps back* until the others are as far gave 0.32, and 0.29 with Adam. But one stalled hospital would then
+  hold up all the others.
+- *Giving each hospital the trunk as it was at its own end* gives the table's third column. But a snapshot would no longer be of one step, and a
+  hospital that finishes first would gain nothing from the others.
+- *Slowing the trunk by the eighth power* gave 0.27, but raised the others' loss from 0.27 to 0.34.
+- *Full centring from the start* raised the losses of all. With `head_learning_rate` set, full centring raised the others' loss from 0.27 to 0.41.
+  With SGD it left 2.2.
+
+**Left to try.** Each pass could also run the trunk as it was when the first hospital finished, and pull the batch's mean features back to those that
+it gives. A trial of that gave 0.30 with Adam and 0.32 with SGD. It needs no hospital to wait or to train twice. It is not built, because every version
+would carry two copies of the weights, for which the servers' memory budget would have to be measured again, and every pass would go forward twice.

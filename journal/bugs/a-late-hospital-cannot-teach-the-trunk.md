@@ -10,13 +10,32 @@ scores are true of the model, and a finding that all hospitals label did not suf
 before the trunk [slowed down as hospitals finish](batchnorm-trunk-drifts-to-a-late-hospital.md), that AUROC was 0.54 to
 0.60. That fix made it worse: in a job four times as long, with a plainer finding, the mean fell from 0.69 to 0.54.
 
-**Fix.** None. The trunk must move for the late hospital, and must stand still for the heads that have finished. We kept
-the slower trunk, because without it one late hospital spoils the probabilities of all the others. A whole fix would have
-those heads train again on the final trunk, as a further run with `[start]` does.
+**Fix.** None. The trunk must move for the late hospital, and must stand still for the heads that have finished. For
+those heads to follow, their hospitals must wait for the late one or train a batch twice. Or else they must keep an older
+trunk. Each of those breaks a promise, and no way of moving the trunk that we tried left their logits alone in every network.
+We kept the slower trunk, because without it
+one late hospital spoils the predictions of all the others, whatever they label.
+
+A further run with `[start]` is the way out. On real processes, with the test's model, two more epochs raised the AUROC
+from 0.53 to 0.92. In one process, they raised it to over 0.99 on three seeds.
 
 **Test.** `tests/learning/test_late_findings.py::test_a_hospital_learns_a_finding_that_it_alone_labels`, whose last case
 is expected to fail.
 
 **Cost.** None.
 
-**Tried and failed.** Slowing the trunk by the unfinished share, and not by its square, did no better.
+**Tried and failed.** The test's finding is plainer. Its AUROC is over 0.99 if all train together, and 0.57 to 0.68 if the
+hospital is late. A range is of three seeds. The harm to the others is measured with the README's model, and with a late
+hospital whose patients differ. There, the others' loss is about 0.27, and their error in a regression is about 4.
+
+| Attempt | AUROC | Why we did not keep it |
+|---|---|---|
+| Train every bottom and head again on the final trunk, for two epochs. | 0.66 | The trunk has not learned the finding. |
+| Do that, and give the late hospital the trunk's whole learning rate. | over 0.99 | A batch would be trained twice. |
+| Keep the last fifth of each hospital's steps back. | 0.99 | One stalled hospital would hold up the others. |
+| Do not slow the trunk. | 0.85 to 0.95 | The others' error rose to 14 with BatchNorm, and to 28 with GroupNorm. |
+| Slow it by the unfinished share, and not by its square. | 0.80 | With GroupNorm, the others' error rose to as much as 13. |
+| Let the whole of a late head learn up to 76 times faster. | 0.73 to 0.92 | With GroupNorm, the others' loss rose to as much as 0.44. |
+| Give it the whole rate, and [hold the mean features](a-hospital-that-finishes-first-drifts.md) where they were. | over 0.99 | With BatchNorm this did little harm, but with GroupNorm the others' error rose to as much as 25. |
+
+The last of these might be made to work for trunks with BatchNorm alone. It has the cost that the other bug's file names.

@@ -7,8 +7,8 @@ and the others' was 60. Its mean absolute error was 16.6, where it had been 6.9 
 **Cause.** The slower trunk no longer learns a late hospital's mean, and leaves that to the bias of the head's logits. But that bias learned faster
 only for findings and classes, and only with Muon.
 
-**Fix.** The bias learns faster for every task whose head has one bias for each logit, and with Adam too. That error is now 3.6. With Adam and a
-finding, the same hospital's loss was 0.31 before the trunk was slowed, then 0.49, and is now 0.36.
+**Fix.** The bias learns faster for every task whose head has one bias for each logit, and with Adam too. That error fell to 3.6. With Adam and a
+finding, the same hospital's loss was 0.31 before the trunk was slowed, then 0.49, and 0.36 with this fix.
 
 **Test.** `tests/learning/test_own_statistics.py::test_a_small_hospital_that_comes_late_reaches_its_own_mean_measurement`, and the test after it.
 

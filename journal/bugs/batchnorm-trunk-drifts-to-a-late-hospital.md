@@ -26,8 +26,15 @@ the mean and the worst of six seeds.
 | nobody | BatchNorm | **now** | 0.23, 0.24 | 0.26, 0.28 |
 
 One run on real processes, in which another hospital came last, gave losses of 0.24, 0.24 and 0.22.
-A hospital that differs and [finishes before the others begin](a-hospital-that-finishes-first-drifts.md) is still harmed, and with Adam so are
-the others if it comes last.
+A hospital that differs and [finishes before the others begin](a-hospital-that-finishes-first-drifts.md) needed a further fix, and so did Adam.
+
+We later ran the code before and after this fix in cases that it had not met, mostly on one seed. With one hospital, with a hospital that is retired
+or admitted late, and with one that is ten times as large as the others and finishes with them, losses changed by at most 0.01. In a regression, the
+fix cut the others' errors from over 30 to about 7 when a hospital that differs came last, but it
+[harmed that hospital](a-late-hospital-missed-its-own-mean.md), which is mended. In a segmentation, it raised the others' Dice by 0.05 to 0.08, and
+cost a late hospital up to 0.03. With `head_learning_rate = 0.001`, which turns the faster bias off, the late hospital's loss rose from 0.23 to 0.38,
+and the others' fell from 1.16 to 0.28. With SGD, a small late hospital's rose from 0.30 to 0.37, and the large one's fell from 0.84 to 0.56. In those
+three cases the old bug was worse, so the fix stays.
 
 **Test.** `tests/learning/test_own_statistics.py::test_a_long_late_finish_leaves_the_probabilities_of_a_hospital_that_differs` and
 `tests/protocol/test_state.py::test_a_round_knows_what_share_of_the_job_belongs_to_unfinished_hospitals`.
