@@ -18,6 +18,7 @@ import msgspec
 from splitledger.concurrency import Signal
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import load_job
+from splitledger.config.names import is_hospital
 from splitledger.config.node import load_node, role_of
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
@@ -47,6 +48,7 @@ from splitledger.storage.files import files_in, make_folder, write_durably
 log = logging.getLogger(__name__)
 
 MOST_OFFERS = 200  # of one certificate, not counting the jobs that have been removed
+MOST_LEFT_OUT = 1000  # by one certificate, of the hospitals that the first job did not begin with
 _COARSE_S = 3.0
 _MOST_NOTICE_BYTES = 1 << 19  # so that every notice fits in a message, and can be handed on
 
@@ -146,6 +148,13 @@ class Copy:
         own = (notice.statement for slot, notice in self.held.items() if slot[2] == serial)
         kept = [each for each in own if isinstance(each, Offer) and not jobs[each.run].is_removed]
         return run in jobs or len(kept) < MOST_OFFERS
+
+    def has_room_to_leave_out(self, order: LeftOut, serial: int) -> bool:
+        """Only a name that the job did not begin with is ever turned away."""
+        kind = self.config.run, LeftOut.__name__
+        names = {key[2] for key, _, signer in self.held if (key[:2], signer) == (kind, serial)}
+        is_admitted = order.run == self.config.run and order.site not in self._first_job.founding
+        return not is_admitted or len(names.difference(self._first_job.founding)) < MOST_LEFT_OUT
 
     def seal(self, job: Queued, says: str) -> bytes:
         """Of this hospital's answer."""
@@ -248,7 +257,8 @@ class Copy:
                 self.unsealed |= {job.run} if statement.says == "approved" else set()
             return is_sealed
         if job and isinstance(statement, LeftOut):
-            return statement.site in job.job.hospitals
+            # This node's file may be older than a hospital's admission to the first job.
+            return statement.site in job.job.hospitals if job.plan else is_hospital(statement.site)
         return job is not None
 
     def _is_sound(self, offer: Offer) -> bool:

@@ -30,7 +30,7 @@ from splitledger.protocol.messages import (
     QueueNews,
     StoreCode,
 )
-from splitledger.protocol.notices import Notice, Offer, SiteNotice
+from splitledger.protocol.notices import LeftOut, Notice, Offer, SiteNotice
 from splitledger.protocol.ports import Channel, DeclinedError
 from splitledger.storage.files import make_folder
 
@@ -114,19 +114,21 @@ class Desk:
                 kind,
             )
             raise DeclinedError("forbidden")
-        if isinstance(notice.statement, Offer) and channel.peer == author:
-            await self._take_offer(author, notice)
+        if isinstance(notice.statement, Offer | LeftOut) and channel.peer == author:
+            await self._take_within_bounds(author, notice)
         else:
             await self._copy.take([notice])
         if self._copy.slot_of(notice) not in self._copy.held:
             raise DeclinedError("not-found")
         await channel.send(Done())
 
-    async def _take_offer(self, operator: str, notice: Notice) -> None:
-        """Only here is the bound applied. What one server has taken, every node must take."""
+    async def _take_within_bounds(self, operator: str, notice: Notice) -> None:
+        """Only here are they applied. What one server has taken, every node must take."""
+        copy, said, serial = self._copy, notice.statement, self._copy.slot_of(notice)[2]
         async with self._turns[operator]:
-            if self._copy.has_room_for(notice.statement.run, self._copy.slot_of(notice)[2]):
-                await self._copy.take([notice])
+            is_flood = isinstance(said, LeftOut) and not copy.has_room_to_leave_out(said, serial)
+            if copy.has_room_for(said.run, serial) and not is_flood:
+                await copy.take([notice])
 
     async def _move_code(self, channel: Channel, request: FetchCode | StoreCode) -> None:
         job = self._copy.queue.by_run.get(request.run)

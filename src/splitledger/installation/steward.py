@@ -184,7 +184,7 @@ class _Watch:
 
     async def _give_orders(self, job: Queued, status: Status) -> None:
         away = [site for site in _unretired(status) if job.stays_away(site) and not status.finished]
-        orders: list[Order] = [] if job.has_no_site else [*map(Retire, away)]
+        orders: list[Order] = [] if _has_no_site(job, status) else [*map(Retire, away)]
         gone = self._copy.queue.gone.intersection(status.roster.at("added", "serving", "draining"))
         orders += [Retire(server) for server in sorted(gone) if status.roster.may_retire(server)]
         if job.is_cancelled and status.steps_left and not status.stopped:
@@ -201,7 +201,7 @@ class _Watch:
     def _failure(self, job: Queued, status: Status | None) -> str | None:
         if job.is_cancelled and self._has_held("cancelled", STOPPING_S):
             return CANCELLED
-        if job.has_no_site:
+        if _has_no_site(job, self.now):
             return NO_SITE
         gone = self._copy.queue.gone
         errors = {name: error for name, error in job.server_errors.items() if name not in gone}
@@ -264,6 +264,14 @@ def _unretired(status: Status) -> list[str]:
     return [site for site in status.saved_by_hospital if site not in status.retired]
 
 
+def _has_no_site(job: Queued, status: Status | None) -> bool:
+    """Only the first job's log says which hospitals have been admitted to it."""
+    if job.plan:
+        return job.has_no_site
+    sites = status.saved_by_hospital if status else {}
+    return bool(sites) and all(map(job.stays_away, sites))
+
+
 def _scoring(job: Queued, status: Status) -> list[str]:
     sites = _unretired(status)
     return [site for site in sites if not (job.stays_away(site) or job.site_is(site, "done"))]
@@ -276,9 +284,12 @@ def _was_cancelled(job: Queued, has_gone_on: bool) -> bool:
 
 
 def _awaited(job: Queued, status: Status | None) -> list[str]:
-    """The sites that have steps left or, if none has, those that the final snapshot waits for."""
+    """The sites that have steps left or, if none has, those that the final snapshot waits for.
+
+    Without its log, nothing is known of the first job's.
+    """
     if not (status and status.ready):
-        return [site for site in job.job.hospitals if not job.stays_away(site)]
+        return [site for site in job.job.hospitals if job.plan and not job.stays_away(site)]
     staying = _unretired(status)
     left = [s for s in staying if status.saved_by_hospital[s] < status.steps_by_hospital[s]]
     awaited = {party for snapshot in status.snapshots for party in snapshot.awaited}

@@ -184,7 +184,7 @@ class Queued:
             return self.ended.failure
         reasons = {
             CANCELLED: self.is_cancelled,
-            NO_SITE: self.has_no_site,
+            NO_SITE: self.has_no_site and self.plan is not None,  # or its log may have others
             NO_START: self.lacks_its_start,
         }
         found = (reason for reason, holds in reasons.items() if holds and self.is_waiting)
@@ -252,7 +252,7 @@ class Queued:
                 case Reached() if not self.last_reached:  # no member may begin its ledger afresh
                     self.last_reached = replace(statement, generation=0, position=1, saved=0)
         left_out = {about for about, statement in doubted if isinstance(statement, LeftOut)}
-        if not left_out.issuperset(self.job.hospitals):  # which `leave-out` refuses
+        if not left_out.issuperset(self.job.founding):  # which may leave the job no site
             self.left_out |= left_out
         if not self.has_final_snapshot:
             self._note_doubted_ends([each for _, each in doubted if isinstance(each, Ended)])

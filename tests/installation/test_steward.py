@@ -1,0 +1,97 @@
+"""How a trunk server decides that a job has ended, from its queue and from the job's log."""
+
+import contextlib
+from unittest import mock
+
+import pytest
+
+from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.identity.certificates import Certificate
+from splitledger.identity.credentials import Credentials, read_key
+from splitledger.installation import copy as copies
+from splitledger.installation import steward
+from splitledger.protocol.entries import Order, Retire
+from splitledger.protocol.notices import Answer, Ended, LeftOut, Offer, SiteReport, signed
+from splitledger.protocol.queue import NO_SITE
+from tests.installation.test_duties import SITE, Lonelies, Lonely, alliance, lonely, played, ready
+from tests.installation.test_floods import taken
+
+__all__ = ["alliance", "lonely"]  # fixtures
+
+ADMITTED = "hospital-1"  # which no server's node file names
+
+
+@pytest.fixture(autouse=True)
+def no_waits(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(steward, "LOOK_S", 0)
+    monkeypatch.setattr(steward, "STUCK_S", 0)
+
+
+def training(*sites: str, **more: object) -> mock.Mock:
+    status = ready(**more)
+    status.saved_by_hospital = dict.fromkeys(sites, 0)
+    status.steps_by_hospital = dict.fromkeys(sites, 9)
+    return status
+
+
+async def watched(node: Lonely, *statuses: mock.Mock | None) -> tuple[Ended | None, list[Order]]:
+    """How the running job ends, if it does, and what the server proposes meanwhile."""
+    operator, ended, job = mock.AsyncMock(), None, node.copy.queue.running
+    operator.inspect.side_effect = statuses
+    with contextlib.suppress(StopAsyncIteration):
+        ended = await steward._Watch(node.copy, operator, job.run).until_ended()
+    return ended, [call.args[1].entry for call in operator.ask.call_args_list]
+
+
+def test_the_first_job_goes_on_with_an_admitted_hospital_when_its_founders_decline(
+    lonely: Lonelies,
+) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        await node.hears(SITE, Answer(node.first, "declined", bytes(16)))
+        behind = training(SITE, ready=False), training(SITE, closed=True)
+        assert await watched(node, None, *behind, training(SITE, ADMITTED)) == (
+            None,
+            [Retire(SITE)],
+        )
+        ended, orders = await watched(node, training(SITE))
+        assert ended.failure == NO_SITE and not orders
+        await node.hears("trunk-0", ended)
+        again = await node.hears(OPERATOR, Offer(node.first, 1, None))
+        assert node.copy.queue.ready == [again]  # for a server to read its log
+
+
+def test_an_admitted_hospital_can_be_left_out(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        await node.hears(OPERATOR, LeftOut(node.first, ADMITTED))
+        assert await watched(node, training(SITE, ADMITTED)) == (None, [Retire(ADMITTED)])
+        later = await node.hears_of_an_offer()
+        assert not (await node.hears(OPERATOR, LeftOut(later.run, ADMITTED))).left_out
+
+
+def test_a_server_without_the_log_does_not_fail_the_first_job_for_its_founders_errors(
+    lonely: Lonelies,
+) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        await node.hears(SITE, SiteReport(node.first, 0, 0, "failing"))
+        assert await watched(node, None, None, training(SITE, ADMITTED)) == (None, [])
+        assert SITE in (await watched(node, training(SITE)))[0].failure
+
+
+def test_a_flood_of_names_to_leave_out_is_cut_off(
+    lonely: Lonelies, alliance: RunFolder, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(copies, "MOST_LEFT_OUT", 3)
+    who = Credentials(alliance.credentials(OPERATOR))
+
+    @played
+    async def _() -> None:
+        node, key = lonely("trunk-0"), (Certificate.read(who.certificate).der, read_key(who.key))
+        names = "trunk-1", "x" * 99, *"abcde", SITE
+        await taken(node, *(signed(LeftOut(node.first, name), *key) for name in names))
+        assert node.copy.queue.jobs[0].left_out == {*"abc", SITE}
