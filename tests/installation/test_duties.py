@@ -488,6 +488,7 @@ def test_a_drain_waits_for_the_server_to_start_a_job_that_has_just_begun(
     surveys = [started | {"trunk-0": None}, started | {"trunk-1": None}, started]
     monkeypatch.setattr(leaving.Operator, "survey", mock.AsyncMock(side_effect=surveys))
     monkeypatch.setattr(leaving.Operator, "newest", mock.AsyncMock(return_value=status))
+    monkeypatch.setattr(leaving.Operator, "as_of_now", mock.AsyncMock(return_value=status))
     monkeypatch.setattr(leaving.Operator, "propose", mock.AsyncMock(return_value=mock.Mock()))
 
     @played
