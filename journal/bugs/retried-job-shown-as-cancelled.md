@@ -5,10 +5,10 @@ trained on, and was later ended with `stop`. `jobs` would call it failed.
 
 **Cause.** A stopped log and any earlier cancellation together counted as a cancellation.
 
-**Fix.** A server that has seen the log go on in this attempt disregards the earlier cancellation. A server that
-restarts after the `stop` cannot tell, and may still report the cancellation. The final snapshot can be used either way.
+**Fix.** At first, a server that had seen the log go on disregarded the earlier cancellation, but one that restarted could not
+tell. Now [the log says why it was stopped](cancelled-job-shown-as-finished.md).
 
-**Test.** `tests/installation/test_duties.py`,
-`test_a_job_that_trains_on_after_a_cancellation_and_is_then_stopped_has_finished`.
+**Test.** `tests/installation/test_steward.py`,
+`test_only_its_log_says_whether_a_job_that_was_tried_again_has_finished`.
 
 **Cost.** `Status` says whether the job is closed.

@@ -303,13 +303,16 @@ class Reading:
             self.pruned = max(self.pruned, min([through[-1].rounds, *read]))
             self._count("prune", self.pruned)
 
-    def _stop(self) -> None:
+    def _stop(self, _is_cancellation: bool) -> None:
+        if self.pauses:
+            self._resume(len(self.pauses) - 1)
         for name in () if self.left_with or self.is_trained else self.cursors.keys() - self.retired:
             ends = [batch + 1 for hospital, batch in self._batches if hospital == name]
             self.left_with[name] = max([self._counts[name] + self._job.in_flight, *ends])
 
     def _pause(self, number: int) -> None:
-        if number == len(self.pauses) and not (self.pauses and self.pauses[-1][1] == math.inf):
+        is_paused = self.pauses and self.pauses[-1][1] == math.inf
+        if number == len(self.pauses) and not (is_paused or self.left_with):
             self.pauses.append([self._position, math.inf])
 
     def _resume(self, number: int) -> None:

@@ -34,7 +34,7 @@ def test_a_server_with_an_old_disk_says_nothing_of_an_end_while_another_is_away(
     is_finished: bool,
 ) -> None:
     """The job's end was on two machines: on this one, and on the one that is away."""
-    status = mock.Mock(finished=is_finished, position=5, durable=5, stopped=False)
+    status = mock.Mock(finished=is_finished, position=5, durable=5, cancelled=False)
     status.saved_by_hospital, status.retired = {SITE: 2}, []
     own_process = mock.Mock(inspect=mock.AsyncMock(return_value=status))
     monkeypatch.setattr(steward, "_asking", lambda _: contextlib.nullcontext(own_process))

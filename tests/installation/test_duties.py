@@ -50,7 +50,7 @@ from splitledger.protocol.notices import (
     signed,
 )
 from splitledger.protocol.ports import DeclinedError
-from splitledger.protocol.queue import CANCELLED, Queued
+from splitledger.protocol.queue import Queued
 from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import make_folder
@@ -302,26 +302,6 @@ def test_a_server_goes_on_if_its_job_loses_the_ledger_while_it_takes_the_lead(
             steward._see_out(node.copy, node.contacts, job, desk), until_it_has_looked_again()
         )
         assert isinstance(say.call_args_list[0].args[0], Began)
-
-
-@pytest.mark.parametrize("had_stopped", [False, True])
-def test_a_job_that_trains_on_after_a_cancellation_and_is_then_stopped_has_finished(
-    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, had_stopped: bool
-) -> None:
-    monkeypatch.setattr(steward, "LOOK_S", 0)
-    monkeypatch.setattr(steward._Watch, "_end_of_log", mock.AsyncMock(return_value=9))
-
-    @played
-    async def _() -> None:
-        node, operator = lonely("trunk-0"), mock.AsyncMock()
-        await node.hears("trunk-0", Ended(node.first, 0, CANCELLED, (SITE,)))
-        await node.hears(OPERATOR, Offer(node.first, 1, None))
-        await node.hears("trunk-0", Began(node.first, 1, 1))
-        last = ready(stopped=True, finished=True, may_change_best=False)
-        ends = ready(stopped=had_stopped), last
-        operator.inspect.side_effect = [ready(closed=True), *ends]
-        ended = await steward._Watch(node.copy, operator, node.first).until_ended()
-        assert ended.failure == (CANCELLED if had_stopped else "")
 
 
 @pytest.mark.parametrize("shortfall", ["", "two machines are not known to hold the log"])

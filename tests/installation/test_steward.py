@@ -10,9 +10,18 @@ from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
 from splitledger.installation import copy as copies
 from splitledger.installation import steward
-from splitledger.protocol.entries import Order, Retire
-from splitledger.protocol.notices import Answer, Ended, LeftOut, Offer, SiteReport, signed
-from splitledger.protocol.queue import NO_SITE
+from splitledger.protocol.entries import Order, Retire, Stop
+from splitledger.protocol.notices import (
+    Answer,
+    Began,
+    Cancelled,
+    Ended,
+    LeftOut,
+    Offer,
+    SiteReport,
+    signed,
+)
+from splitledger.protocol.queue import CANCELLED, NO_SITE
 from tests.installation.test_duties import SITE, Lonelies, Lonely, alliance, lonely, played, ready
 from tests.installation.test_floods import taken
 
@@ -95,3 +104,45 @@ def test_a_flood_of_names_to_leave_out_is_cut_off(
         names = "trunk-1", "x" * 99, *"abcde", SITE
         await taken(node, *(signed(LeftOut(node.first, name), *key) for name in names))
         assert node.copy.queue.jobs[0].left_out == {*"abc", SITE}
+
+
+def test_a_job_that_is_cancelled_while_a_site_keeps_failing_says_that_it_was_cancelled(
+    lonely: Lonelies,
+) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        await node.hears(SITE, SiteReport(node.first, 0, 0, "failing"))
+        await node.hears(OPERATOR, Cancelled(node.first, 0))
+        ended, orders = await watched(node, training(SITE))
+        assert ended.failure == CANCELLED and orders == [Stop(is_cancellation=True)]
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_a_cancellation_ends_the_pause_of_a_job_that_has_stopped_by_itself(
+    lonely: Lonelies, is_paused: bool
+) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        await node.hears(OPERATOR, Cancelled(node.first, 0))
+        _, orders = await watched(node, training(SITE, stopped=True, paused=is_paused))
+        assert len(orders) == is_paused
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+@pytest.mark.parametrize("earlier", [CANCELLED, "it keeps stopping with an error"])
+def test_only_its_log_says_whether_a_job_that_was_tried_again_has_finished(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, earlier: str, is_cancelled: bool
+) -> None:
+    monkeypatch.setattr(steward._Watch, "_end_of_log", mock.AsyncMock(return_value=9))
+
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        await node.hears("trunk-0", Ended(node.first, 0, earlier, (SITE,)))
+        await node.hears(OPERATOR, Offer(node.first, 1, None))
+        await node.hears("trunk-0", Began(node.first, 1, 1))
+        last = ready(stopped=True, cancelled=is_cancelled, finished=True, may_change_best=False)
+        ended, _ = await watched(node, last)
+        assert ended.failure == (CANCELLED if is_cancelled else "")

@@ -14,7 +14,9 @@ from splitledger.protocol.entries import (
     Mark,
     Marked,
     NoScore,
+    Pause,
     Refuse,
+    Resume,
     Retire,
     Score,
     Stop,
@@ -184,6 +186,27 @@ def test_a_hospital_that_counts_its_studies_after_a_stop_trains_no_more_for_that
     land(state := State.initial(JOB, "run"), Begin("job", ""), Stop())
     land(state, Join(A, 1, DIGEST, (), studies=200))
     assert state.steps_left == 4
+
+
+def test_a_stop_ends_a_pause_and_no_later_pause_holds_the_last_steps() -> None:
+    land(state := begun(), Pause(0))
+    assert kinds(state, Stop()) == ["Stopped", "Paused"] and not state.paused
+    assert kinds(state, Pause(0), Pause(1), Resume(0), Stop()) == []
+
+
+def test_a_run_whose_patience_is_spent_in_a_pause_stays_paused_until_it_is_told_to_stop() -> None:
+    train(state := begun(), 8)
+    withhold(state, B, 1, 2, 3, 4)
+    land(state, Pause(0))
+    score(state, A, 500, 700, 700, 600)
+    assert state.stopped and state.paused
+    assert kinds(state, Stop()) == ["Paused"] and not state.paused
+
+
+@pytest.mark.parametrize("is_cancellation", [False, True])
+def test_the_first_stop_says_whether_the_run_was_cancelled(is_cancellation: bool) -> None:
+    land(state := begun(), Stop(is_cancellation), Stop(not is_cancellation))
+    assert state.cancelled == is_cancellation
 
 
 def test_a_stop_after_the_end_changes_nothing() -> None:

@@ -169,12 +169,14 @@ class Replay:
                 self._world.seen["hospital admitted"] += 1
             case Add() | Enlist() | Drain() | Leave():
                 self._rearrange(entry)
-            case Pause(number=self.pauses) if self.saved_in_pause is None:
+            case Pause(number=self.pauses) if self.saved_in_pause is None and not self.is_stopped:
                 self.pauses, self.saved_in_pause = self.pauses + 1, Counter()
             case Resume() if entry.number == self.pauses - 1:
                 self.saved_in_pause = None
-            case Stop() if not (self.is_closing or self.is_stopped):
-                self._stop()
+            case Stop():
+                self.saved_in_pause = None
+                if not (self.is_closing or self.is_stopped):
+                    self._stop()
             case Waive() if entry.incarnation == self.sites[entry.hospital].cursor[0]:
                 site = self.sites[entry.hospital]
                 site.waived = max(site.waived, entry.steps)

@@ -45,8 +45,7 @@ def stop(root: LiveRun) -> None:
     from splitledger.operations import orders
 
     status = orders.give(RunFolder(root), orders.stop)
-    when = ", once it is resumed" if status.paused and status.steps_left else ""
-    print(f"The run ends after {status.steps_left:,} more steps{when}.")
+    print(f"The run ends after {status.steps_left:,} more steps.")
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -63,10 +63,8 @@ async def check_the_end(copy: Copy, contacts: Contacts, job: Queued, is_whole: b
         return False
     claimed = max(each.final_position for each in job.doubted_ends)  # was on two machines
     if status.finished and (is_whole or status.position >= claimed):
-        failures = (each.failure for each in job.doubted_ends)
-        failure = CANCELLED if status.stopped and (job.is_cancelled or any(failures)) else ""
         end = min(claimed or status.position, status.position)
-        await contacts.say(_ended(job, status, failure, end))
+        await contacts.say(_ended(job, status, CANCELLED if status.cancelled else "", end))
     elif is_whole and job.unchecked_ends:
         await contacts.say(job.denial)
     return True
@@ -152,7 +150,6 @@ class _Watch:
         self.awaited = ""  # before the job can be declared finished
         self._copy, self._name, self._operator, self._run = copy, copy.config.name, operator, run
         self._since_s: dict[object, float] = {}
-        self._has_gone_on = False  # in this attempt, so no earlier one has stopped the log
 
     async def until_ended(self) -> Ended:
         while True:
@@ -161,7 +158,6 @@ class _Watch:
             job = self._copy.queue.by_run[self._run]
             # The process that kept the job while it was closed may answer a last time.
             self.now = status if status and status.ready and not status.closed else None
-            self._has_gone_on |= bool(self.now and not self.now.stopped)
             if status and _end_in(status) >= _end_in(self.last):
                 self.last = status
             is_in_job = self.last or self._name in job.job.servers  # or it knows nothing of it
@@ -171,10 +167,9 @@ class _Watch:
                 await self._give_orders(job, status)
             if status and status.finished:
                 if end := await self._end_of_log(job, status):
-                    is_cut_short = status.stopped and _was_cancelled(job, self._has_gone_on)
-                    return _ended(job, status, CANCELLED if is_cut_short else "", end)
+                    return _ended(job, status, CANCELLED if status.cancelled else "", end)
             elif is_in_job and (failure := self._failure(job, status)):
-                return _ended(job, self.last, failure)
+                return _ended(job, self.last, CANCELLED if job.is_cancelled else failure)
             if job.is_cancelled and self._has_held("cancelled", 2 * STOPPING_S):
                 return _ended(job, self.last, CANCELLED)
             await asyncio.sleep(LOOK_S)
@@ -187,8 +182,8 @@ class _Watch:
         orders: list[Order] = [] if _has_no_site(job, status) else [*map(Retire, away)]
         gone = self._copy.queue.gone.intersection(status.roster.at("added", "serving", "draining"))
         orders += [Retire(server) for server in sorted(gone) if status.roster.may_retire(server)]
-        if job.is_cancelled and status.steps_left and not status.stopped:
-            orders.append(Stop())
+        if job.is_cancelled and status.steps_left and (status.paused or not status.stopped):
+            orders.append(Stop(is_cancellation=True))
         if status.finished and status.may_change_best and not self._yet_to_judge(job, status):
             orders.append(StopWaiting())
         for order in orders:
@@ -275,12 +270,6 @@ def _has_no_site(job: Queued, status: Status | None) -> bool:
 def _scoring(job: Queued, status: Status) -> list[str]:
     sites = _unretired(status)
     return [site for site in sites if not (job.stays_away(site) or job.site_is(site, "done"))]
-
-
-def _was_cancelled(job: Queued, has_gone_on: bool) -> bool:
-    """A log that was stopped stays so, also if the job is tried again for its final snapshot."""
-    was_before = job.last_ended is not None and job.last_ended.failure == CANCELLED
-    return job.is_cancelled or (was_before and not has_gone_on)
 
 
 def _awaited(job: Queued, status: Status | None) -> list[str]:

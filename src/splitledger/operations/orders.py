@@ -77,9 +77,14 @@ async def pause(operator: Operator) -> Status:
     before = await operator.as_of_now()
     if before.finished:
         raise FatalError("The run has finished, so there is nothing to pause.")
-    return await operator.propose(
-        Pause(before.pauses), lambda now: (now.pauses, now.paused) > (before.pauses, False)
-    )
+
+    def has_paused(now: Status) -> bool:
+        return (now.pauses, now.paused) > (before.pauses, False)
+
+    after = await operator.propose(Pause(before.pauses), lambda now: has_paused(now) or now.stopped)
+    if not has_paused(after):
+        raise FatalError("The run has been stopped, so there is nothing to pause.")
+    return after
 
 
 async def resume(operator: Operator) -> Status:
@@ -90,7 +95,9 @@ async def resume(operator: Operator) -> Status:
 
 
 async def stop(operator: Operator) -> Status:
-    return await operator.propose(Stop(), lambda now: now.stopped or not now.steps_left)
+    return await operator.propose(
+        Stop(), lambda now: (now.stopped and not now.paused) or not now.steps_left
+    )
 
 
 async def admit(operator: Operator, hospital: str, studies: int) -> None:

@@ -353,7 +353,12 @@ class Resume(Tagged, frozen=True):
 
 
 class Stop(Tagged, frozen=True):
-    """The run ends early. Each hospital trains only the batches that may be in flight."""
+    """The run ends early. Each hospital trains only the batches that may be in flight.
+
+    Those must be trained for the run to end, so it also ends a pause, and no other can begin.
+    """
+
+    is_cancellation: bool = False  # so the job has failed, however often it is tried again
 
 
 class StopWaiting(Tagged, frozen=True):

@@ -508,6 +508,7 @@ class Status(Tagged, frozen=True):
     to_be_pruned: int = 0  # the oldest version that the coordinator means to keep, once `finished`
     may_change_best: bool = False  # as in `Snapshots`
     holds_one_step: bool = False  # its memory has no room for two
+    cancelled: bool = False  # which is why it has `stopped`
 
 
 class Examine(Tagged, frozen=True):

@@ -109,6 +109,7 @@ class State(msgspec.Struct):
     origin: bytes = b""  # the first chain hash, which stands for the run
     epochs_marked: int = 0  # the last epoch that has a snapshot
     stopped: bool = False
+    cancelled: bool = False  # which is why it has stopped
     has_stopped_waiting: bool = False  # for the last scores
 
     def read(self, data: bytes) -> list[Fact]:
@@ -163,7 +164,7 @@ class State(msgspec.Struct):
             case Pause() | Resume():
                 return self._pause(entry)
             case Stop():
-                return self._stop()
+                return [*self._stop(entry.is_cancellation), *self._pause(Resume(self.pauses))]
             case StopWaiting():
                 self.has_stopped_waiting = self.finished
                 return []
@@ -502,10 +503,10 @@ class State(msgspec.Struct):
         is_waiting = self.keeps_best and not self.has_stopped_waiting
         return is_waiting and not self.batches_by_hospital().keys() <= answered.keys()
 
-    def _stop(self) -> list[Fact]:
+    def _stop(self, is_cancellation: bool = False) -> list[Fact]:
         if self.stopped or self.is_trained:
             return []
-        self.stopped = True
+        self.stopped, self.cancelled = True, is_cancellation
         for batches in (active := self.batches_by_hospital().values()):
             batches.cut_short(self.in_flight)
         self.steps_left = sum(batches.left for batches in active)
@@ -564,7 +565,8 @@ class State(msgspec.Struct):
         return [Rearranged(elect)]
 
     def _pause(self, entry: Pause | Resume) -> list[Fact]:
-        if isinstance(entry, Pause) and (entry.number, False) == (self.pauses, self.paused):
+        is_training = not (self.paused or self.stopped)
+        if isinstance(entry, Pause) and entry.number == self.pauses and is_training:
             self.paused = True
         elif isinstance(entry, Resume) and (entry.number, True) == (self.pauses, self.paused):
             self.paused, self.pauses = False, self.pauses + 1

@@ -91,6 +91,7 @@ class Inspection:
             pauses=state.pauses,
             paused=state.paused,
             stopped=state.stopped,
+            cancelled=state.cancelled,
             pruned=state.pruned,
             may_mark=state.may_mark,
             mirrored_by_hospital=state.mirrored_by_hospital(),
