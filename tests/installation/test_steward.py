@@ -15,9 +15,12 @@ from splitledger.protocol.notices import (
     Answer,
     Began,
     Cancelled,
+    Dismissed,
     Ended,
+    Grown,
     LeftOut,
     Offer,
+    ServerReport,
     SiteReport,
     signed,
 )
@@ -146,3 +149,26 @@ def test_only_its_log_says_whether_a_job_that_was_tried_again_has_finished(
         last = ready(stopped=True, cancelled=is_cancelled, finished=True, may_change_best=False)
         ended, _ = await watched(node, last)
         assert ended.failure == (CANCELLED if is_cancelled else "")
+
+
+def test_only_the_errors_of_its_own_servers_make_a_job_fail(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        for outsider in "trunk-2", "trunk-3":
+            await node.hears(outsider, ServerReport(node.first, 0, 0, "a library is missing"))
+        await node.hears("trunk-1", ServerReport(node.first, 0, 0, "so is another"))
+        assert await watched(node, training(SITE)) == (None, [])
+        await node.hears("trunk-0", Grown(node.first, 3))
+        assert "most of its trunk servers" in (await watched(node, training(SITE)))[0].failure
+
+
+def test_a_deserted_job_fails_for_the_errors_of_the_servers_that_it_takes_in(
+    lonely: Lonelies,
+) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        await node.hears(OPERATOR, Dismissed(node.first, "trunk-1", has_left=True))
+        await node.hears("trunk-2", ServerReport(node.first, 0, 0, "a library is missing"))
+        assert "trunk-2 says" in (await watched(node, None, None))[0].failure

@@ -198,8 +198,10 @@ class _Watch:
             return CANCELLED
         if _has_no_site(job, self.now):
             return NO_SITE
+        # A server may run a job that it has not been added to. Only a deserted job needs it then.
         gone = self._copy.queue.gone
-        errors = {name: error for name, error in job.server_errors.items() if name not in gone}
+        needed = {*(job.server_errors if self._copy.is_deserted(job) else job.roster)} - gone
+        errors = {name: error for name, error in job.server_errors.items() if name in needed}
         if errors and 2 * len(errors) > len({*job.roster} - gone):
             why = (
                 f"most of its trunk servers keep stopping with an error. {min(errors)} says: "
