@@ -31,6 +31,6 @@ def test_an_operators_snapshots_leave_room_for_the_runs_own(
 
 def test_the_command_says_that_there_is_no_room() -> None:
     operator = mock.AsyncMock(_marking=asyncio.Lock())
-    operator._as_of_now.return_value = mock.Mock(snapshots=[], may_mark=False)
+    operator.as_of_now.return_value = mock.Mock(snapshots=[], may_mark=False)
     with pytest.raises(FatalError, match="5,000 snapshots"):
         asyncio.run(Operator.snapshot(operator))
