@@ -220,15 +220,21 @@ class Node:
             await asyncio.sleep(FAILING_APART_S if is_failing else LOOK_S)
 
     async def _run_once(self, duty: Duty) -> Exit:
-        awaited = ""
         try:
-            with self._waits.on(lambda: awaited):
-                while awaited := await self._prepare(duty):
-                    await asyncio.sleep(2 * LOOK_S)
+            await self._until_prepared(duty)
         except BadInputError as error:
             if is_passing(error):
                 raise
             return Exit(2, str(error))
+        return await self._run_process(duty)
+
+    async def _until_prepared(self, duty: Duty) -> None:
+        awaited = ""
+        with self._waits.on(lambda: awaited):
+            while awaited := await self._prepare(duty):
+                await asyncio.sleep(2 * LOOK_S)
+
+    async def _run_process(self, duty: Duty) -> Exit:
         job, copy = self._job(duty), self._copy
         node_file = folder_of(copy, job).node_file(self._name) if job.plan else copy.node_file
         options = "--log-format", self._log_format, *self._arguments(duty)

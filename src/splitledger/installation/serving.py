@@ -13,11 +13,11 @@ import math
 import secrets
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NoReturn
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import now_s
+from splitledger.concurrency import now_s, race
 from splitledger.config.node import role_of
 from splitledger.config.timing import (
     ENDED_SCRUB_S,
@@ -29,7 +29,7 @@ from splitledger.config.timing import (
 )
 from splitledger.errors import BadInputError
 from splitledger.installation import code, consent
-from splitledger.installation.children import run_command
+from splitledger.installation.children import Exit, run_command
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.desk import Desk
@@ -76,7 +76,6 @@ class _Site(Party):
         self._metrics_file = metrics_file
         self._laid_out: object = None
         self._mirror_due_s: dict[str, float] = {}  # by run: when it is next checked
-        self._unseen_s: dict[Duty, float] = {}  # since when, while it waits to start
         self._has_caught_up = False
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
@@ -127,7 +126,6 @@ class _Site(Party):
             return ""
         may_tell = not (job := self._job(duty)).is_over or policy_of(self._copy).share_scores
         if may_tell and not (self._contacts.has_heard_all and self._takes_part_in(job)):
-            await self._show_itself(duty)
             silent = ", ".join(self._contacts.silent) or "the trunk servers"
             return (
                 f"{silent}, which may know that this site has declined job {job.name}. Check "
@@ -137,13 +135,29 @@ class _Site(Party):
             consent.require_within_total(self._copy, job, policy_of(self._copy))
         return await super()._prepare(duty)
 
-    async def _show_itself(self, duty: Duty) -> None:
-        """Or the job would retire this site for good, although it is the servers that are away."""
-        apart_s = min(SHOWN_APART_S, (job := self._job(duty)).job.retire_after_s / 4)
-        is_due = now_s() > self._unseen_s.setdefault(duty, now_s()) + apart_s
-        if is_due and self._takes_part_in(job):
-            await self._contacts.show_itself(lay_out(self._copy, job))
-            self._unseen_s[duty] = now_s()
+    async def _until_prepared(self, duty: Duty) -> None:
+        await race(super()._until_prepared(duty), self._keep_showing_itself(duty, lambda: True))
+
+    async def _run_process(self, duty: Duty) -> Exit:
+        """It reads its studies before it sends anything. One that keeps failing may be retired."""
+        record = lay_out(self._copy, self._job(duty)).egress_path
+
+        def sent_bytes() -> int:
+            return record.stat().st_size if record.exists() else 0
+
+        def is_starting() -> bool:
+            return sent_bytes() == before and not self._job(duty).site_is(self._name, "failing")
+
+        before = sent_bytes()
+        return await race(super()._run_process(duty), self._keep_showing_itself(duty, is_starting))
+
+    async def _keep_showing_itself(self, duty: Duty, is_due: Callable[[], bool]) -> NoReturn:
+        """Or the running job would retire this site for good, while it gets ready to train."""
+        while True:
+            await asyncio.sleep(min(SHOWN_APART_S, self._job(duty).job.retire_after_s / 4))
+            with contextlib.suppress(OSError, BadInputError):
+                if not duty.is_closed and self._takes_part_in(job := self._job(duty)) and is_due():
+                    await self._contacts.show_itself(lay_out(self._copy, job))
 
     def _arguments(self, duty: Duty) -> list[object]:
         if duty.is_unfinished:
