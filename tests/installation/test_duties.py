@@ -20,7 +20,10 @@ from splitledger.config.folder import OPERATOR, RunFolder, load_kit
 from splitledger.config.job import MEMBERS
 from splitledger.config.node import NodeConfig
 from splitledger.console.terminal import jobs as shown
+from splitledger.errors import FatalError
+from splitledger.hospital.home import FencedError
 from splitledger.hospital.mirror import Seals
+from splitledger.hospital.node import Hospital
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.certificates import Certificate
@@ -151,6 +154,27 @@ def test_a_finished_job_is_started_again_while_its_mirror_lacks_anything(
         assert not await is_started()
         (folder / "snapshot-0").write_bytes(b"rotten")
         assert await is_started()
+
+
+def test_a_hospital_that_another_copy_has_replaced_stops_until_a_person_says_otherwise(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with pytest.raises(FencedError) as fenced:
+        Hospital._note_joined(mock.Mock(_has_joined=True), mock.Mock())
+    ends = [Exit(1, str(fenced.value)), *[FatalError("It has started again.")] * 2]
+    monkeypatch.setattr(duties, "run_command", started := mock.AsyncMock(side_effect=ends))
+    monkeypatch.setattr(Contacts, "has_heard_all", True)
+
+    @played
+    async def _() -> None:
+        node = lonely(SITE)
+        for _ in range(2):  # the second time as after a reboot
+            with pytest.raises(FatalError, match=r"has taken over.*jobs/\.queue/replaced"):
+                await serving._Site(node.copy, node.contacts, "text", None).run()
+        assert started.call_count == 1
+        (node.copy.kit.queue / "replaced").unlink()
+        with pytest.raises(FatalError, match="started again"):
+            await serving._Site(node.copy, node.contacts, "text", None).run()
 
 
 def test_the_last_job_to_finish_is_listed_and_repaired_as_a_closed_job(lonely: Lonelies) -> None:

@@ -27,13 +27,13 @@ from splitledger.config.timing import (
     REFILL_TURN_S,
     SHOWN_APART_S,
 )
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, FatalError
 from splitledger.installation import code, consent
 from splitledger.installation.children import Exit, run_command
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.desk import Desk
-from splitledger.installation.duties import Duty, LostStartError, Member, Party
+from splitledger.installation.duties import Duty, LostStartError, Member, Party, Work
 from splitledger.installation.folders import (
     folder_of,
     is_mirrored,
@@ -45,11 +45,13 @@ from splitledger.installation.steward import check_the_end, keep_jobs_going, tel
 from splitledger.installation.wishes import Wishes
 from splitledger.protocol.notices import MOST_WORDS, Enrolled, ServerReport, SiteReport
 from splitledger.protocol.queue import Queued
-from splitledger.storage.files import exclusive
+from splitledger.storage.files import exclusive, write_durably
 from splitledger.storage.log_end import LogEnd
 from splitledger.transport.door import Door
 
 log = logging.getLogger(__name__)
+
+_REPLACED = "Another process has joined as this hospital"
 
 
 async def serve(node_file: Path, log_format: str, metrics_file: Path | None) -> None:
@@ -77,6 +79,26 @@ class _Site(Party):
         self._laid_out: object = None
         self._mirror_due_s: dict[str, float] = {}  # by run: when it is next checked
         self._has_caught_up = False
+        self._replaced_note = copy.kit.queue / "replaced"
+
+    async def run(self, *beside: Work) -> None:
+        if self._replaced_note.exists():
+            raise self._replaced()
+        await super().run(*beside)
+
+    def _replaced(self) -> FatalError:
+        return FatalError(
+            "Another copy of this hospital has taken over, so this one takes part in no job. If it "
+            f"is the right one, stop the other, delete {self._replaced_note}, and start again."
+        )
+
+    async def _run_once(self, duty: Duty) -> Exit:
+        """A copy that is replaced stays away, as it would throw out the other by joining again."""
+        if (end := await super()._run_once(duty)).error.startswith(_REPLACED):
+            with contextlib.suppress(OSError):
+                write_durably(self._replaced_note, b"")
+            raise self._replaced()
+        return end
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         return [*super()._chores(), self._answer, self._note_addresses, self._check_mirrors]
