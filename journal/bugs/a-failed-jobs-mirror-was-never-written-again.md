@@ -9,7 +9,7 @@ hospital's weights, and `retry` could not go on. The same happened with the two 
 **Fix.** It keeps every closed job that it takes part in, as a trunk server does. For one without a final snapshot it runs
 `hospital --unfinished`, which mends the state folder and the mirror from each other, and needs no code, study or server.
 It does so when the job stops, when `serve` starts, when the state disk is replaced, and once a day. Its log lists the job
-as being repaired until that has worked.
+as being repaired until that has worked. A running job in which the hospital is done is kept like a finished one.
 
 **Test.** `tests/installation/test_unfinished_jobs.py`.
 

@@ -16,7 +16,7 @@ from splitledger.installation import duties, serving
 from splitledger.installation.copy import Copy
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import encode
-from splitledger.protocol.notices import Ended, Offer
+from splitledger.protocol.notices import Ended, Offer, SiteReport
 from splitledger.protocol.queue import CANCELLED
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import make_folder, part_path
@@ -95,3 +95,13 @@ def test_a_job_that_was_kept_unfinished_is_completed_once_it_has_finished(node: 
         await node.hears_that_first_has_finished()
         await site._scrub()
         assert site._arguments(*site._duties()) == ["--ended"]
+
+
+def test_a_site_that_is_done_keeps_its_mirror_while_the_job_waits_for_another(node: Lonely) -> None:
+    @played
+    async def _() -> None:
+        await node.copy.say(SiteReport(node.first, 0, 0, "done"))
+        site = serving._Site(node.copy, node.contacts, "text", None)
+        assert not site._duties()
+        await site._check_mirrors()
+        assert site._duties() == [duties.Duty(node.first, 0, is_closed=True)]

@@ -105,7 +105,7 @@ class _Site(Party):
 
     async def _note_addresses(self) -> None:
         """The site's commands look for a closed job's servers in that job's node file."""
-        closed = self._kept()
+        closed = list(filter(self._takes_part_in, self._copy.queue.closed))
         if (known := ([job.run for job in closed], self._copy.servers)) != self._laid_out:
             for job in closed:
                 lay_out(self._copy, job)
@@ -119,10 +119,13 @@ class _Site(Party):
 
     def _kept(self) -> list[Queued]:
         """Also a job that has failed, or waits to go on, as its history may be pruned."""
-        return list(filter(self._takes_part_in, self._copy.queue.closed))
+        running = self._copy.queue.running  # which may wait long for another site's last part
+        done = [running] if running and running.site_is(self._name, "done") else []
+        return list(filter(self._takes_part_in, [*self._copy.queue.closed, *done]))
 
     def _keeping(self, job: Queued) -> Duty:
-        return Duty(job.run, job.attempt, is_unfinished=not job.has_final_snapshot)
+        has_model = job.has_final_snapshot or job is self._copy.queue.running
+        return Duty(job.run, job.attempt, is_unfinished=not has_model)
 
     def _wants_code_of(self, job: Queued) -> bool:
         """Offers may be many. A person who reviews one fetches its code with `jobs`."""
@@ -230,7 +233,7 @@ class _Site(Party):
         for job in self._kept() if self._copy.config.mirror else ():
             is_busy = job.run in self._lacking or any(d.run == job.run for d in self._children)
             is_due = now_s() > self._mirror_due_s.get(job.run, -math.inf)
-            if job.has_final_snapshot and is_due and not is_busy:
+            if is_due and not (is_busy or self._keeping(job).is_unfinished):
                 self._mirror_due_s[job.run] = now_s() + await self._check_mirror(job)
 
     async def _check_mirror(self, job: Queued) -> float:
