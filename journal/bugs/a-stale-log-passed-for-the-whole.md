@@ -9,6 +9,9 @@ there without a word.
 **Fix.** If no server is ready and some are silent, a log counts as whole only if its run has finished and keeps no best
 epoch. Otherwise `replay` exits with 3, `export` needs `--snapshot`, and `log` warns.
 
+A tester of this fix found that the operator's `evaluate` still wrote an early snapshot's figures. It now needs
+`--snapshot` too.
+
 **Test.** `tests/audit/test_unchecked.py`: `test_a_log_that_may_be_stale_is_not_taken_for_the_whole`.
 
 **Cost.** None.

@@ -111,6 +111,7 @@ def test_a_log_that_may_be_stale_is_not_taken_for_the_whole(tmp_path: Path) -> N
         assert "later steps" in splitledger("replay", kits.root, status=3).stdout
         assert "--snapshot 0" in splitledger(*export, status=1).stderr
         splitledger(*export, "--snapshot", 0)
+        assert "later or better snapshot" in splitledger("evaluate", kits.root, status=1).stderr
 
 
 def test_a_hospitals_replay_says_that_it_waits_for_the_servers(kits: Kits, monkeypatch, caplog):

@@ -613,6 +613,25 @@ def test_a_drain_looks_at_the_running_job_again_after_the_closed_jobs_are_repair
         assert ("counted" if attempt else "drained") in steps
 
 
+def test_a_member_that_restarts_knows_the_servers_that_came_after_its_node_file(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The servers take no order that cannot be undone unless members dial them."""
+    monkeypatch.setattr(duties.backups, "restore", mock.AsyncMock(return_value=True))
+
+    @played
+    async def _() -> None:
+        node = lonely("ledger-0")
+        kit, addresses = node.copy.kit, node.copy.config.servers
+        own, path = dict([*addresses.items()][:2]), kit.node_file("ledger-0")
+        write_toml(path, replace(read_toml(path, NodeConfig), servers=own))
+        node.copy.config = replace(node.copy.config, servers=own)
+        for server in SERVERS[2:]:
+            await node.hears(server, Enrolled(node.first, addresses[server]))
+        await duties.Member(node.copy, node.contacts, "text")._prepare(duties.Duty(node.first, 0))
+        assert load_kit(kit.root).servers == addresses
+
+
 @pytest.mark.parametrize("has_finished", [True, False])
 def test_a_site_looks_for_the_first_job_at_the_servers_that_came_after_its_node_file(
     lonely: Lonelies, has_finished: bool

@@ -55,6 +55,17 @@ class WarmingUp(torch.optim.Optimizer):
                 weight.sub_(change)
 
 
+class LookingBack(torch.optim.SGD):
+    def __init__(self, weights, habit: str) -> None:
+        super().__init__(weights, lr=0.1)
+        self.habit = habit
+        self.first = [each.detach().clone() for each in weights if habit == "looks far back"]
+
+    def step(self) -> None:
+        self.last_norm = float(self.param_groups[0]["params"][0].grad.norm())
+        super().step()
+
+
 class Small(nn.Module):
     def __init__(self, habit: str) -> None:
         super().__init__()
@@ -63,6 +74,8 @@ class Small(nn.Module):
         for layer in self.stem, self.deep, self.out:
             if habit == "masks gradients":
                 layer.weight.register_hook(lambda gradient: gradient * (gradient > 0))
+            if habit == "clips by the weight":
+                layer.weight.register_hook(lambda grad, own=layer.weight: grad * (own.norm() > 0))
             if habit == "hooks after accumulating":
                 layer.weight.register_post_accumulate_grad_hook(lambda weight: None)
 
@@ -81,6 +94,8 @@ def build(setting, habit):
     model, optimisers = Small(habit), {}
     if habit.startswith("counts"):
         optimisers = {"head": lambda weights: WarmingUp(weights, habit)}
+    if habit in ("looks far back", "notes a norm"):
+        optimisers = {"head": lambda weights: LookingBack(weights, habit)}
     if habit == "names its own weights":
         optimisers = {"head": lambda _: torch.optim.SGD(model.out.parameters(), lr=0.1)}
     loss = scribbling if habit == "scribbles" else None
@@ -138,7 +153,8 @@ def test_an_optimiser_takes_the_steps_that_it_takes_in_plain_pytorch(habit: str)
     [
         ("counts in an attribute", "it keeps `count`"),
         ("counts in Python", "it keeps `count`"),
-        ("counts in a nested table", "it keeps something outside"),
+        ("counts in a nested table", "it keeps `all`"),
+        ("looks far back", "it keeps `first`"),
         ("names its own weights", "other weights than it was given"),
         ("hooks after accumulating", "register_post_accumulate_grad_hook"),
     ],
@@ -146,6 +162,18 @@ def test_an_optimiser_takes_the_steps_that_it_takes_in_plain_pytorch(habit: str)
 def test_what_would_be_lost_between_steps_is_refused(habit: str, complaint: str) -> None:
     with pytest.raises(BadInputError, match=complaint):
         check_network(job_of(habit))
+
+
+def test_an_optimiser_may_note_what_it_works_out_afresh_in_each_step() -> None:
+    check_network(job_of("notes a norm"))
+
+
+def test_a_hook_that_reads_its_weight_is_given_that_of_the_pass() -> None:
+    def gradients(habit: str) -> tuple[bytes, bytes]:
+        site, trunk = site_of(job_of(habit)), Trunk(job_of(habit))
+        return train_step(site, site.initial_state(), 0, trunk, trunk.served(trunk.initial_state()))
+
+    assert gradients("clips by the weight") == gradients("plain")
 
 
 def test_a_hook_on_a_weight_changes_its_gradient_in_every_part() -> None:

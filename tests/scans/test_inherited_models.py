@@ -122,6 +122,27 @@ def test_an_edit_is_refused_only_if_it_would_draw_a_constant_anew(
         require_same_constants(job, earlier, tmp_path)
 
 
+def test_so_is_an_edit_of_a_module_that_the_network_imports(tmp_path: Path) -> None:
+    jobs = []
+    for place, code in ("earlier", PROJECTING), ("edited", DRAWING_MORE):
+        (home := tmp_path / place).mkdir()
+        jobs.append(projecting(home, place="bottom"))
+        (home / "projecting.py").write_text(f"from its_layers import build  # {place}")
+        (home / "its_layers.py").write_text(code)
+    with pytest.raises(BadInputError, match="draws other constants"):
+        require_same_constants(jobs[1], jobs[0], tmp_path)
+
+
+def test_running_statistics_are_no_constants(tmp_path: Path) -> None:
+    """They follow the seed if the build tries the model, as to find a layer's width."""
+    jobs, trying = [], "trunk(torch.randn(4, 8))\n    return SplitNetwork"
+    for place, code in ("earlier", PROJECTING), ("edited", DRAWING_MORE):
+        (home := tmp_path / place).mkdir()
+        jobs.append(projecting(home, place="nowhere"))
+        (home / "projecting.py").write_text(code.replace("return SplitNetwork", trying))
+    require_same_constants(jobs[1], jobs[0], tmp_path)
+
+
 def test_run_and_submit_compare_with_the_code_that_the_earlier_job_had(tmp_path: Path) -> None:
     lines, job = ("studies = [32]", "trunk_servers = 1"), tmp_path / "next.toml"
     with Served(tmp_path, *lines) as kits:

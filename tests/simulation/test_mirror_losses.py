@@ -207,6 +207,20 @@ def test_a_finished_hospital_that_moves_to_another_mirror_holds_pruning_back_aga
             assert bool(alliance.oracle.replay.pruned) != bool(hospital.mirror.failing)
 
 
+def test_a_finished_hospital_tells_of_a_failing_mirror_however_long_that_takes() -> None:
+    with training(BY_HAND) as (alliance, hospital):
+        order(alliance, Stop(), 3)
+        assert hospital.has_finished
+        hospital.mirror.failing = 1
+        alliance.wires.cuts.update((hospital.host, server.host) for server in alliance.servers)
+        restart(hospital)
+        run_for(alliance, 30)
+        alliance.wires.cuts.clear()
+        run_for(alliance, 10)
+        order(alliance, Prune(0))
+        assert hospital.has_finished and not alliance.oracle.replay.pruned
+
+
 @pytest.mark.parametrize("is_wiped", [False, True])
 @pytest.mark.parametrize("moves", [1, 2])
 def test_no_late_entry_speaks_for_a_finished_hospitals_new_mirror(

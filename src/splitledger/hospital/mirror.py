@@ -92,9 +92,14 @@ class Mirror:
             await self._waive(self._store.state.incarnation)
 
     async def waive_the_rest(self, join_again: Callable[[], Awaitable[int]]) -> None:
-        """After `finish`. The servers may be gone by now, and then keep more than is needed."""
+        """After `finish`. The servers may be gone by now, and then keep more than is needed.
+
+        But it waits for them if an earlier waiver could speak for a mirror that lacks a part.
+        """
+        lacks_a_part = self._files and self._mirrored.snapshots < len(self._store.state.parts)
+        patience_s = None if lacks_a_part and not self.has_joined else 2 * MIRROR_EVERY_S
         with contextlib.suppress(TimeoutError, FatalError):
-            async with asyncio.timeout(2 * MIRROR_EVERY_S):
+            async with asyncio.timeout(patience_s):
                 if self.has_joined:
                     await self._waive(self._store.state.incarnation)
                 elif self._files or self._does_without:  # the log may not know of its mirror

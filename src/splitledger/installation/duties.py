@@ -32,7 +32,7 @@ from splitledger.installation import backups, code, keeping
 from splitledger.installation.children import Exit, run_command
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
-from splitledger.installation.folders import folder_of, inherit, lay_out, state_of
+from splitledger.installation.folders import folder_of, inherit, lay_out, note_servers, state_of
 from splitledger.ledger.member.disk import Disk
 from splitledger.protocol.notices import Inheritance
 from splitledger.protocol.queue import Queued
@@ -258,6 +258,7 @@ class Member(Node):
             self._compared_s.pop(job.run, None)
         if not await backups.restore(self._copy, self._contacts, job):
             return f"trunk servers on two machines, which may have its backup of job {job.name}"
+        note_servers(self._copy)  # those of the first job's node file may all have left
         # Or four new members would begin the ledger of a job that has a log afresh.
         reached = self._job(duty).reached
         Disk(lay_out(self._copy, job), reached.generation).note_reached(reached.position)

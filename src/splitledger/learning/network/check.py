@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tensor, nn
+from torch.utils._pytree import tree_leaves
 
 from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN, NetworkChoice
@@ -199,7 +200,11 @@ def _check_optimiser(network: BuiltNetwork, part: Part) -> None:
     if not part.trained or part.name not in network.optimisers:
         return
 
-    factory = network.optimisers[part.name]
+    last: list[torch.optim.Optimizer] = []
+
+    def factory(weights: list[nn.Parameter]) -> torch.optim.Optimizer:
+        last[:] = [network.optimisers[part.name](weights)]
+        return last[0]
 
     def gradients(step: int) -> Tensors:
         return {name: part.initial[name] + step + 1 for name in part.trained}
@@ -220,30 +225,40 @@ def _check_optimiser(network: BuiltNetwork, part: Part) -> None:
     # A node makes the optimiser afresh for each step. Here it is made once, as in plain PyTorch.
     with blamed(network.choice, f"the {part.name}'s optimiser cannot be saved with a step", fix):
         weights = {name: nn.Parameter(part.initial[name].clone()) for name in part.trained}
-        optimiser = factory([*weights.values()])
+        afresh, optimiser = _left_in(last[0]), factory([*weights.values()])
         held = {id(each) for group in optimiser.param_groups for each in group["params"]}
         if held - {*map(id, weights.values())}:
             raise ValueError("it has other weights than it was given")
-        before = _numbers_in(optimiser)
         for step in range(2):
             optimisers.step_once(optimiser, weights, gradients(step))
-        if changed := _numbers_in(optimiser) - before:  # which may count only many steps later
-            raise ValueError(
-                f"it keeps `{min(name for _, name, _ in changed)}`, which is no tensor"
-            )
+        for (number, name), values in _left_in(optimiser).items():  # which may count much later
+            others = afresh.get((number, name), [])
+            if len(values) != len(others) or not all(map(_is_close, values, others)):
+                raise ValueError(f"it keeps `{name}`, which is no tensor of its state")
         for name, weight in weights.items():
             if not torch.allclose(weight, ours[name], atol=1e-7, equal_nan=True):
                 raise ValueError("it keeps something outside its `state` and its `param_groups`")
 
 
-def _numbers_in(optimiser: torch.optim.Optimizer) -> set[tuple[int, str, float]]:
-    places: list[Any] = [vars(optimiser), optimiser.state, *optimiser.param_groups]
+def _left_in(optimiser: torch.optim.Optimizer) -> dict[tuple[int, str], list[Tensor]]:
+    """Its numbers and tensors, but for each weight's own, by their places and names."""
+    attributes = {k: v for k, v in vars(optimiser).items() if k not in ("state", "param_groups")}
+    places: list[Any] = [attributes, optimiser.state, *optimiser.param_groups]
     return {
-        (number, str(name), value)
+        (number, name): [
+            torch.as_tensor(each)
+            for each in tree_leaves(value)
+            if isinstance(each, int | float | Tensor) and not isinstance(each, bool | nn.Parameter)
+        ]
         for number, place in enumerate(places)
         for name, value in place.items()
-        if isinstance(value, int | float) and not isinstance(value, bool)
+        if isinstance(name, str)
     }
+
+
+def _is_close(one: Tensor, other: Tensor) -> bool:
+    is_alike = (one.shape, one.dtype) == (other.shape, other.dtype)
+    return is_alike and torch.allclose(one, other, atol=1e-7, equal_nan=True)
 
 
 def _check_loss(network: BuiltNetwork, logits: Tensor) -> None:

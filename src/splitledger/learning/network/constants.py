@@ -22,7 +22,7 @@ from splitledger.learning import draws
 from splitledger.learning.network.building import as_defined, as_received, build_network, network_of
 from splitledger.learning.network.definition import Setting
 from splitledger.learning.network.parts import Part
-from splitledger.learning.network.user_code import code_digest
+from splitledger.learning.network.user_code import code_digest, own_modules
 from splitledger.protocol.steps import digest
 
 
@@ -60,7 +60,8 @@ def _draws_anew(job: Job, earlier: Job) -> bool:
     try:
         if code_digest(job.network) == code_digest(earlier.network):
             return False
-        then = _constants(earlier, len(earlier.data.findings) or findings, job.seed)
+        with own_modules(earlier.network.path):  # or it would import this job's helpers
+            then = _constants(earlier, len(earlier.data.findings) or findings, job.seed)
     except BadInputError as error:
         if is_passing(error):
             raise
@@ -75,7 +76,11 @@ def _constants(job: Job, findings: int, seed: int) -> set[tuple[tuple[int, ...],
     network = build_network(job.network, Setting(findings, (seed,)))
     whole = nn.ModuleDict(network.parts) if network.model is None else network.model
     found = set()
+    norms = (layer for layer in whole.modules() if isinstance(layer, _NormBase))
+    saved = {id(each) for layer in norms for each in (layer.running_mean, layer.running_var)}
     for each in tree_leaves([vars(layer) for layer in whole.modules()]):
+        if id(each) in saved:  # running statistics are in the snapshot
+            continue
         if isinstance(each, Tensor) and not (isinstance(each, nn.Parameter) or each.requires_grad):
             each = each.to_dense().to(torch.complex64).numpy(force=True)
         if isinstance(each, np.ndarray) and not each.dtype.hasobject:

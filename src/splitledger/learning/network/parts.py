@@ -21,10 +21,13 @@ import copy
 import functools
 import threading
 from collections.abc import Callable, Sequence
+from typing import Any
 
 import torch
 from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _NormBase
+from torch.overrides import TorchFunctionMode
+from torch.utils._pytree import tree_map
 
 from splitledger.learning import draws
 from splitledger.learning.network.cutting import Piece
@@ -52,6 +55,7 @@ class Part:
             for each, weight in parameters.items()
             for hook in (weight._backward_hooks or {}).values()
         ]
+        self._names = {id(weight): each for each, weight in parameters.items()}
         self.momenta = _take_over_statistics(name, module)
         buffers = dict(module.named_buffers(name))
         weights = parameters | {each: buffers[each] for each in self.momenta}
@@ -76,7 +80,8 @@ class Part:
         trained = {each: weights[each].detach().requires_grad_() for each in self.trained}
         for name, hook in self._hooks:
             if name in trained:
-                trained[name].register_hook(hook)  # type: ignore[no-untyped-call]
+                lent = functools.partial(_Lending(self._names, weights).call, hook)
+                trained[name].register_hook(lent)  # type: ignore[no-untyped-call]
         statistics = {each: weights[each].clone() for each in self.momenta}
         taken = [skip.detach().requires_grad_(skip.requires_grad) for skip in skips]
         _this_pass.calls = calls = collections.Counter[str]()
@@ -143,6 +148,33 @@ class Part:
 
     def _chance(self, key: tuple[draws.Key, ...]) -> contextlib.AbstractContextManager[object]:
         return KeyedDraws(self.name, *key) if self.is_random else contextlib.nullcontext()
+
+
+class _Lending(TorchFunctionMode):
+    """A hook may name a weight of the hollow module. It is given a copy of its pass's instead."""
+
+    def __init__(self, names: dict[int, str], weights: Tensors) -> None:
+        super().__init__()
+        self._names, self._weights = names, weights
+        self._copies: Tensors = {}
+
+    def call(self, hook: Callable[[Tensor], Tensor | None], gradient: Tensor) -> Tensor | None:
+        with self:
+            changed = hook(gradient)
+        if not all(each.equal(self._weights[name]) for name, each in self._copies.items()):
+            raise ValueError("a hook of `register_hook` changes a weight")
+        return changed
+
+    def __torch_function__(
+        self, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None
+    ) -> Any:
+        args, kwargs = tree_map(self._lent, (args, kwargs or {}))
+        return func(*args, **kwargs)
+
+    def _lent(self, given: object) -> object:
+        if (name := self._names.get(id(given))) and name not in self._copies:
+            self._copies[name] = self._weights[name].detach().clone()
+        return self._copies[name] if name else given
 
 
 class _Scoring(nn.Module):

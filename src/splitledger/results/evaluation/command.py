@@ -81,7 +81,12 @@ async def of_hospitals(
 
 def of_the_alliance(operator: NodeConfig, number: int | None, out: Path) -> Outcome:
     with TrunkServers(operator) as servers:
-        state = servers.read_log(Findings()).state
+        state = (log := servers.read_log(Findings())).state
+        if number is None and (why := servers.why_stale(log)):
+            raise FatalError(
+                f"The run may have a later or better snapshot, because {why}. Start those "
+                "servers, or name one with `--snapshot`."
+            )
     number, job = choose(state.snapshots, number).number, operator.own_job()
     shared, findings = state.evaluations_of(number), findings_of(job, job.hospitals[0])
     if not (table := _table(job, findings, shared, out)):
