@@ -8,7 +8,7 @@ import pytest
 from splitledger.concurrency import Signal, Waits
 from splitledger.config.job import Disks, Job
 from splitledger.config.timing import MIRROR_EVERY_S
-from splitledger.errors import StartAgainError
+from splitledger.errors import FatalError, StartAgainError
 from splitledger.hospital.mirror import Mirror, Seals, has_finished_job
 from splitledger.hospital.store import Store
 from tests.protocol.scripts import A
@@ -253,3 +253,17 @@ async def test_a_file_that_can_never_be_read_is_named_and_holds_up_no_copy(machi
     assert not consulting.done() and "delete the file snapshot-0" in site.waits.describe()
     del share.files["snapshot-0"]
     await consulting
+
+
+@alone
+async def test_a_wrong_secret_leaves_no_mark_before_the_log_shows_it_up(machine: Lone) -> None:
+    """The state folder was lost, and the feed has a snapshot before the hospital's first `Join`."""
+    site = Site(machine, share := Share())
+    share.files = dict.fromkeys(["snapshot-0", "checkpoint-9"], b"sealed with the right secret")
+    site.store.state.heard, site.store.state.parts = 1, {0: site.store.digest(b"seed")}
+    await site.store.checkpoint(0)
+    await site.mirror.finish()
+    assert not share.written
+    restored = Store(A, "run", Job(studies=(640,)), mock.Mock(), b"right", machine.records)
+    with pytest.raises(FatalError, match="delete that folder"):
+        restored.require_own_state()

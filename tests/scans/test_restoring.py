@@ -80,3 +80,26 @@ def test_a_finished_model_comes_back_from_its_mirror_after_a_study_has_changed(
     for folder in copies, kit.state(NAME):
         shutil.rmtree(folder)
     splitledger("hospital", kit.root, "--ended", status=2)
+
+
+@pytest.mark.parametrize("kept", ["nodes", "history"])
+def test_a_request_does_not_replace_a_lost_secret(
+    finished: Path, tmp_path: Path, kept: str
+) -> None:
+    kit = RunFolder(shutil.copytree(finished, tmp_path / "kit"))
+    for lost in {"credentials", "nodes", "history"} - {kept}:
+        shutil.rmtree(kit.root / lost)
+    request = "certificate", "request", kit.root, "--used-kit", "--out", tmp_path / "csr"
+    assert "Restore that folder" in splitledger(*request, status=2).stderr
+    assert not (kit.credentials(NAME) / "secret").exists()
+
+
+def test_another_secret_spoils_neither_the_state_nor_the_mirror(
+    finished: Path, tmp_path: Path
+) -> None:
+    kit = RunFolder(shutil.copytree(finished, tmp_path / "kit"))
+    (kit.credentials(NAME) / "secret").write_text("ab" * 32)
+    before = {path: path.read_bytes() for path in kit.mirror.glob("*/*")}
+    said = splitledger("hospital", kit.root, "--ended", status=None).stderr
+    assert {path: path.read_bytes() for path in kit.mirror.glob("*/*")} == before
+    assert "Restore the file `secret`" in said and has_its_model(kit, finished)

@@ -92,12 +92,15 @@ def request(
 ) -> None:
     """On the node's machine: create a key and a request for a new or renewed certificate."""
     from splitledger.identity.credentials import Credentials
-    from splitledger.identity.new_kits import require_as_provisioned
+    from splitledger.identity.new_kits import require_as_provisioned, require_no_lost_secret
 
     config = load_kit(kit)
     out = out or Path(f"{config.name}.csr")
-    if role_of(config.name) == "hospital" and not is_used:
-        require_as_provisioned(RunFolder(node_file_in(kit).absolute().parent.parent), config.name)
+    if role_of(config.name) == "hospital":
+        folder = RunFolder(node_file_in(kit).absolute().parent.parent)
+        if not is_used:
+            require_as_provisioned(folder, config.name)
+        require_no_lost_secret(folder, config)
     own = Credentials(Path(config.credentials))
     content = own.request(config.name)
     write_whole(out, content)

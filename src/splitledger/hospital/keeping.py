@@ -77,6 +77,7 @@ async def _mend(config: NodeConfig, copy: Callable[[Mirror], Awaitable[None]]) -
         nonlocal is_whole
         async with records_of(config, waits) as records:
             store = Store(name, run, job, cast(Any, _NoModel()), secret, records)
+            store.require_own_state()
             files, state = PartFiles(Path(config.state), waits), store.state
             rest = store, no_server, Signal(), waits
             await copy(Mirror(name, run, job, mirror_of(config), records, files, *rest))

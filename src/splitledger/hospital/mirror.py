@@ -239,6 +239,8 @@ class Mirror:
     async def _copy(self, files: MirrorFiles, names: list[str], own: bytes) -> None:
         """Snapshots go first, since a checkpoint that is past one cannot make its part again."""
         state = _decode(own)
+        if not state.incarnation and any(n > state.heard for n, _ in _numbered(_CHECKPOINT, names)):
+            return  # the log has yet to show that its secret is the one that sealed those
         newest = f"checkpoint-{state.heard}"
         has_checked, lost = self.lost_parts is not None, self.lost_parts or []
         written, self._written = self._written & set(names), set()  # after an error, all again

@@ -162,7 +162,7 @@ class Hospital:
         """Returns when its part of the final snapshot is filed and its model is scored."""
         if self.state.terms:  # the feed tells of them only once, and the machine may have changed
             self.state.terms.require(self._terms)
-        self._require_own_key(self.state.key)
+        self._store.require_own_state()
         self._require_own_count(self.state.studies)
         await self._history.resume(self.state.next_step(self._name))  # even if it has finished
         await race(self._train_or_report(), self._history.keep_writing(), self._mirror.run())
@@ -231,7 +231,7 @@ class Hospital:
     def _note_joined(self, joined: Joined) -> None:
         if self._has_joined:
             raise FencedError("Another process has joined as this hospital, so this one stops.")
-        self._require_own_key(joined.key)
+        self._store.require_own_key(joined.key)
         self._require_own_count(joined.studies)
         self.state.key, self.state.studies = joined.key, joined.studies
         # A checkpoint from before its first `Join` may have been made with another count.
@@ -257,14 +257,6 @@ class Hospital:
                 follow = Follow(follow.heard + 1, item.position, item.chain_hash)
             more = news.more
             await asyncio.sleep(FOLLOW_APART_S)
-
-    def _require_own_key(self, logged: bytes) -> None:
-        """The log would ignore everything that this hospital signs with a different key."""
-        if logged not in (b"", self._store.signer.key):
-            raise FatalError(
-                "This hospital joined the run with a different secret. Restore the file `secret` "
-                "in its credentials folder."
-            )
 
     def _require_own_count(self, logged: int) -> None:
         """With a different count, a batch's number would stand for different studies."""

@@ -21,7 +21,7 @@ class HospitalState(msgspec.Struct):
     heard: int = 0  # how many facts of its feed
     incarnation: int = 0
     sequence: int = 0  # of its oldest undecided step
-    key: bytes = b""  # with which the log says that it signs
+    key: bytes = b""  # with which it signs, and so of the secret that its weights came from
     studies: int = 0  # how many the log says that it trains on, once it has joined
     fingerprint: bytes = b""  # the digest of its own studies, with which all applied steps agree
     parts: dict[int, bytes] = {}  # the digests of its parts, by snapshot

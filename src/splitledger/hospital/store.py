@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterable, Iterator
 import msgspec
 
 from splitledger.config.job import Job
+from splitledger.errors import FatalError
 from splitledger.hospital.state import MOST_SNAPSHOTS, HospitalState
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Save, Score, encode
@@ -32,10 +33,13 @@ class Store:
     ) -> None:
         self._secret = secret
         self._records = records
-        self._seed: Callable[[], HospitalState] = lambda: HospitalState(
-            Batches(job.steps_of(name)), [model.initial_state()], first_chain_hash(run)
-        )
         self.signer = Signer(secret, run)
+        self._seed: Callable[[], HospitalState] = lambda: HospitalState(
+            Batches(job.steps_of(name)),
+            [model.initial_state()],
+            first_chain_hash(run),
+            key=self.signer.key,
+        )
         if stored := records.read("checkpoint", 0):
             self.state = msgspec.msgpack.decode(stored, type=HospitalState)
         else:
@@ -51,6 +55,23 @@ class Store:
     def most_heard(self) -> int:
         """No checkpoint of this hospital, on its disk or on the way there, has heard more facts."""
         return max(self.state.heard, self._rewound_from)
+
+    def require_own_key(self, logged: bytes) -> None:
+        """The log would ignore everything that this hospital signs with a different key."""
+        if logged not in (b"", self.signer.key):
+            raise FatalError(
+                "This hospital joined the run with a different secret. Restore the file `secret` "
+                "in its credentials folder."
+            )
+
+    def require_own_state(self) -> None:
+        """With another secret, it would take its parts for damaged, and seal its mirror anew."""
+        if not self.state.incarnation and self.state.key != self.signer.key:
+            raise FatalError(
+                "This hospital's state folder was written with a different secret, and has no "
+                "trained weights. If the file `secret` is the right one now, delete that folder."
+            )
+        self.require_own_key(self.state.key)
 
     def digest(self, data: bytes) -> bytes:
         """Keyed by the hospital's secret, so it may leave."""

@@ -13,6 +13,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials
+from splitledger.storage.records import records_path
 
 _MOST_NAMED = 8
 
@@ -35,6 +36,19 @@ def require_as_provisioned(kit: RunFolder, name: str) -> None:
             "`--used-kit`."
         )
     _require_no_detour(kit, name)
+
+
+def require_no_lost_secret(kit: RunFolder, config: NodeConfig) -> None:
+    """A request makes a secret if there is none, and no other secret can stand in for the first."""
+    own = Credentials(Path(config.credentials))
+    traces = config.history_path, records_path(Path(config.state)), *kit.root.glob("jobs/*/run")
+    if not own.secret_file.exists() and (trace := next(filter(Path.exists, traces), None)):
+        raise BadInputError(
+            f"{own.secret_file} is missing, but {trace} shows that this hospital has had a secret, "
+            "without which it cannot continue a job or rebuild a model. Restore that folder from "
+            "its backup. If the secret is lost for good, keep this kit, and ask the operator for "
+            "a kit under a new name."
+        )
 
 
 def _require_no_detour(kit: RunFolder, name: str) -> None:
