@@ -73,3 +73,15 @@ def test_a_port_that_cannot_exist_is_named(tmp_path: Path) -> None:
         asyncio.run(TlsNetwork(credentials, {}, "127.0.0.1:99999").serve(mock.AsyncMock()))
     with pytest.raises(LinkError, match="is not a valid address"):
         asyncio.run(Routes(None).connect("127.0.0.1:" + "9" * 5000))
+
+
+def test_a_request_is_never_for_the_key_of_an_earlier_one(tmp_path: Path) -> None:
+    """That key may have been stolen with the folder. The operator may sign either request."""
+    authorities = Authorities.found(tmp_path / "authorities")
+    own = authorities.issue("trunk-0", tmp_path / "own")
+    signed = [authorities.sign("trunk-0", own.request("trunk-0")) for _ in range(3)]
+    assert signed[0].key != signed[1].key != signed[2].key
+    for certificate in signed[1:]:
+        own.install(certificate)
+        assert own.key_of(certificate) == own.key
+    assert not list(own.folder.glob("next-key*"))

@@ -30,7 +30,7 @@ from splitledger.errors import BadInputError
 from splitledger.identity.certificates import PEM, Certificate, subject
 from splitledger.protocol.entries import Voucher
 from splitledger.protocol.signatures import Signer
-from splitledger.storage.files import make_folder, sync_folder, write_durably
+from splitledger.storage.files import files_in, make_folder, sync_folder, write_durably
 
 CORE_ROLES = ("trunk", "ledger")  # those that the core authority signs
 SECRET_BYTES = 32
@@ -87,7 +87,7 @@ class Credentials:
 
     @property
     def next_key(self) -> Path:
-        """The key that a request was made for, until its certificate is installed."""
+        """The key that the last request was made for, until its certificate is installed."""
         return self.enrolment / "next-key.pem"
 
     @property
@@ -188,11 +188,13 @@ class Credentials:
         return own
 
     def request(self, name: str) -> bytes:
-        """What the operator signs. Asked for twice, it is for the same key."""
+        """What the operator signs. Its key is new, as that of an earlier request may be stolen."""
         is_new_hospital = role_of(name) == "hospital" and not self.certificate.exists()
         if is_new_hospital and not self.secret_file.exists():
             write_private(self.secret_file, secrets.token_hex(SECRET_BYTES).encode())
-        key = read_key(self.next_key) if self.next_key.exists() else new_key(self.next_key)
+        if self.next_key.exists():  # the operator may yet sign the earlier request
+            self.next_key.rename(self.enrolment / f"next-key-{secrets.token_hex(4)}.pem")
+        key = new_key(self.next_key)
         draft = x509.CertificateSigningRequestBuilder().subject_name(subject(name, role_of(name)))
         return draft.sign(key, hashes.SHA256()).public_bytes(PEM)
 
@@ -201,7 +203,12 @@ class Credentials:
         key = self.key_of(certificate)
         write_private(self.certificate, certificate.pem)
         key.replace(self.key)
+        for earlier in self._earlier_keys() if key == self.next_key else ():
+            earlier.unlink(missing_ok=True)
         sync_folder(self.enrolment)
+
+    def _earlier_keys(self) -> list[Path]:
+        return files_in(self.enrolment, "next-key-*.pem")
 
     def key_of(self, certificate: Certificate) -> Path:
         """The file with the certificate's key. Raises if it is another alliance's or node's."""
@@ -214,7 +221,7 @@ class Credentials:
                 f"The certificate of {certificate.name} was not signed by {authority}. It belongs "
                 "to another alliance or run. Have this alliance's operator sign a request."
             ) from None
-        for path in (self.key, self.next_key):
+        for path in (self.key, self.next_key, *self._earlier_keys()):
             if path.exists() and read_key(path).public_key() == certificate.signed.public_key():
                 return path
         raise BadInputError(
