@@ -134,12 +134,14 @@ def _node_file(copy: Copy, job: Queued, plan: Plan, folder: RunFolder) -> NodeCo
         )
 
     def beside(path: str | None, usual: Path) -> str | None:
-        """A file or folder that the site has moved to another disk is followed there."""
-        if path is None or Path(path) == usual:
-            return path and str(usual)
+        """Follows the site to another disk, or back, unless this job's was left where it was."""
+        if path is None:
+            return None
         place = Path(from_here(path))
         inside = place if path == own.state else place.parent
-        return str(inside / "jobs" / folder.root.name / usual.name)
+        moved = inside / "jobs" / folder.root.name / usual.name
+        new, old = (usual, moved) if Path(path) == usual else (moved, usual)
+        return str(old if (here / old).exists() and not (here / new).exists() else new)
 
     config = replace(
         own,
