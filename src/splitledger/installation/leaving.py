@@ -11,6 +11,8 @@ import logging
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
+import filelock
+
 from splitledger.concurrency import now_s, race
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.timing import LOOK_S, ORDER_PATIENCE_S
@@ -57,7 +59,7 @@ async def retire(copy: Copy, server: str) -> None:
             return
         _require_spared(copy, contacts, server)
         await _order(copy, contacts, from_the_job)
-        await commands.say(copy, contacts, Dismissed(copy.config.run, server, has_left=True))
+        await _dismiss(copy, contacts, server, has_left=True)
 
 
 async def drain(copy: Copy, server: str, wait_s: float, has_begun: Callable[[], None]) -> None:
@@ -80,6 +82,15 @@ async def drain(copy: Copy, server: str, wait_s: float, has_begun: Callable[[], 
                 how = "has left, but not every job is known to be whole without it"
             raise FatalError(f"{server} {how}.{why} Run this command again.") from None
         await commands.say(copy, contacts, Dismissed(copy.config.run, server, has_left=True))
+
+
+async def _dismiss(copy: Copy, contacts: Contacts, server: str, has_left: bool) -> None:
+    """Between jobs no log puts two such commands in order, so they take turns here."""
+    with filelock.FileLock(copy.kit.queue / "dismissing"):
+        copy.read_again()
+        if server in copy.staying and not _can_spare(copy, server):
+            raise BadInputError(orders.on_one_machine(server))
+        await commands.say(copy, contacts, Dismissed(copy.config.run, server, has_left))
 
 
 async def _hand_over(
@@ -114,7 +125,7 @@ async def _hand_over(
         before = standing()
         await _order(copy, contacts, from_the_job, patience_s=None)
         if not has_left:
-            await commands.say(copy, contacts, Dismissed(copy.config.run, server, has_left=False))
+            await _dismiss(copy, contacts, server, has_left=False)
             has_begun()
         await _until_repaired(copy, contacts, awaited)
         await _order(copy, contacts, from_the_job, patience_s=None)  # it may have enlisted by now
