@@ -129,14 +129,14 @@ class Operator:
                 return surroundings.members
         return None
 
-    async def finds_a_server(self) -> bool:
-        """Returns as soon as one answers, since waiting for one that is down costs a timeout."""
+    async def finds_a_server(self) -> Status | None:
+        """Returns the first answer at once, since waiting for one that is down costs a timeout."""
         asking = [asyncio.create_task(self.inspect(name)) for name in self.network.servers]
         try:
             for answer in asyncio.as_completed(asking):
-                if await answer:
-                    return True
-            return False
+                if status := await answer:
+                    return status
+            return None
         finally:
             await stop(*asking)
 

@@ -17,8 +17,8 @@ from splitledger.concurrency import now_s
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.names import name_problem
 from splitledger.config.timing import MIRRORS_PATIENCE_S, ORDER_PATIENCE_S, RETRY_S
-from splitledger.errors import BadInputError, FatalError
-from splitledger.operations.operator import Operator
+from splitledger.errors import BadInputError, ClosedError, FatalError
+from splitledger.operations.operator import JOB_HAS_ENDED, Operator
 from splitledger.protocol.entries import Add, Admit, Drain, Pause, Prune, Resume, Stop
 from splitledger.protocol.messages import Status
 from splitledger.protocol.roster import FEWEST_STAYING
@@ -39,8 +39,10 @@ def give(
 
     async def run() -> T:
         with contextlib.closing(Operator(folder.node(OPERATOR))) as operator:
-            if is_at_rest(folder) or not await operator.finds_a_server():
+            if is_at_rest(folder) or not (status := await operator.finds_a_server()):
                 raise operator.unanswered(folder)
+            if status.closed:
+                await asyncio.wait_for(_require_open(operator), ORDER_PATIENCE_S)
             return await asyncio.wait_for(order(operator, *arguments), ORDER_PATIENCE_S + extra_s)
 
     try:
@@ -50,6 +52,14 @@ def give(
             "The ledger did not answer, so this command may or may not take effect. Check with "
             "`splitledger status DIR`. It is safe to run the command again."
         ) from None
+
+
+async def _require_open(operator: Operator) -> None:
+    """Many an order would seem to be fulfilled already, while the job that was meant runs on."""
+    if (status := await operator.newest()).closed:
+        raise ClosedError(
+            JOB_HAS_ENDED.replace("ended", "finished") if status.finished else JOB_HAS_ENDED
+        )
 
 
 def is_at_rest(folder: RunFolder) -> bool:

@@ -1,0 +1,92 @@
+"""A node file that is edited, a folder that is mistaken, and two commands at once."""
+
+import shutil
+from pathlib import Path
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from splitledger.config.files import read_toml, write_toml
+from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.config.node import NodeConfig
+from splitledger.errors import BadInputError, ClosedError
+from splitledger.installation import leaving
+from splitledger.installation.contacts import Contacts
+from splitledger.installation.copy import Copy
+from splitledger.installation.folders import lay_out
+from splitledger.operations import orders
+from splitledger.protocol.notices import Dismissed, Statement
+from splitledger.protocol.queue import Queued
+from splitledger.storage.files import make_folder
+from tests.installation.test_duties import SERVERS, SITE, Lonelies, alliance, lonely, played
+
+__all__ = ["alliance", "lonely"]  # fixtures
+
+
+def test_a_later_job_is_found_when_the_state_folder_moves_and_moves_back(
+    lonely: Lonelies, tmp_path: Path
+) -> None:
+    def has_model(copy: Copy, job: Queued) -> bool:
+        return Path(lay_out(copy, job).state, "model").exists()
+
+    @played
+    async def _() -> None:
+        node = lonely(SITE)
+        usual = read_toml(node.copy.node_file, NodeConfig)
+        left = await node.hears_of_an_offer()
+        make_folder(Path(lay_out(node.copy, left).state)).joinpath("model").touch()
+        write_toml(
+            node.copy.node_file, replace(usual, state=str(node.state.rename(tmp_path / "big")))
+        )
+        new = await node.hears_of_an_offer()
+        make_folder(state := Path(lay_out(node.copy, new).state)).joinpath("model").touch()
+        assert state.is_relative_to(tmp_path / "big")
+        assert has_model(node.copy, left)
+        (tmp_path / "big").rename(node.state)
+        write_toml(node.copy.node_file, usual)
+        assert has_model(node.copy, left) and has_model(node.copy, new)
+
+
+@pytest.mark.parametrize("order", [orders.stop, orders.resume, orders.Operator.snapshot])
+def test_an_order_for_a_closed_job_is_not_called_done(
+    alliance: RunFolder, monkeypatch: pytest.MonkeyPatch, order: object
+) -> None:
+    status = mock.Mock(closed=True, finished=True, position=9, steps_left=0, paused=False)
+    status.snapshots = [mock.Mock(final=True)]
+    for question in "inspect", "ask":
+        monkeypatch.setattr(orders.Operator, question, mock.AsyncMock(return_value=status))
+    with pytest.raises(ClosedError, match=r"has finished.*jobs/NAME"):
+        orders.give(alliance, order)
+
+
+@pytest.mark.parametrize("verb", ["retire", "drain"])
+def test_two_servers_that_leave_at_once_do_not_leave_one_machine(
+    alliance: RunFolder, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, verb: str
+) -> None:
+    home = RunFolder(shutil.copytree(alliance.root, tmp_path / "alliance"))
+    copy, other = (Copy(home.node_file(OPERATOR)) for _ in range(2))
+
+    async def is_overtaken(*_: object, **__: object) -> None:
+        for server in SERVERS[:2]:
+            dismissed = Dismissed(other.config.run, server, has_left=True)
+            await other.say(leaving.commands.authorities_of(other).warrant(dismissed))
+
+    async def compare_with_all(contacts: Contacts) -> list[str]:
+        contacts.waiting |= dict.fromkeys(SERVERS, "")
+        return [*SERVERS]
+
+    async def say(_: Contacts, statement: Statement) -> list[str]:
+        await copy.say(statement)
+        return [*SERVERS]
+
+    monkeypatch.setattr(leaving, "_order", is_overtaken)
+    monkeypatch.setattr(Contacts, "compare_with_all", compare_with_all)
+    monkeypatch.setattr(Contacts, "say", say)
+
+    @played
+    async def _() -> None:
+        more = (9, lambda: None) if verb == "drain" else ()
+        with pytest.raises(BadInputError, match="on one machine"):
+            await getattr(leaving, verb)(copy, "trunk-2", *more)
+        assert Copy(home.node_file(OPERATOR)).staying == [*SERVERS[2:]]
