@@ -10,6 +10,7 @@ from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.node import NodeConfig
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger, wait_until
+from tests.protocol.test_names import scans_file
 
 
 def test_kits_train_with_keys_made_on_site(tmp_path: Path) -> None:
@@ -109,3 +110,14 @@ def test_provisioning_again_never_founds_another_alliance(tmp_path: Path, lost: 
     refused = splitledger("provision", kits.file, "--dir", kits.root, "--trial", status=2)
     assert "authorities lacks" in refused.stderr
     assert {path: path.read_bytes() for path in kits.root.rglob("*.pem")} == before
+
+
+def test_no_line_leaves_admitted_if_that_would_shift_a_share(tmp_path: Path) -> None:
+    npz = f'[data]\nnpz = "{scans_file(tmp_path, 66)}"'
+    kits = Kits(tmp_path, "studies = [8]", "trunk_servers = 2", npz)
+    kits.provision("--trial")
+    written = kits.file.read_text()
+    for admitted, status in ("z = 8, a = 8", 0), ("a = 8", 2), ("a = 8, z = 8", 0), ("a = 8", 0):
+        kits.file.write_text(written.replace("admitted = []", f"admitted = {{ {admitted} }}"))
+        said = splitledger("provision", kits.file, "--dir", kits.root, "--trial", status=status)
+        assert ("Put z back" in said.stderr) == bool(status)

@@ -10,8 +10,9 @@ from splitledger.config.alliance import load_alliance
 from splitledger.config.job import Data, Job, load_job
 from splitledger.config.names import MOST_NAME_CHARACTERS
 from splitledger.config.node import role_of
-from splitledger.data.medmnist import check_turn
+from splitledger.data.medmnist import check_turn, sides_of
 from splitledger.data.opening import open_studies
+from splitledger.data.sides import Past
 from splitledger.errors import BadInputError
 from splitledger.protocol.entries import Admit, Join, Stop, Voucher, encode
 from splitledger.protocol.messages import AskSnapshots, Probe, Propose
@@ -96,3 +97,11 @@ def test_shares_of_one_file_are_admitted_in_the_order_in_which_they_were_dealt()
     check_turn(job, ["m", "z"], "a")
     with pytest.raises(BadInputError, match="order of admission"):
         check_turn(job, ["m"], "a")
+
+
+def test_a_hospital_refuses_another_share_of_the_same_file(tmp_path: Path) -> None:
+    job = Job(studies={"m": 8}, data=Data(npz=str(scans_file(tmp_path, 66))))
+    past = Past(sides_of(job.grown({"z": 8, "a": 8}), "a", Past()))
+    open_studies(job.grown({"z": 8, "a": 8, "b": 8}), "a", past)
+    with pytest.raises(BadInputError, match="Put `admitted` in its node file back"):
+        open_studies(job.grown({"a": 8}), "a", past)

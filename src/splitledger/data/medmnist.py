@@ -58,6 +58,12 @@ def check_past(job: Job, name: str, past: Past) -> bytes:
             f"{job.data.npz}: `data.npz` has other studies or labels than it had when {name} "
             "joined the run. Put that file back, and use this one in a new run."
         )
+    if past.own.npz and not _marks(train.images[_dealt(job, name, train)]) <= past.own.trained:
+        raise BadInputError(
+            f"{job.data.npz}: {name} would be dealt other studies of `data.npz` than it had when "
+            "it joined the run. Put `admitted` in its node file back as it was, with every "
+            "hospital that was admitted before it."
+        )
     # Public sets have a few pictures in both splits, which is the same in every run on them.
     seen = _marks(_known_to(past.inherited, job, train, test))
     if seen and (seen := seen - _marks(train.images)):

@@ -185,6 +185,19 @@ def _check_folder(folder: RunFolder, job: Job, alliance: Alliance) -> None:
         )
     if folder.node_file(OPERATOR).exists() and folder.node_file(OPERATOR).stat().st_size:
         Authorities(folder.authorities).require_those_of(folder.node(OPERATOR).run)
+        if job.data.npz:
+            _check_shares(job.grown(folder.node(OPERATOR).admitted), job.grown(alliance.admitted))
+
+
+def _check_shares(before: Job, now: Job) -> None:
+    """The studies of `data.npz` are dealt out in order, so a gap would shift every later share."""
+    for name, after in itertools.pairwise(before.hospitals):
+        if name not in now.hospitals and after in now.hospitals:
+            raise BadInputError(
+                f"`admitted` in the alliance file no longer has {name}, so {after} would be dealt "
+                f"other studies of `data.npz`. Put {name} back, even if it has been retired. If it "
+                "was never admitted, put it last."
+            )
 
 
 def _same_code(folder: RunFolder, job: Job, alliance: Alliance) -> str | None:
