@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import shutil
 from pathlib import Path
 
 from splitledger.cluster.launcher import launch
@@ -11,7 +12,8 @@ from splitledger.config.folder import RunFolder
 from splitledger.console.report.scores import by_epoch, final_scores, read_notes
 from splitledger.hospital.metrics import MetricsFiles, metrics_path
 from splitledger.protocol.models import Measure, Scores
-from tests.clusters import wait_until, write_job
+from splitledger.storage.files import part_path
+from tests.clusters import splitledger, train, wait_until, write_job
 
 SITE = "hospital-0"
 
@@ -75,3 +77,14 @@ def test_a_hospital_scores_again_what_damage_has_taken(tmp_path: Path) -> None:
             await cluster.finish()
 
     asyncio.run(train())
+
+
+def test_a_finished_run_rebuilds_a_lost_hospital_before_it_reports(tmp_path: Path) -> None:
+    run = train(tmp_path, "studies = [64, 64]", "trunk_servers = 2")
+    before, part = run.report, part_path(run.folder.state(SITE), 0)
+    weights = part.read_bytes()
+    shutil.rmtree(run.folder.state(SITE))
+    splitledger("run", tmp_path / "job.toml", "--dir", run.folder.root)
+    assert (run.report["auroc"], run.report["wall_s"]) == (before["auroc"], before["wall_s"])
+    assert part.read_bytes() == weights
+    run.assert_promises_kept()

@@ -97,7 +97,7 @@ async def _train(job_file: Path, root: Path, console: str | None) -> list[Except
         if task := asyncio.current_task():
             for number in _STOPS:
                 asyncio.get_running_loop().add_signal_handler(number, task.cancel)
-        if cluster.logbook.is_over:
+        if cluster.is_over:
             print(f"The run in {root} has already finished.")
             return []
         verb = "Resuming" if len(cluster.logbook.stretches) > 1 else "Starting"

@@ -23,7 +23,7 @@ from splitledger.cluster.new_nodes import grown, set_up
 from splitledger.cluster.preparation import prepared, write_node_files
 from splitledger.cluster.processes import Command, NodeProcess, node_command
 from splitledger.cluster.progress import Progress
-from splitledger.cluster.resuming import check_finished
+from splitledger.cluster.resuming import check_finished, has_lost_a_model
 from splitledger.concurrency import Signal, every, first_cause, now_s, race, stop
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job
@@ -57,7 +57,7 @@ async def launch(
     with _set_up(job_file, RunFolder(root), command) as cluster:
         if cluster.logbook.is_over:
             check_finished(cluster.job, cluster.folder)
-        async with contextlib.nullcontext() if cluster.logbook.is_over else cluster.running():
+        async with contextlib.nullcontext() if cluster.is_over else cluster.running():
             yield cluster
 
 
@@ -124,10 +124,11 @@ def _set_up(
 ) -> Iterator["Cluster"]:
     allow_many_sockets()
     with prepared(job_file, folder) as (job, logbook), Links(job, folder) as links:
-        if is_starting or not logbook.is_over:
+        is_over = logbook.is_over and not has_lost_a_model(folder)
+        if is_starting or not is_over:
             write_node_files(job, logbook.run, folder, links)
         with contextlib.closing(Operator(folder.node(OPERATOR))) as operator:
-            yield Cluster(job, folder, logbook, links, operator, command)
+            yield Cluster(job, folder, logbook, links, operator, command, is_over)
 
 
 class Cluster:
@@ -141,6 +142,7 @@ class Cluster:
         links: Links,
         operator: Operator,
         command: Command,
+        is_over: bool = False,
     ) -> None:
         self.job, self.folder, self.logbook, self.operator = job, folder, logbook, operator
         self.changed = changed = Signal()
@@ -151,18 +153,19 @@ class Cluster:
             job, folder, logbook, self.nodes, links, operator, self.progress, changed
         )
         self._is_drill_over = False
+        self.is_over = is_over  # and no node has anything to make again
 
     async def until_saved(self, steps: int) -> None:
         await self.changed.until(lambda: self.progress.saved >= steps)
 
     async def finish(self) -> None:
         """Returns when the final snapshot is complete and every node has caught up with it."""
-        await self.changed.until(lambda: self.logbook.is_over or self._has_settled())
-        if self.job.disks.history_mib and not self.logbook.is_over:
+        await self.changed.until(lambda: self.is_over or self._has_settled())
+        if self.job.disks.history_mib and not self.is_over:
             with contextlib.suppress(TimeoutError):  # which costs only room on the disk
                 await asyncio.wait_for(self._until_pruned(), _START_S)
             await self.changed.until(self._has_settled)
-        self.logbook.is_over = True
+        self.is_over = self.logbook.is_over = True
 
     async def _until_pruned(self) -> None:
         """The hospitals have waived their last steps just now, as they ended."""

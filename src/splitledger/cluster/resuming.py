@@ -22,7 +22,8 @@ from splitledger.data import sides
 from splitledger.data.opening import open_held, open_studies
 from splitledger.errors import BadInputError, is_passing
 from splitledger.identity.credentials import Credentials
-from splitledger.storage.files import is_in_use
+from splitledger.storage.files import is_in_use, part_path
+from splitledger.storage.records import records_path
 
 
 def starting_run(job: Job) -> str | None:
@@ -111,6 +112,16 @@ def check_finished(job: Job, folder: RunFolder) -> None:
     for name in job.hospitals if job.data.findings else ():
         if folder.node_file(name).exists() and (scans := folder.node(name).own_job().scans):
             _require_unchanged(job, folder, name, scans)
+
+
+def has_lost_a_model(folder: RunFolder) -> bool:
+    """Of a finished run, whose hospitals would otherwise never start again to rebuild theirs."""
+    log = read_facts(folder)
+    states, final = (
+        map(folder.state, log.remaining(log.job.hospitals)),
+        len(log.state.snapshots) - 1,
+    )
+    return not all(records_path(at).exists() and part_path(at, final).exists() for at in states)
 
 
 def _last_written(folder: RunFolder) -> Job | None:
