@@ -13,6 +13,7 @@ import pytest
 
 from splitledger.config.timing import LOSS_NOTICED_S
 from splitledger.errors import BadInputError, ClosedError, FatalError
+from splitledger.identity.authorities import Authorities
 from splitledger.operations import recovery
 from splitledger.protocol.generations import (
     AWAITED_LOG,
@@ -73,6 +74,7 @@ class Alliance:
         self.servers = {f"trunk-{number}": server for number, server in enumerate(servers)}
         self.network = mock.Mock(servers=self.servers)
         self.generation, self.declared, self.took_s = PRESENT, [], 0.0
+        self.generation_file = folder / "generation-later"
         self._folder, self._hearing = mock.Mock(authorities=folder), []
 
     def recover(self, *without: str, start_s: float = 0, **accepted: int) -> object:
@@ -271,3 +273,10 @@ def test_a_job_that_has_ended_says_nothing_of_the_running_jobs_ledger(tmp_path: 
     with pytest.raises(ClosedError, match="jobs/NAME"):
         alliance.recover()
     assert not alliance.declared
+
+
+def test_an_old_folder_is_told_which_file_has_a_later_jobs_generation(tmp_path: Path) -> None:
+    alliance = Alliance(tmp_path, Server("abc"), Server("abc", generation=Generation((2, 3))))
+    with pytest.raises(FatalError, match="generation-later") as refused:
+        alliance.recover()
+    assert str(Authorities(tmp_path, "later").generation_file) in str(refused.value)

@@ -141,6 +141,10 @@ class Authorities:
     def generation(self) -> Generation:
         return self._signed_generation().generation
 
+    @property
+    def generation_file(self) -> Path:
+        return self._folder / f"generation-{self._job}".rstrip("-")
+
     def declare(self, generation: Generation) -> Revoked:
         """Returns the news for the nodes. A beginning is noted first, so no number recurs."""
         signed = sign_generation(generation, self._job, read_key(self._folder / "core-key.pem"))
@@ -149,8 +153,7 @@ class Authorities:
         return replace(self.revoked(), generation=signed)
 
     def _signed_generation(self) -> SignedGeneration:
-        path = self._folder / f"generation-{self._job}".rstrip("-")
-        return SignedGeneration(self._folder / "core.pem", path, self._job)
+        return SignedGeneration(self._folder / "core.pem", self.generation_file, self._job)
 
     def holders(self) -> list[str]:
         names = {path.name.split(".")[0] for path in (self._folder / "issued").glob("*.pem")}

@@ -104,8 +104,8 @@ class _Recovery:
         if any(status.generation.number > old.number for status in statuses.values()):
             raise FatalError(
                 "The servers know of a later recovery than this folder does, so the folder may be "
-                "an old copy. Put the file `generation` from a server's credentials in "
-                "authorities/."
+                "an old copy. Copy the file `generation` from a server's credentials for this job "
+                f"to {self._authorities.generation_file}."
             )
         if not await self._is_needed(old):
             return None
