@@ -25,3 +25,4 @@ Each of these came from reading the code. Those that turned out to be real have 
 | `[start]`, the best epoch and each hospital's BatchNorm statistics do not survive faults together. | On real processes a chain of three pruned runs met lost, damaged and old disks, a blackout, `recover`, `admit`, `retire`, `drain` and `stop`. Two jobs under `serve` lost the disks of both hospitals and of all three servers in turn. At the best epoch, `evaluate`, `predict` and the exported weights in plain PyTorch agreed to within 2e-7, and under `run` so did the report. |
 | A slow hospital is retired, loses every step to its lease or cannot rebuild, or a new coordinator forgets who is slow. | In the simulator, slow sites that waited over two minutes for a lone server were not retired with `retire_after_s` at 6. Uploads of 4 s finished under a lease of 5 s. A slow and a quick site each rebuilt a lost disk. Killing each server in turn left the quick site gaps of 1.1 s at most. |
 | Seed 143300243 of the simulation failed on 7ee005d, because a part of a snapshot was never mended. | The check was wrong. The job had failed before any server had stored that part's entry, so no log named the file. The check now damages only the parts that a stored log names. |
+| Changing `credentials` or `mirror` in the node file leaves the later jobs' folders behind. | We read the code, and ran nothing. A later job's credentials always lie in the kit, and the file that leads from them to the node's own is written again at every start. All jobs share the one mirror folder, and `serve` writes whatever a new mirror lacks. A change of `state` [did leave them behind](a-moved-state-folder-left-later-jobs-behind.md). |

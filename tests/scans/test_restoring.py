@@ -103,3 +103,19 @@ def test_another_secret_spoils_neither_the_state_nor_the_mirror(
     said = splitledger("hospital", kit.root, "--ended", status=None).stderr
     assert {path: path.read_bytes() for path in kit.mirror.glob("*/*")} == before
     assert "Restore the file `secret`" in said and has_its_model(kit, finished)
+
+
+@pytest.mark.parametrize("changed", ["window", "folder"])
+def test_a_model_is_rebuilt_after_its_scans_were_set_for_a_later_job(
+    kit: RunFolder, finished: Path, changed: str
+) -> None:
+    for folder in list(kit.mirror.iterdir()):
+        shutil.rmtree(folder)
+    written = kit.node_file(NAME).read_text()
+    if changed == "folder":
+        kit.node_file(NAME).write_text(written.replace("../scans/", "../later/"))
+        assert "put them back" in splitledger("hospital", kit.root, "--ended", status=2).stderr
+    later = written.replace("[scans]", "[scans]\nwindow = [50, 200]")
+    kit.node_file(NAME).write_text(later if changed == "window" else written)
+    splitledger("hospital", kit.root, "--ended")
+    assert has_its_model(kit, finished)

@@ -6,6 +6,8 @@ from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
 
+import msgspec
+
 from splitledger.concurrency import Waits, race
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
@@ -38,6 +40,10 @@ _DIVERGED = (
     "The batch's studies are finite, so the cause is the trunk, or weights that have diverged. Ask "
     "the operator for a new run with lower learning rates, which can `start` from a snapshot."
 )
+_FOR_A_LATER_JOB = (
+    "This job's model cannot be rebuilt. If the studies or `[scans]` in the kit's node file have "
+    "changed for a later job, put them back until it is rebuilt."
+)
 
 
 async def run_hospital(
@@ -47,7 +53,11 @@ async def run_hospital(
     try:
         await _take_part(config, metrics_file, has_ended)
     except BadInputError as error:
-        if is_passing(error) or not (config.mirror or has_ended) or not await keep_model(config):
+        if is_passing(error) or not (config.mirror or has_ended):
+            raise
+        if not await keep_model(config):
+            if has_ended and config.scans:
+                raise BadInputError(f"{_FOR_A_LATER_JOB} {error}") from None
             raise
         log.info("its finished model is whole, although it cannot compute it again")
         if not has_ended:
@@ -70,6 +80,10 @@ async def _take_part(config: NodeConfig, metrics_file: Path | None, has_ended: b
         )
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     secret, voucher = credentials.secret(), credentials.voucher(config.run)
+    window = sides.past_in(credentials.folder).own.window if has_ended else None
+    if job.scans and window is not None:  # the node file may have a later job's
+        scans = msgspec.structs.replace(job.scans, window=window or None)
+        job = msgspec.structs.replace(job, scans=scans)
     check_in_child(job, len(findings_of(job, config.name)), config.name)
     studies, fingerprint = open_held(job, config.name, secret, credentials.studies)
     job = counted(job, config.name, studies)
