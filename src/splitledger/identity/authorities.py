@@ -58,6 +58,7 @@ class Authorities:
         """Creates both authorities for a new alliance, unless the folder has them already."""
         if not (folder / "edge.pem").exists():
             run = secrets.token_hex(4)
+            write_private(folder / "changing", b"")
             for kind in ("core", "edge"):
                 key = new_key(folder / f"{kind}-key.pem")
                 own = _self_signed(f"{run} {kind}", key)
