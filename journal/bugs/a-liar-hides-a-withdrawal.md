@@ -25,4 +25,4 @@ expected to fail. The fixes have the two tests before it, the two after it, and
 
 **Cost.** If a trunk server is down, a hospital whose kit has been restored, copied or given another owner trains only when
 that server is back or retired. A hospital that shares scores waits in the same way before it rebuilds a finished job's model.
-A hospital that declines a finished job no longer rebuilds or mirrors that job's model.
+A hospital that declines a finished job no longer rebuilds that job's model.

@@ -14,4 +14,5 @@ A tester of this fix found that the operator's `evaluate` still wrote an early s
 
 **Test.** `tests/audit/test_unchecked.py`: `test_a_log_that_may_be_stale_is_not_taken_for_the_whole`.
 
-**Cost.** None.
+**Cost.** While the ledger and a server are both down, `export` and `evaluate` need `--snapshot`, even for a finished run
+if it keeps its best epoch.

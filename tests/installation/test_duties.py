@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import io
+import os
 import shutil
 from collections.abc import Callable, Coroutine, Iterator
 from functools import partial
@@ -422,6 +423,23 @@ def test_a_server_is_listed_until_it_has_the_code_of_every_closed_job(lonely: Lo
             node.contacts.fetch_code = mock.AsyncMock(return_value=is_here)
             await server._fetch_code()
             assert (f"the code of: {job.name}" in server._describe_repairs()) != is_here
+
+
+def test_a_server_notices_that_a_closed_jobs_replicas_are_deleted(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        server = node.as_server()
+        await node.hears_that_first_has_finished()
+        (replica := make_folder(node.state / "blobs") / "sum.1").touch()
+        os.utime(replica.parent, (1, 1))  # as a folder's time is coarse
+        await server._note_whole(duty := server._keeping(node.copy.queue.jobs[0]))
+        for _ in range(2):
+            await server._notice_a_new_disk(duty)
+        assert server._is_whole(duty)
+        replica.unlink()
+        await server._notice_a_new_disk(duty)
+        assert not server._is_whole(duty)
 
 
 def test_a_server_checks_and_counts_the_code_of_a_job_that_waits(lonely: Lonelies) -> None:

@@ -9,18 +9,21 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger import cli
 from splitledger.concurrency import Waits
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.policy import Policy
-from splitledger.errors import FatalError
+from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.authorities import Authorities
 from splitledger.installation import children, commands, consent, duties, serving
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.duties import Duty
-from splitledger.protocol.notices import Answer, Began, Offer, Removed
+from splitledger.protocol.notices import Answer, Began, Inheritance, Offer, Removed
+from splitledger.protocol.queue import Queued
+from splitledger.protocol.steps import Blob
 from splitledger.storage.files import make_folder
 from splitledger.storage.ownership import own_records
 from tests.installation.test_duties import SERVERS, SITE, Lonelies, Lonely, alliance, lonely, played
@@ -231,6 +234,56 @@ def test_a_restored_site_waits_for_every_server_only_once(lonely: Lonelies, tmp_
         assert await awaited_by(node, *others)
         assert not await awaited_by(node, down, *others)
         assert not await awaited_by(node, *others)
+
+
+@pytest.mark.parametrize("loses_an_answer", [False, True])
+def test_a_backup_that_touches_the_mark_under_serve_is_no_restore(
+    lonely: Lonelies, loses_an_answer: bool
+) -> None:
+    @played
+    async def _() -> None:
+        node, (down, *others) = lonely(SITE), map(lonely, SERVERS)
+        for each in node, down, *others:
+            job = await each.hears_that_a_job_has_begun()
+        await node.copy.say(approval := consent.answer(node.copy, job, "approved"))
+        for server in down, *others:
+            await server.hears(SITE, approval)
+            await compares(node, server)
+        await (site := serving._Site(node.copy, node.contacts, "text", None))._answer()
+        while node.copy.mark.is_intact:  # a file's time is coarse
+            (node.copy.kit.queue / "mark").chmod(0o600)
+        if loses_an_answer:
+            [notice] = (each for each in node.copy.held.values() if each.statement == approval)
+            node.copy._path(notice).unlink()
+        await site._answer()
+        assert bool(await awaited_by(node, *others)) == loses_an_answer
+
+
+def test_a_site_declines_no_job_that_its_model_of_another_needs(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def hears_of_an_heir(node: Lonely) -> Queued:
+        await node.hears_that_first_has_finished()
+        monkeypatch.setattr(commands, "_in_touch", lambda _: contextlib.nullcontext(node.contacts))
+        node.contacts.with_each.return_value = [*SERVERS]
+        start = Inheritance(node.first, 0, Blob("state", "1", bytes(16)), {SITE: bytes(16)})
+        plan = replace((await node.hears_of_an_offer()).plan, name="heir", start=start)
+        return await node.hears(OPERATOR, Offer(plan.run, node.copy.queue.next_attempt, plan))
+
+    @played
+    async def _() -> None:
+        heir = await hears_of_an_heir(node := lonely(SITE))
+        await node.copy.say(consent.answer(node.copy, heir, "approved"))
+        with pytest.raises(BadInputError, match="Decline job heir first"):
+            await commands.decline(node.copy, "first")
+        for name in "heir", "first":
+            await commands.decline(node.copy, name)
+        with pytest.raises(BadInputError, match="has declined"):
+            consent.require_acceptable(node.copy, heir, Policy())
+        site = serving._Site(node.copy, node.contacts, "text", None)
+        assert [site._keeping(job).is_unfinished for job in site._kept()] == [
+            True
+        ]  # it only copies
 
 
 @pytest.mark.xfail(strict=True, reason="Nothing on this disk shows that it is old.")

@@ -114,7 +114,8 @@ class Aftermath:
 
         def is_named(number: int) -> bool:
             entry = "log", self._replay.markers[number].trunk_filed_at
-            return any(server.disk.records.whole(entry) for server in self._servers)
+            is_stored = any(server.disk.records.whole(entry) for server in self._servers)
+            return is_stored or bool(self._end)  # a finished job's log names them all
 
         parts = self._chance.choice(self._servers).disk.parts
         whole = filter(parts.whole, parts.durable)

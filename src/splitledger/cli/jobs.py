@@ -102,8 +102,8 @@ def decline(kit: Kit, name: Name) -> None:
     print(f"{site} has {how} job {name}.")
     if job.has_final_snapshot and site in job.hospitals:
         print(
-            "The job had already ended. `serve` will no longer rebuild, mirror or score this "
-            "hospital's model of that job, so keep a backup of the model if you need it."
+            "The job had already ended. `serve` will no longer rebuild or score this hospital's "
+            "model of that job, so keep a mirror or a backup if you need the model."
         )
 
 

@@ -214,7 +214,15 @@ async def decline(copy: Copy, name: str) -> Queued:
     """
     with _in_touch(copy) as contacts:
         await contacts.compare_with_all()
-        job = _offered(copy, name)
+        job, own = _offered(copy, name), copy.config.name
+        taken = (each for each in copy.queue.jobs if each.takes_part(own) and not each.is_removed)
+        # This rests on the site's own approval, so no server can make it refuse.
+        heirs = [each.name for each in taken if consent.started_from(copy, each) is job]
+        if heirs and own not in job.declined:
+            raise BadInputError(
+                f"Job {heirs[0]} starts from this site's model of job {name}, and needs it to "
+                f"recover from a lost disk. Nothing is declined. Decline job {heirs[0]} first."
+            )
         holders = await say(copy, contacts, consent.answer(copy, job, "declined"))
         if not Machines.at(copy.servers).are_enough(holders, 3, among=copy.servers):
             log.warning(

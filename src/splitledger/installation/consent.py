@@ -32,6 +32,21 @@ def require_acceptable(copy: Copy, job: Queued, policy: Policy) -> None:
     """Of all that the site's policy asks, but for whose code it is."""
     policy.require_privacy(job.job)
     require_within_total(copy, job, policy)
+    if (earlier := started_from(copy, job)) and has_withdrawn_late(earlier, copy.config.name):
+        raise BadInputError(
+            f"Job {job.name} starts from this site's model of job {earlier.name}, which the site "
+            "has declined, and so could not rebuild. Ask for a job that starts from another."
+        )
+
+
+def has_withdrawn_late(job: Queued, site: str) -> bool:
+    return job.has_final_snapshot and site in job.hospitals and site in job.declined
+
+
+def started_from(copy: Copy, job: Queued) -> Queued | None:
+    """The earlier job whose weights this site needs, to begin this one or to compute it again."""
+    start = job.plan.start if job.plan else None
+    return copy.queue.by_run.get(start.run) if start and copy.config.name in start.parts else None
 
 
 def require_within_total(copy: Copy, job: Queued, policy: Policy) -> None:

@@ -124,10 +124,14 @@ class Copy:
         """Of a hospital's copy. One without a mark is new, unless the hospital has answered."""
         if self.mark.was_made:
             return not self.mark.is_intact
-        own = (
-            notice.statement for slot, notice in self.held.items() if slot[1] == self.config.name
-        )
-        return any(isinstance(each, Answer) for each in own)
+        return bool(self._own_answers())
+
+    def has_its_answers_on_disk(self) -> bool:
+        return all(self._path(notice).exists() for notice in self._own_answers())
+
+    def _own_answers(self) -> list[Notice]:
+        own = (notice for slot, notice in self.held.items() if slot[1] == self.config.name)
+        return [notice for notice in own if isinstance(notice.statement, Answer)]
 
     def since(self, count: int) -> list[tuple[int, Notice]]:
         """Each with the count at its coming."""

@@ -297,6 +297,7 @@ class Party(Node):
         self._with_false_code: set[str] = set()  # and those whose code is not worth fetching again
         self._scrubbed_s: dict[Duty, float] = {}
         self._states: dict[str, Path] = {}  # by run, as to lay a job out takes time
+        self._glances: dict[str, list[int]] = {}  # the last at each of those folders
         self._begun = "", -math.inf  # the last job to run here, and since when
 
     async def run(self, *beside: Work) -> None:
@@ -398,11 +399,13 @@ class Party(Node):
                 await self._check(duty)
 
     async def _notice_a_new_disk(self, duty: Duty) -> None:
-        """A disk may be replaced while `serve` runs, and the next check may be a day away."""
+        """A disk may be replaced or emptied under `serve`, and the next check may be a day away."""
         if self._is_whole(duty):
             if duty.run not in self._states:
                 self._states[duty.run] = self._state_of(self._job(duty))
-            if not await asyncio.to_thread(keeping.is_noted, self._states[duty.run]):
+            now = await asyncio.to_thread(keeping.glance, self._states[duty.run])
+            before, self._glances[duty.run] = self._glances.get(duty.run, now), now
+            if not now or (now[:1] == before[:1] and now != before):
                 self._lacking.setdefault(duty.run, REFILL_TURN_S)
 
     async def _check(self, duty: Duty) -> None:

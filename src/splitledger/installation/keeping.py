@@ -14,7 +14,8 @@ from blake3 import blake3
 
 from splitledger.installation.code import described
 from splitledger.protocol.entries import encode
-from splitledger.storage.files import drop_from_cache, write_durably
+from splitledger.storage.blobs import blob_folder
+from splitledger.storage.files import drop_from_cache, part_path, write_durably
 from splitledger.storage.ownership import owned_by, server_of
 from splitledger.whole_files import files_in, files_under
 
@@ -29,10 +30,12 @@ def note_whole(state: Path, stamp: object) -> None:
     write_durably(state / _WHOLE, _digest(state, stamp))
 
 
-def is_noted(state: Path) -> bool:
+def glance(state: Path) -> list[int]:
+    """When the note was made, and when files last came or went. Empty if there is no note."""
     with contextlib.suppress(OSError):
-        return (state / _WHOLE).exists()
-    return False
+        folders = filter(Path.exists, [blob_folder(state), part_path(state, 0).parent])
+        return [path.stat().st_mtime_ns for path in (state / _WHOLE, *folders)]
+    return []
 
 
 def is_whole(state: Path, stamp: object) -> bool:

@@ -121,11 +121,16 @@ class _Site(Party):
         """Also a job that has failed, or waits to go on, as its history may be pruned."""
         running = self._copy.queue.running  # which may wait long for another site's last part
         done = [running] if running and running.site_is(self._name, "done") else []
-        return list(filter(self._takes_part_in, [*self._copy.queue.closed, *done]))
+        jobs = *self._copy.queue.closed, *done
+        return [job for job in jobs if self._takes_part_in(job) or self._only_keeps(job)]
+
+    def _only_keeps(self, job: Queued) -> bool:
+        """It has declined the job after its end. Its model is still copied, which sends nothing."""
+        return consent.has_withdrawn_late(job, self._name)
 
     def _keeping(self, job: Queued) -> Duty:
         has_model = job.has_final_snapshot or job is self._copy.queue.running
-        return Duty(job.run, job.attempt, is_unfinished=not has_model)
+        return Duty(job.run, job.attempt, is_unfinished=not has_model or self._only_keeps(job))
 
     def _wants_code_of(self, job: Queued) -> bool:
         """Offers may be many. A person who reviews one fetches its code with `jobs`."""
@@ -251,11 +256,14 @@ class _Site(Party):
         return FAILED_APART_S
 
     async def _note_caught_up(self) -> None:
-        """Once every server has told it, the site has all its answers, whatever disk it had."""
-        if not (self._has_caught_up or self._contacts.silent):
-            self._has_caught_up = True
-            if not self._copy.mark.is_intact:
-                await asyncio.to_thread(self._copy.mark.make)
+        """Once every server has told it, the site has all its answers, whatever disk it had.
+
+        From then on it knows them, so it can tell a restore from a backup that touches the mark.
+        """
+        is_intact = self._copy.mark.is_intact
+        self._has_caught_up |= is_intact or not self._contacts.silent
+        if self._has_caught_up and not is_intact and self._copy.has_its_answers_on_disk():
+            await asyncio.to_thread(self._copy.mark.make)
 
     async def _repeat_answers(self) -> None:
         """At the servers a thief's may have replaced them, and a new disk would then lack them."""

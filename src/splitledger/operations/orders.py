@@ -204,9 +204,10 @@ def unanswered_drain(server: str) -> FatalError:
 
 
 async def until_drained(operator: Operator, server: str, wait_s: float | None) -> None:
-    leaving = operator.until(lambda now: now.roster.stage_of(server) != "draining")
     try:
-        after = await asyncio.wait_for(leaving, wait_s)
+        async with asyncio.timeout(wait_s):
+            await operator.as_of_now()  # or a server that lags could say that it still serves
+            after = await operator.until(lambda now: now.roster.stage_of(server) != "draining")
     except TimeoutError:
         raise FatalError(
             f"{server} is still draining, and will continue. Follow it with `splitledger status "
