@@ -19,7 +19,7 @@ from splitledger.identity import authorities, revocations
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials
 from splitledger.operations.operator import Operator
-from splitledger.protocol.entries import Drain, Order, Pause, Prune, Retire, Stop
+from splitledger.protocol.entries import Drain, Order, Pause, Prune, Retire, Stop, StopWaiting
 from splitledger.protocol.messages import Done, Message, Propose, Revoked
 from splitledger.protocol.ports import Channel, LinkError
 from splitledger.protocol.release import QUEUE
@@ -106,7 +106,9 @@ def test_a_lone_server_takes_orders_once_it_has_had_the_members_lists(tmp_path: 
     assert set(alliance.orders) == {"operator"}
 
 
-@pytest.mark.parametrize("order", [Prune(0), Stop(), Retire("hospital-0"), Drain("trunk-1", 0)])
+@pytest.mark.parametrize(
+    "order", [Prune(0), Stop(), StopWaiting(), Retire("hospital-0"), Drain("trunk-1", 0)]
+)
 def test_servers_that_missed_a_revocation_do_nothing_final_for_the_thief(
     tmp_path: Path, order: Order
 ) -> None:

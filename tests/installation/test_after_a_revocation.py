@@ -126,8 +126,7 @@ def test_a_job_that_was_removed_long_ago_keeps_no_full_server_from_deleting_anot
             own = read_toml(node.copy.node_file, NodeConfig)
             write_toml(node.copy.node_file, replace(own, threads=own.threads + 1))
         monkeypatch.setattr(folders, "write_durably", no_room)
-        with contextlib.suppress(OSError):
-            await remove(node, job)
+        await remove(node, job)
         assert not model.exists()
 
 
