@@ -66,7 +66,7 @@ class Store:
 
     def require_own_state(self) -> None:
         """With another secret, it would take its parts for damaged, and seal its mirror anew."""
-        if not self.state.incarnation and self.state.key != self.signer.key:
+        if not self.state.incarnation and self.state.key not in (b"", self.signer.key):
             raise FatalError(
                 "This hospital's state folder was written with a different secret, and has no "
                 "trained weights. If the file `secret` is the right one now, delete that folder."
