@@ -1,4 +1,6 @@
-# A lone server with room for one step was kept idle for a hospital that seldom needed it
+# A lone server with room for one step is kept idle for a hospital that seldom needs it
+
+This bug is **open** for a job that loses its other servers, as a tester of the fix found. No job can begin with it.
 
 **How it showed.** In the simulator, one site had a quick link but took 5 s to load each batch. Three sites with passes of
 2 s saved 1 step each in 80 s, against 11 or 12 before [slow sites were kept apart](slow-hospitals-hold-the-memory.md).
@@ -12,7 +14,8 @@ size that works. `admit` refuses to bring a further hospital to such a server.
 
 **Test.** In `tests/operating/test_budget.py`, `test_a_lone_server_must_hold_two_steps_of_several_hospitals` and
 `test_no_second_hospital_is_admitted_to_a_lone_server_of_one_step`. In `tests/simulation/test_slow_sites.py`,
-`test_a_site_that_is_slow_to_load_does_not_keep_the_servers_idle` covers the smallest layouts that are accepted.
+`test_a_site_that_is_slow_to_load_does_not_keep_the_servers_idle` covers the smallest layouts that are accepted. Its last
+case loses a server, and is expected to fail.
 
 **Cost.** That layout can no longer be chosen. `Status` has one more field. A job can still lose all but one of several
 such servers. Its slow sites then wait for the quick ones until a server returns or is added, and the job finishes

@@ -131,21 +131,24 @@ def test_others_train_on_wherever_a_hospital_stops(tmp_path: Path) -> None:
     strikes = Strikes(tmp_path, signal.SIGSTOP)
     size = "studies = [32000, 32000]\ntrunk_servers = 2\ntrunk_memory_mib = 64\nlease_s = 6000"
 
-    async def train() -> None:
+    async def train() -> int:
         async with launch(write_job(tmp_path, size), tmp_path / "run", strikes.command) as cluster:
             await cluster.until_saved(1)
             await asyncio.to_thread(splitledger, "retire", tmp_path / "run", "trunk-1")
             cluster.nodes["trunk-1"].vanish()
+            alone_from = (await cluster.operator.newest()).position
             for point in STEP_POINTS:
                 strikes.arm(point, "hospital-0")
                 await strikes.until_struck(point, cluster.changed)
                 await until_it_saves(cluster, "hospital-1", cluster.job.in_flight + 2)
                 cluster.nodes["hospital-0"].signal(signal.SIGCONT)
             await until_it_saves(cluster, "hospital-0", 1)
+            return alone_from
 
-    asyncio.run(train())
-    run = Run(RunFolder(tmp_path / "run"))
-    assert "hospital-silent" in {step.get("reason") for step in run.steps()}
+    alone_from = asyncio.run(train())
+    steps = Run(RunFolder(tmp_path / "run")).steps()
+    struck = (s for s in steps if s["position"] > alone_from and "hospital-0/" in s["step_id"])
+    assert "hospital-silent" in {step.get("reason") for step in struck}
 
 
 @pytest.mark.drill

@@ -10,7 +10,8 @@ import pytest
 from splitledger.concurrency import now_s
 from splitledger.config.job import Job
 from splitledger.hospital.boundary import Exchange
-from splitledger.protocol.entries import Retire, encode
+from splitledger.protocol.budget import Budget
+from splitledger.protocol.entries import Admit, Retire, encode
 from splitledger.protocol.messages import ActivationGradient, Ask, Redirect
 from splitledger.protocol.models import TrunkPass
 from splitledger.protocol.ports import DeclinedError
@@ -107,6 +108,23 @@ def test_a_job_that_is_left_with_one_server_of_one_step_finishes(monkeypatch, lo
         alliance.servers[lost].go_down(power=True)
         alliance.log.land(encode(Retire(job.servers[lost])))
         assert finishes(alliance, within_s=600)
+
+
+def test_a_lone_site_keeps_to_half_of_the_memory_once_another_is_admitted(monkeypatch) -> None:
+    shares, grant = list[float](), Budget.grant
+
+    def noting(budget: Budget, now_s: float) -> object:
+        shares.append(budget.site_share)
+        return grant(budget, now_s)
+
+    monkeypatch.setattr(Budget, "grant", noting)
+    job = Job(studies=(STUDIES,), trunk_servers=1)
+    with slowed(monkeypatch, job, 4, "upload", all_but_the_first(0)) as alliance:
+        alliance.world.run(lambda: alliance.world.now_s > 5)
+        assert shares[-1] == 1
+        alliance.log.land(encode(Admit("hospital-1", STUDIES)))
+        alliance.world.run(lambda: alliance.world.now_s > 10)
+        assert shares[-1] == 0.5
 
 
 def test_a_quick_site_that_saves_nothing_does_not_keep_the_only_server(monkeypatch) -> None:
@@ -206,9 +224,21 @@ def test_twelve_sites_that_turn_slow_at_the_same_moment_do_not_add_up(monkeypatc
         assert longest_gap_s(alliance, QUICK, from_s=8, until_s=25) < calm_s + 2
 
 
-@pytest.mark.parametrize(("servers", "passes"), [(1, 2), (2, 1)])
-def test_a_site_that_is_slow_to_load_does_not_keep_the_servers_idle(monkeypatch, servers, passes):
-    """These are the least that a job of several sites may have."""
+KEPT_IDLE = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the last server is kept for the site that lags least",
+)
+
+
+@pytest.mark.parametrize(
+    ("servers", "passes", "lost"),
+    [(1, 2, ""), (2, 1, ""), pytest.param(2, 1, "trunk-1", marks=KEPT_IDLE)],
+)
+def test_a_site_that_is_slow_to_load_does_not_keep_the_servers_idle(
+    monkeypatch, servers: int, passes: int, lost: str
+) -> None:
+    """These are the least that a job of several sites may begin with."""
     run = FakeWorkers.run
 
     async def loading(workers: FakeWorkers, function, *args):
@@ -219,4 +249,8 @@ def test_a_site_that_is_slow_to_load_does_not_keep_the_servers_idle(monkeypatch,
     monkeypatch.setattr(FakeWorkers, "run", loading)
     job = Job(studies=(STUDIES,) * 3, trunk_servers=servers, in_flight=1)
     with slowed(monkeypatch, job, passes, "upload", all_but_the_first(2)) as alliance:
+        if lost:
+            alliance.world.run(lambda: alliance.world.now_s > 5)
+            alliance.servers[-1].go_down(power=True)
+            alliance.log.land(encode(Retire(lost)))
         assert longest_gap_s(alliance, "hospital-1", from_s=30, until_s=90) < 15

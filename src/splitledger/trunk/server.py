@@ -101,12 +101,12 @@ class TrunkServer(Keeper):
         limit_bytes = bytes_for_passes(
             job.trunk_memory_mib << 20, pass_bytes, weights_bytes, ports.rounds_bytes
         )
-        site_share = 0.5 if len(job.hospitals) > 1 else 1.0
-        self._budget = Budget(limit_bytes, site_share, job.in_flight, pass_bytes)
+        self._budget = Budget(limit_bytes, 1.0, job.in_flight, pass_bytes)
         self._credits = credits
         self._most_passes = limit_bytes // pass_bytes
         self._admission = admission = Admission(
-            self._budget, job.usual_lease_s, lambda: peers.slowness, peers.is_for_the_slow
+            *(self._budget, job.usual_lease_s, lambda: peers.slowness, peers.is_for_the_slow),
+            lambda: 0.5 if len(state.accounts) > 1 else 1.0,  # as a hospital may be admitted
         )
         self._shares = shares = Shares(job.in_flight)
         proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)

@@ -63,6 +63,7 @@ class Admission:
     _usual_lease_s: float
     _slowness: Callable[[], Slowness] = Slowness
     _is_for_the_slow: Callable[[], bool] = bool
+    _site_share: Callable[[], float] = lambda: 1.0
 
     def __post_init__(self) -> None:
         self._changed = Signal()
@@ -152,6 +153,7 @@ class Admission:
     def _grant(self) -> None:
         budget = self.budget
         budget.slowness, budget.is_for_the_slow = self._slowness(), self._is_for_the_slow()
+        budget.site_share = self._site_share()
         budget.grant(now_s())
         self._changed.notify()
 
