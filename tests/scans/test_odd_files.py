@@ -126,3 +126,32 @@ def test_predict_uses_the_window_that_trained_the_model(tmp_path: Path, then) ->
     model = Mock(config=config, network=Mock(input_shape=shape))
     [read] = predict.in_files([path := tmp_path / "scans/3.png"], model).values()
     np.testing.assert_array_equal(read(), read_scan(path, shape, then))
+
+
+def items(hospital: str) -> list[tuple[np.ndarray, list[int]]]:
+    numbers = range(hospital == "before", 100)
+    return [(np.random.default_rng(n).normal(size=(16, 16)), [0, 1]) for n in numbers]
+
+
+def test_an_item_is_known_again_at_another_place_and_size(tmp_path: Path) -> None:
+    job, scans = small_site(tmp_path), Scans(dataset=f"{__name__}:items", held_out_share=0.3)
+    small, large = (Wanted(job.data.findings, Findings(), (1, side, side)) for side in (8, 16))
+    before = OwnStudies(job, "before", scans, small)
+    after = OwnStudies(job, "after", scans, large, sides.Past(inherited=before.sides()))
+    untrained = {int(study.name[5:]) + 1 for study in before.held_out}
+    assert {int(study.name[5:]) for study in after.held_out} - {0} <= untrained
+
+
+@pytest.mark.parametrize("has_patients", [False, True])
+def test_copies_do_not_shrink_the_held_out_share(tmp_path: Path, has_patients: bool) -> None:
+    rows = ["file,mass,patient"]
+    for number in range(600):
+        Image.new("L", (2, 2), number // 3).save(tmp_path / f"{number}.png")
+        rows.append(f"{number}.png,1,{number if has_patients else ''}")
+    (tmp_path / "labels.csv").write_text("\n".join(rows))
+    scans, wanted = (
+        Scans(folder=str(tmp_path), held_out_share=0.2),
+        Wanted(["mass"], Findings(), GREY),
+    )
+    own = OwnStudies(small_site(tmp_path), "hospital-0", scans, wanted)
+    assert len(own.held_out) / 600 == pytest.approx(0.2, abs=3 * (0.2 * 0.8 / 200) ** 0.5)

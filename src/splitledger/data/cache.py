@@ -29,7 +29,7 @@ class Known(NamedTuple):
     digest: bytes  # of the decoded scan, with any mask
     pixels: bytes  # of the scan alone
     patient: bytes | None  # the digest of the ID in its file's header
-    file: bytes | None  # of the scan as it is stored, unless it is a `Dataset`'s
+    file: bytes | None  # of the scan as it is stored, or as a `Dataset` gives it
 
 
 class Cache:

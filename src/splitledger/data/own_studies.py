@@ -189,10 +189,7 @@ class OwnStudies:
 
     def _known(self, study: Study, scan: Floats) -> Known:
         whole, patient = digest(scan.tobytes()), study.read_patient()
-        shown = scan[:-1] if self._wanted.has_masks else scan
-        if (shown == shown[:1]).all():  # a grey picture is the same in one channel as in three
-            shown = shown[:1]
-        pixels = whole if len(shown) == len(scan) else digest(shown.tobytes())
+        pixels = sources.digest_picture(scan[:-1] if self._wanted.has_masks else scan)
         return Known(whole, pixels, patient_digest(patient), study.digest_file())
 
     def _check_overlap(self, is_folder: bool) -> None:

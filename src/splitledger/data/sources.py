@@ -25,7 +25,7 @@ from splitledger.protocol.steps import digest
 log = logging.getLogger(__name__)
 
 _IN_THE_CACHE = np.empty(0, np.float32)  # the labels of a study that has a mask
-_WAY_OF_READING = 2  # raise it when a file is decoded differently, as a cache may be older
+_WAY_OF_READING = 3  # raise it when a file is decoded differently, as a cache may be older
 _ITEMS_READ_TWICE = 8
 
 
@@ -57,7 +57,7 @@ class Study(NamedTuple):
     patient: str = ""  # an ID, if the listing has one
     in_path: str = ""  # the same, from the name of a folder
     read_patient: Callable[[], str] = lambda: ""  # and from the file's header
-    digest_file: Callable[[], bytes | None] = lambda: None
+    digest_file: Callable[[], bytes | None] = lambda: None  # or an item before it is resized
     is_by_place: bool = False  # its labels came without names, in the order of the job's findings
 
 
@@ -156,6 +156,11 @@ def _study_in(row: Row, table: Table, folder: _Folder, scans: Scans, wanted: Wan
     )
 
 
+def digest_picture(channels: Floats) -> bytes:
+    """A grey picture is the same in one channel as in three."""
+    return digest((channels[:1] if (channels == channels[:1]).all() else channels).tobytes())
+
+
 def _digest_file(path: Path) -> bytes:
     files = dicom.files_in(path) if path.is_dir() else [path]
     return digest(b"".join(sorted(digest(file.read_bytes()) for file in files)))
@@ -189,7 +194,9 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
                     )
                 patient = _patient_of(item, scans.patient_column)
                 study = Study(name, labels, is_held_out, decode, None, patient)
-                studies.append(study._replace(is_by_place=is_by_place))
+                given = digest_picture(_with_four_axes(item, "image", wanted.shape))
+                digest_file = functools.partial(bytes, given)
+                studies.append(study._replace(digest_file=digest_file, is_by_place=is_by_place))
             except BadInputError as error:
                 problems.append(f"{name}: {error}")
             except Exception as error:

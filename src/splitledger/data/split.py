@@ -96,13 +96,13 @@ class Relations:
         return any(trained.is_held_out(self._content(s), s.name) is False for s in nameless)
 
     def _lot(self, group: list[Study]) -> float:
-        """From 0 to 1. The highest of a group's, so that a new link holds out no trained study."""
+        """From 0 to 1. One key draws for the whole group, so a large group has the same chance."""
         keys = [ids[0][1] for each in group if (ids := self._ids[each.name])] or [
             # A file keeps its name if it is corrected. An item's number shifts as others are added.
             digest(each.name.encode()) if each.stamp else self._known[each.name].pixels
             for each in group
         ]
-        return max(int.from_bytes(digest(b"held-out share" + key)[:6]) for key in keys) / 2**48
+        return int.from_bytes(digest(b"held-out share" + min(keys))[:6]) / 2**48
 
     def _grouped(self) -> list[list[Study]]:
         leaders = list(range(len(self._studies)))
