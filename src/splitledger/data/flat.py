@@ -1,5 +1,6 @@
 """Reads PNG, JPEG and their like with Pillow, upright and with all of their bits."""
 
+import re
 from pathlib import Path
 from typing import Any
 
@@ -44,14 +45,35 @@ def read_mask(path: Path) -> Picture:
     picture, deep = _open(path)
     # A palette of colours only shows the classes, which are its indices.
     if picture.mode == "P" and _is_grey(np.reshape(picture.getpalette() or [], (-1, 3))):
-        picture = picture.convert("L")
-    values = (_array(picture) if deep is None else deep)[..., :3]
-    if values.shape[-1] == 3 and not _is_grey(values):
+        picture = picture.convert("RGBA")
+    values = _array(picture) if deep is None else deep
+    if values.shape[-1] >= 3 and not _is_grey(values[..., :3]):
         raise BadInputError(
             f"its mask {path.name} is in colour. Save it in grey, with each class as its number."
         )
+    if picture.mode in ("LA", "RGBA") and _is_drawn_in_alpha(values[..., 0], values[..., -1]):
+        raise BadInputError(
+            f"its mask {path.name} shows other shapes in its transparency than in its greys. Save "
+            "it in grey without transparency, with each class as its number."
+        )
     values = values[None, None, :, :, 0]
+    if picture.mode == "L":
+        values = values // _stretch(path)
     return Picture.of(values > 0 if np.isin(values, (0, 255)).all() else values)
+
+
+def _is_drawn_in_alpha(greys: NDArray[Any], alpha: NDArray[Any]) -> bool:
+    """Whether a structure cannot be seen, or one grey is more transparent in some places."""
+    alpha_of = np.zeros(2**16, alpha.dtype)
+    alpha_of[greys] = alpha
+    return bool(greys[alpha == 0].any() or (alpha_of[greys] != alpha).any())
+
+
+def _stretch(path: Path) -> int:
+    """The factor by which Pillow brings greys of 2 or 4 bits to 8."""
+    with Image.open(path, formats=_FORMATS) as opened:
+        few = re.search(r"\bL;([24])", str(opened.tile[0].args))
+    return 255 // ((1 << int(few[1])) - 1) if few else 1
 
 
 def _array(picture: Image.Image) -> NDArray[Any]:
