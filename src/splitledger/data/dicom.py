@@ -15,6 +15,7 @@ from splitledger.errors import BadInputError
 
 _SAME_PLACE_MM = 0.01
 _WIDEST_GAP = 1.5  # times the narrowest, between the slices of a series that lacks none
+_COLOURS = ("Red", "Green", "Blue")
 
 _GROUPS = (  # in which an enhanced file keeps what any other has at its top level
     *("PixelValueTransformationSequence", "FrameVOILUTSequence", "PixelMeasuresSequence"),
@@ -194,7 +195,12 @@ def _name(study: pydicom.FileDataset) -> str:
 
 def _rescaled(stored: NDArray[Any], study: pydicom.Dataset) -> NDArray[Any]:
     """In the modality's own unit, such as Hounsfield's."""
-    values = stored if stored.ndim == 4 else processing.apply_modality_lut(stored, study)
+    if stored.ndim == 4:
+        return stored
+    if tables := study.get("ModalityLUTSequence"):
+        count, first, _ = tables[0].LUTDescriptor
+        return _looked_up(stored, _entries(tables[0].LUTData, count, study), first)
+    values = processing.apply_modality_lut(stored, study)
     return values.astype(np.float32) if values.dtype == np.float64 else values
 
 
@@ -202,8 +208,7 @@ def _shown(frames: NDArray[Any], study: pydicom.Dataset, window: Window) -> NDAr
     """From 0 to 1, with the channels first."""
     kind, bits = study.PhotometricInterpretation, study.BitsStored
     if kind == "PALETTE COLOR":
-        frames = processing.apply_color_lut(frames, study)[..., :3]
-        frames, bits = frames / (np.iinfo(frames.dtype).max / 255), 8
+        frames, bits = _coloured(frames, study), 8
     if frames.ndim == 4:
         return np.moveaxis(shades(frames, bits, window), -1, 0)
     shown = windowed(frames, window) if window else _by_its_own_window(frames, study)
@@ -226,21 +231,51 @@ def _by_its_own_window(values: NDArray[Any], study: pydicom.Dataset) -> NDArray[
             case _:
                 shown = np.clip((offsets + 0.5) / (width - 1) + 0.5, 0, 1)
     elif tables := study.get("VOILUTSequence"):
-        # pydicom holds the table's indices in the type of its entries, where they would wrap.
         count, first, bits = tables[0].LUTDescriptor
-        tables[0].LUTDescriptor = [count, first, 16]
-        within = np.clip(np.rint(values).astype(np.int64), first, first + (count or 2**16) - 1)
-        shown = processing.apply_voi(within, study) / (2**bits - 1)
+        # `first` is signed if the rescaled values can be. pydicom guesses by the stored ones.
+        if _whole_range(study)[0] < 0:
+            first = (first + 2**15) % 2**16 - 2**15
+        elif study.original_encoding[0]:  # implicit VR, in which the file does not say
+            first %= 2**16
+        shown = _looked_up(values, _entries(tables[0].LUTData, count, study), first) / (2**bits - 1)
     else:
-        shown = windowed(values, _whole_range(study))
+        shown = windowed(values, _whole_range(study) if study.BitsStored <= 8 else None)
     return shown
 
 
-def _whole_range(study: pydicom.Dataset) -> Window:
-    """Of all that a file could store, if it has at most 8 bits."""
-    if study.BitsStored > 8:
-        return None
-    count = 2**study.BitsStored
-    stored = np.arange(count, dtype=np.int16) - (count // 2 if study.PixelRepresentation else 0)
+def _whole_range(study: pydicom.Dataset) -> tuple[float, float]:
+    """Of all that a file could store, in up to 16 bits."""
+    count = 2 ** min(study.BitsStored, 16)
+    stored = np.arange(count) - (count // 2 if study.PixelRepresentation else 0)
     values = _rescaled(stored, study)
     return float(values.min()), float(values.max())
+
+
+def _coloured(stored: NDArray[Any], study: pydicom.Dataset) -> NDArray[Any]:
+    """From 0 to 255. Entries of 8 bits may lie in words of 16, whatever the descriptor says."""
+    count, first, bits = study.RedPaletteColorLookupTableDescriptor
+    if "RedPaletteColorLookupTableData" in study:
+        tables = (study.get(f"{each}PaletteColorLookupTableData") for each in _COLOURS)
+        palette = np.stack([_entries(table, count, study) for table in tables], -1)
+    elif (count or 2**16) <= 2**bits:  # it is stored in segments
+        palette = processing.apply_color_lut(first + np.arange(count or 2**16), study)[:, :3]
+    else:
+        raise BadInputError("its segmented palette is too long to be read. Convert it to RGB.")
+    return _looked_up(stored, palette / (257 if palette.max() > 255 else 1), first)
+
+
+def _entries(given: Any, count: int, study: pydicom.Dataset) -> NDArray[Any]:
+    """Of a table, whose words hold one entry each, or two of 8 bits."""
+    if isinstance(given, bytes):
+        given = np.frombuffer(given, "<u2" if study.original_encoding[1] else ">u2")
+    words, count = np.ravel(given).astype("<u2"), count or 2**16
+    if len(words) < count and len(words) != (count + 1) // 2:
+        raise ValueError("one of its lookup tables is cut short")
+    return (words if len(words) >= count else words.view(np.uint8))[:count]
+
+
+def _looked_up(values: NDArray[Any], entries: NDArray[Any], first: int) -> NDArray[Any]:
+    """pydicom would hold the indices in 8 or 16 bits, where they wrap."""
+    whole = np.rint(values) if values.dtype.kind == "f" else values
+    found: NDArray[Any] = entries.take(whole.astype(np.int64) - first, axis=0, mode="clip")
+    return found
