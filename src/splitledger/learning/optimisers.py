@@ -69,7 +69,7 @@ def update(
                     own_number = number - int(state.get(key, 0))
                     _step(state, name, gradient, rules.get(name, rule), own_number)
         elif own and not rule.is_frozen:
-            step_with(factories[part.name], state, own, rule.share)
+            step_with(factories[part.name], state, own, rule.share, part.attributes)
 
 
 def skip(state: Tensors) -> None:
@@ -171,10 +171,16 @@ def _step(state: Tensors, name: str, gradient: Tensor, rule: Rule, number: int) 
 
 
 def step_with(
-    factory: OptimiserFactory, state: Tensors, gradients: Mapping[str, Tensor | None], share: float
+    factory: OptimiserFactory,
+    state: Tensors,
+    gradients: Mapping[str, Tensor | None],
+    share: float,
+    attributes: Mapping[str, Mapping[str, Any]] | None = None,
 ) -> None:
     """Makes the user's optimiser afresh, hands it what it kept last time, and takes that back."""
     parameters = {name: nn.Parameter(state[name]) for name in gradients}  # of the same memory
+    for name, parameter in parameters.items():
+        vars(parameter).update(attributes[name] if attributes else {})
     optimiser, part = factory(list(parameters.values())), min(parameters).partition(".")[0]
     # Beside what it keeps for each weight, it may keep tensors for a group or for all weights.
     shared: dict[str, Any] = {f"{part}:all": optimiser.state}

@@ -45,9 +45,11 @@ _TRIAL_STUDIES = 2  # BatchNorm may need more than one
 _WEIGHT_COPIES = 4  # a pass's version and its gradient, as tensors and as bytes
 
 
-def build_network(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
+def build_network(
+    choice: NetworkChoice, setting: Setting, chance: KeyedDraws | None = None
+) -> SplitNetwork:
     """The result has a bottom, a trunk and a head, however the function gave them."""
-    network = as_defined(choice, setting)
+    network = as_defined(choice, setting, chance)
     if network.model is None:
         if choice.cut_after or choice.weights:
             problem = (
@@ -69,7 +71,9 @@ def build_network(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
     return dataclasses.replace(network, bottom=bottom, trunk=trunk, head=head)
 
 
-def as_defined(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
+def as_defined(
+    choice: NetworkChoice, setting: Setting, chance: KeyedDraws | None = None
+) -> SplitNetwork:
     """What the function returns."""
     reroute_products()
     guard_shortcuts()
@@ -78,7 +82,7 @@ def as_defined(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
         file_digest(choice, name)  # first, so that another file is not taken for faulty code
     with watched(choice), blamed(choice, "the function fails", fix):
         function = load_function(choice)
-        with KeyedDraws("initial weights", *setting.key):
+        with chance or KeyedDraws("initial weights", *setting.key):
             network = function(setting, **choice.options)
     if not isinstance(network, SplitNetwork):
         wanted = "`SplitNetwork(model=..., input_shape=...)`"

@@ -6,7 +6,8 @@ replay needs, that its loss and optimisers work, and that its bottom does not ha
 
 import logging
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from itertools import chain
 from typing import Any
 
 import numpy as np
@@ -30,6 +31,7 @@ from splitledger.learning.network.building import (
 from splitledger.learning.network.check_task import check_task
 from splitledger.learning.network.own_files import files_read
 from splitledger.learning.network.parts import Part
+from splitledger.learning.network.shared_draws import require_no_shared_draw
 from splitledger.learning.network.sizes import require_same_calls
 from splitledger.learning.network.stateless import kept_by_forward
 from splitledger.learning.studies import Floats
@@ -57,7 +59,8 @@ def check_network(job: Job, findings: int | None = None, node: str = "") -> None
     if job.network.build == STAND_IN:
         return  # the tests have checked it, and a node should start quickly
     _check_files(job.network)
-    _check_initial_weights(network)
+    secret_bottom = network.secret_bottom(b"made up")
+    _check_initial_weights(network, secret_bottom)
     inputs = network.made_up_scans(4)
     sites = [node] if node in job.hospitals else job.hospitals
     fewest = min(job.batch_studies(name, job.batches_of(name) - 1) for name in sites)
@@ -72,6 +75,8 @@ def check_network(job: Job, findings: int | None = None, node: str = "") -> None
             check_agreement(build_network(job.network, network.setting), (fewest, job.batch_size))
     _check_scores_one_study(network)
     _check_keeps_nothing(network)
+    if not job.privacy.common_start:
+        require_no_shared_draw(network, secret_bottom)
     if node != TRUNK:  # a server should start quickly, and every hospital will try this
         _check_every_size(network, fewest, job.batch_size)
     _check_loss(network, inputs)
@@ -109,13 +114,13 @@ def _check_files(choice: NetworkChoice) -> None:
         )
 
 
-def _check_initial_weights(network: BuiltNetwork) -> None:
+def _check_initial_weights(network: BuiltNetwork, secret_bottom: Part) -> None:
     again = BuiltNetwork(network.choice, network.seed, network.setting.findings)
     for first, second in zip(network.parts, again.parts, strict=True):
         if encode(first.initial) != encode(second.initial):
             problem = f"the {first.name}'s initial weights differ from one call to the next."
             raise fault(network.choice, f"{problem} {_PURE}")
-    if encode(network.secret_bottom(b"made up").initial) == encode(network.bottom.initial):
+    if encode(secret_bottom.initial) == encode(network.bottom.initial):
         log.warning(
             "The bottom starts from weights that the trunk servers know too, so they could "
             "reconstruct the scans from its activations."
@@ -213,7 +218,7 @@ def _check_optimiser(network: BuiltNetwork, part: Part) -> None:
         state = encode(part.initial)
         for step in range(2):
             tensors = decode(state)
-            optimisers.step_with(factory, tensors, gradients(step), share=1)
+            optimisers.step_with(factory, tensors, gradients(step), 1, part.attributes)
             state = encode(tensors)
         return decode(state)
 
@@ -224,11 +229,18 @@ def _check_optimiser(network: BuiltNetwork, part: Part) -> None:
     ours = _check_repeats(network, f"the {part.name}'s optimiser", fix, two_steps)
     # A node makes the optimiser afresh for each step. Here it is made once, as in plain PyTorch.
     with blamed(network.choice, f"the {part.name}'s optimiser cannot be saved with a step", fix):
-        weights = {name: nn.Parameter(part.initial[name].clone()) for name in part.trained}
-        afresh, optimiser = _left_in(last[0]), factory([*weights.values()])
-        held = {id(each) for group in optimiser.param_groups for each in group["params"]}
-        if held - {*map(id, weights.values())}:
+        afresh = _left_in(last[0])
+        plain = build_network(network.choice, network.setting)
+        own = dict(plain.parts[part.name].named_parameters(part.name))
+        weights = {name: own[name] for name in part.trained}
+        if -1 in chain(*(groups := _groups(factory([*weights.values()]), weights))):
             raise ValueError("it has other weights than it was given")
+        optimiser = plain.optimisers[part.name]([*weights.values()])
+        if _groups(optimiser, weights) != groups:
+            raise ValueError(
+                "it tells its weights apart by comparing them with the model's, but it is given "
+                "copies. Tell them apart by their shapes, or by an attribute that you set on them"
+            )
         for step in range(2):
             optimisers.step_once(optimiser, weights, gradients(step))
         for (number, name), values in _left_in(optimiser).items():  # which may count much later
@@ -238,6 +250,13 @@ def _check_optimiser(network: BuiltNetwork, part: Part) -> None:
         for name, weight in weights.items():
             if not torch.allclose(weight, ours[name], atol=1e-7, equal_nan=True):
                 raise ValueError("it keeps something outside its `state` and its `param_groups`")
+
+
+def _groups(optimiser: torch.optim.Optimizer, given: Mapping[str, Tensor]) -> list[list[int]]:
+    """The place of each of its weights among those that it was given, or -1."""
+    places = {id(weight): place for place, weight in enumerate(given.values())}
+    groups = (group["params"] for group in optimiser.param_groups)
+    return [sorted(places.get(id(each), -1) for each in group) for group in groups]
 
 
 def _left_in(optimiser: torch.optim.Optimizer) -> dict[tuple[int, str], list[Tensor]]:
@@ -273,6 +292,23 @@ def _check_loss(network: BuiltNetwork, logits: Tensor) -> None:
         f"{[*labels.shape]}."
     )
     _check_repeats(network, "the loss", fix, loss)
+    if any(leaf is not logits for leaf in _leaves(network.loss(logits, labels))):
+        raise fault(
+            network.choice,
+            "the loss uses weights, but it is differentiated only by the logits, so it would train "
+            "none of them. Move its own weights into the head, or freeze them with "
+            "`requires_grad_(False)`. To penalise the model's, use an optimiser's `weight_decay`.",
+        )
+
+
+def _leaves(value: Tensor) -> list[Tensor]:
+    """All that `backward` would give a gradient."""
+    nodes, waiting = set[Any](), [value.grad_fn]
+    while waiting:
+        if (node := waiting.pop()) and node not in nodes:
+            nodes.add(node)
+            waiting += (earlier for earlier, _ in node.next_functions)
+    return [node.variable for node in nodes if hasattr(node, "variable")]
 
 
 def _check_missing_labels(network: BuiltNetwork, logits: Tensor) -> None:

@@ -107,7 +107,7 @@ def _differ(job: Job, other: Job) -> bool:
     """Whether the same weights give other outputs. A constant may lie anywhere, as in a list."""
     network, inputs = network_of(job), network_of(job).made_up_scans(2)
     for part, its_twin, common in zip(_parts(job), _parts(other), network.parts, strict=True):
-        weights = {name: _stirred(name, each) for name, each in part.initial.items()}
+        weights = {name: stirred(name, each) for name, each in part.initial.items()}
         skips = network.made_up_skips(common, len(inputs))
         output, its_twins = (each.infer(weights, inputs, skips) for each in (part, its_twin))
         if not torch.allclose(output, its_twins, atol=0, equal_nan=True):
@@ -121,7 +121,7 @@ def _parts(job: Job) -> list[Part]:
     return [network.bottom_of(job, b"made up"), network.trunk, network.head]
 
 
-def _stirred(name: str, weight: Tensor) -> Tensor:
+def stirred(name: str, weight: Tensor) -> Tensor:
     """A layer that starts at zero would hide all that comes before it."""
     noise = torch.from_numpy(draws.uniform((weight.numel(),), "stirring", name)).view(weight.shape)
     return weight if weight.any() else (noise - 0.5) / 10

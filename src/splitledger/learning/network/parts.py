@@ -50,6 +50,8 @@ class Part:
         self.name = name
         parameters = dict(module.named_parameters(name))
         self.trained = [each for each, weight in parameters.items() if weight.requires_grad]
+        # Such as `_no_weight_decay`, by which a user's optimiser may sort the weights.
+        self.attributes = {each: dict(vars(weight)) for each, weight in parameters.items()}
         self._hooks = [
             (each, hook)
             for each, weight in parameters.items()
