@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 from pathlib import Path
 
@@ -12,11 +13,13 @@ import pytest
 from msgspec.structs import replace
 from PIL import Image
 
+from splitledger.audit.log import read_facts
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import load_job
 from splitledger.config.network import NetworkChoice
 from splitledger.data.opening import open_held, open_studies, open_unchanged
 from splitledger.errors import BadInputError
+from splitledger.hospital.state import HospitalState
 from splitledger.protocol.accounts import Batches
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger, wait_until
@@ -141,3 +144,42 @@ def test_a_note_that_is_being_written_does_not_spoil_the_fingerprint(tmp_path, m
     monkeypatch.setattr(Path, "open", accept_meanwhile)
     asyncio.run(note())
     open_unchanged(job, NAME, b"secret", kept)
+
+
+DIES_AFTER_ONE_SCORE = """
+import os
+from splitledger import cli
+from splitledger.hospital.home import HomeServer
+
+async def share_and_die(self, score, share=HomeServer.share):
+    await share(self, score)
+    os._exit(9)
+
+HomeServer.share = share_and_die
+cli.main()
+"""
+
+
+@pytest.mark.parametrize("is_corrected", [False, True])
+def test_no_best_epoch_is_chosen_from_scores_on_other_labels(tmp_path, is_corrected: bool) -> None:
+    job = make_scans(tmp_path, "--hospitals", 1, "--studies", 96, "--epochs", 3).read_text()
+    with Kits(tmp_path, "trunk_servers = 1", job, "[training]", "keep_best = true") as kits:
+        kits.provision("--trial")
+        kits.start(*kits.job.members, *kits.job.servers)
+        kit = RunFolder(kits.kit(NAME))
+        first = [sys.executable, "-P", "-c", DIES_AFTER_ONE_SCORE, "start", kit.root]
+        assert subprocess.run(first, timeout=200).returncode == 9
+        if is_corrected:
+            flip_label(kit.scans(NAME) / "labels.csv", "00096.dcm")  # which is held out
+        said = splitledger("start", kit.root).stderr
+        snapshots = read_facts(kits.gather()).state.snapshots
+    assert any(each.is_best for each in snapshots) != is_corrected
+    assert ("counts for none in choosing the best" in said) == is_corrected
+
+
+def test_a_correction_has_the_earlier_epochs_scored_again() -> None:
+    state = HospitalState(Batches(1), [b""], b"", held_out=b"before", epochs={0: 1, 1: 2})
+    state.score_on(b"before")
+    assert not state.unscored
+    state.score_on(b"after")
+    assert state.unscored == [0, 1]

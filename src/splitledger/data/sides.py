@@ -26,6 +26,7 @@ class Sides(msgspec.Struct, frozen=True):
     held_out: frozenset[Mark] = frozenset()
     npz: bytes = b""  # the digest of all the studies in the job's `data.npz`
     scored: bytes = b""  # and of the hospital's own held-out pictures, with their labels
+    judged: bytes = b""  # what `scored` was when it first shared a score towards the best epoch
     # The `scans.window` that its files were read with: empty for none, and None if it read no file.
     window: tuple[float, ...] | None = None
 

@@ -93,6 +93,8 @@ class HospitalPorts:
     mirror: MirrorFiles | None = None
     # Raises if this batch has a study that has changed, and that is not accepted yet.
     require_unchanged: Callable[[int], None] = lambda batch: None
+    # Is called before it shares a score that counts towards the best epoch.
+    note_judged: Callable[[], None] = lambda: None
 
 
 class Hospital:
@@ -156,6 +158,7 @@ class Hospital:
             ports.metrics,
             changed,
             measuring,
+            ports.note_judged,
         )
 
     async def run(self) -> None:

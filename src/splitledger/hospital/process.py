@@ -44,6 +44,11 @@ _FOR_A_LATER_JOB = (
     "This job's model cannot be rebuilt. If the studies or `[scans]` in the kit's node file have "
     "changed for a later job, put them back until it is rebuilt."
 )
+_CORRECTED = (
+    "its held-out studies have changed since it shared a score, so later scores could not be "
+    "compared with that one. It shares no more, and if an epoch still lacks its score, it counts "
+    "for none in choosing the best. To count again, put the studies back and start it again."
+)
 
 
 async def run_hospital(
@@ -99,6 +104,10 @@ async def _take_part(config: NodeConfig, metrics_file: Path | None, has_ended: b
     terms = own_terms(job)
     own = fingerprint.own if fingerprint else None
     divided = sides_of(job, config.name, own, credentials.folder)
+    judged = sides.past_in(credentials.folder).own.judged
+    if judged not in (b"", divided.scored) and policy.share_scores:
+        log.warning(_CORRECTED)  # the log keeps the first score of each epoch
+        policy = msgspec.structs.replace(policy, share_scores=False)
 
     def accept_studies(saved: Batches) -> None:
         if has_ended and saved.left:  # `serve` has not asked whether the site still consents
@@ -112,7 +121,13 @@ async def _take_part(config: NodeConfig, metrics_file: Path | None, has_ended: b
 
     def note_sides() -> None:
         if job.data.is_real:
-            sides.note(credentials.folder, divided)
+            sides.note(credentials.folder, msgspec.structs.replace(divided, judged=judged))
+
+    def note_judged() -> None:
+        nonlocal judged
+        if not judged and (kept := sides.read(sides.own_path(credentials.folder))):
+            sides.note(credentials.folder, msgspec.structs.replace(kept, judged=divided.scored))
+        judged = divided.scored
 
     async def train(waits: Waits) -> None:
         async with records_of(config, waits) as records:
@@ -135,6 +150,7 @@ async def _take_part(config: NodeConfig, metrics_file: Path | None, has_ended: b
             ports = replace(ports, accept_studies=accept_studies, mirror=mirror_of(config))
             if fingerprint:
                 ports = replace(ports, require_unchanged=fingerprint.require_unchanged)
+                ports = replace(ports, note_judged=note_judged)
             hospital = Hospital(
                 config.name, config.run, job, terms, model, secret, voucher, ports, policy
             )
@@ -147,6 +163,7 @@ async def _take_part(config: NodeConfig, metrics_file: Path | None, has_ended: b
                 may_recompute = job.privacy.label_epsilon is None
                 fingerprint.follow_from(saved, hospital.state.fingerprint, may_recompute)
                 hospital.state.fingerprint = fingerprint.digest
+                hospital.state.score_on(divided.scored)
             work = [hospital.run(), keep_up(network, waits, hospital.boundary.revoked)]
             if fingerprint:
                 work.append(fingerprint.keep_noting(saved, job.batches_of(config.name)))

@@ -13,6 +13,7 @@ one value for each of the job's epochs and one for the end, however often it is 
 import collections
 import logging
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -55,6 +56,7 @@ class Scorer:
     _metrics: MetricsLog
     _changed: Signal
     _measuring: Measuring
+    _note_judged: Callable[[], None]
 
     def __post_init__(self) -> None:
         self._state, self._signer = self._store.state, self._store.signer
@@ -120,6 +122,8 @@ class Scorer:
             await self._metrics.note_no_scores(epochs, is_final)
         if is_judged and shares and mean is None:
             await self._home.share(self._signer.signed(NoScore(self._hospital, epochs, "failed")))
+        elif is_judged and shares:
+            self._note_judged()
         await self._share(epochs, mean, is_final)
 
     async def _share(self, epochs: int, mean: float | None, final: bool = False) -> None:

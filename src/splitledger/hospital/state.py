@@ -24,6 +24,7 @@ class HospitalState(msgspec.Struct):
     key: bytes = b""  # with which it signs, and so of the secret that its weights came from
     studies: int = 0  # how many the log says that it trains on, once it has joined
     fingerprint: bytes = b""  # the digest of its own studies, with which all applied steps agree
+    held_out: bytes = b""  # and of those on which its snapshots have been scored
     parts: dict[int, bytes] = {}  # the digests of its parts, by snapshot
     unfiled: list[int] = []  # snapshots whose part is written, but not yet in the log
     versions: dict[int, int] = {}  # of the trunk, by snapshot, once the trunk's part is filed
@@ -49,6 +50,12 @@ class HospitalState(msgspec.Struct):
     def forget_scores(self) -> None:
         """It scores every snapshot again, whose version of the trunk outlasts pruning."""
         self.unscored, self.has_withheld, self.scored = list(self.epochs), False, False
+
+    def score_on(self, held_out: bytes) -> None:
+        """A correction makes the earlier epochs' scores stale. A finished job's scores stand."""
+        if held_out != self.held_out and not self.scored:
+            self.held_out = held_out
+            self.forget_scores()
 
     @property
     def follow(self) -> Follow:
