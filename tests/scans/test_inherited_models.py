@@ -153,11 +153,12 @@ def test_run_and_submit_compare_with_the_code_that_the_earlier_job_had(tmp_path:
         splitledger("run", job, "--dir", tmp_path / "alone/second")
         kits.until("second", "finished")
         code.write_text(DRAWING_MORE)
-        job.write_text(f'{job.read_text()}\n[start]\nrun = "alone/second"')
-        for command in (
-            ("submit", kits.root, job, "--name", "third"),
-            ("run", job, "--dir", tmp_path / "third"),
+        text = job.read_text()
+        for earlier, *command in (
+            ("second", "submit", kits.root, job, "--name", "third"),
+            ("alone/second", "run", job, "--dir", tmp_path / "third"),
         ):
+            job.write_text(f'{text}\n[start]\nrun = "{earlier}"')
             assert "draws other constants" in splitledger(*command, status=2).stderr
 
 
