@@ -13,7 +13,6 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 KEPT = "optimiser."  # begins the name of all in a state that is not a weight
-SOME_FINISHED = f"{KEPT}some_finished"  # is in a state while its passes must heed finished heads
 
 # PyTorch's optimisers pass over a weight with no gradient, but decay one whose gradient is zero.
 # So a gradient that is missing has this for every value, and no other gradient has.
@@ -26,11 +25,7 @@ class Adding:
     """Implements `served` and `add` of `TrunkModel`."""
 
     def served(self, state: bytes) -> bytes:
-        arrays = safetensors.numpy.load(state)
-        # One digit in the header, since every version must have the same size.
-        return safetensors.numpy.save(
-            ahead(arrays), {SOME_FINISHED: f"{SOME_FINISHED in arrays:d}"}
-        )
+        return safetensors.numpy.save(ahead(safetensors.numpy.load(state)))
 
     def add(self, total: bytes | None, gradients: list[tuple[float, bytes]]) -> bytes:
         header, first = split(total or gradients[0][1])
@@ -43,11 +38,6 @@ class Adding:
         for span in missing:
             sums[span] = MISSING
         return header + sums.data
-
-
-def have_some_finished(served: bytes) -> bool:
-    header = json.loads(served[8 : 8 + int.from_bytes(served[:8], "little")])
-    return bool(header.get("__metadata__") == {SOME_FINISHED: "1"})
 
 
 def marks_missing(values: NDArray[Any]) -> bool:

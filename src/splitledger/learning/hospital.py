@@ -123,7 +123,7 @@ class BottomAndHead:
     def rules(self, updates: int, done: float, progress: float) -> dict[str, Rule]:
         network = self._network
         rules = hyperparameters.hospital_rules(self._job, updates, done, progress, network.schedule)
-        of_offsets = hyperparameters.offset_rule(self._job, rules["head"], updates, progress - done)
+        of_offsets = hyperparameters.offset_rule(self._job, rules["head"], updates)
         return rules | dict.fromkeys(network.offsets, of_offsets)
 
     def update(self, state: Tensors, gradients: Tensors, rules: dict[str, Rule]) -> None:

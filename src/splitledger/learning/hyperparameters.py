@@ -88,15 +88,12 @@ def hospital_rules(
     }
 
 
-def offset_rule(job: Job, of_head: Rule, updates: int, behind: float) -> Rule:
+def offset_rule(job: Job, of_head: Rule, updates: int) -> Rule:
     """For the bias of a head's logits, which must reach its own site's mean labels in good time.
 
     Otherwise the trunk learns them for that site, and so shifts the logits of every other site.
-    One that is `behind` the job, by that share of its steps, has less help from the trunk.
     """
-    if not hastens_offsets(job):
-        return of_head
-    haste = max(1, min(30, _OFFSET_STEPS / updates)) * (1 + 10 * max(0, min(1, behind)))
+    haste = max(1, min(30, _OFFSET_STEPS / updates)) if hastens_offsets(job) else 1
     return of_head._replace(learning_rate=of_head.learning_rate * haste)
 
 

@@ -7,7 +7,6 @@ difference is the *lead*, and is kept with the optimiser's state.
 What all the studies of a batch ask of the features alike only shifts the logits. Stale gradients
 overshoot in that direction before any other, and a head's bias can do the same without delay. So a
 pass takes most of the batch's mean out of the features' gradient, which is called *centring*.
-Once some hospital has finished, it takes all of the mean out: that head could not follow the shift.
 
 A pass normalises by its own batch, so each bottom and head learn around their own hospital's means.
 No running statistics could suit them all, and any would go stale as the trunk moves on. So rounds
@@ -29,7 +28,7 @@ from blake3 import blake3
 from splitledger.config.job import Job
 from splitledger.errors import BadInputError
 from splitledger.learning import hyperparameters, optimisers
-from splitledger.learning.adding import KEPT, SOME_FINISHED, Adding, ahead, have_some_finished
+from splitledger.learning.adding import KEPT, Adding, ahead
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.tensors import (
     Tensors,
@@ -75,9 +74,6 @@ class Trunk(Adding):
         self._network = network_of(job)
         self._last_read: tuple[bytes, Tensors] = (b"", {})
         self._centring = 0 if self._network.optimisers else hyperparameters.centring(job)
-        # Only a bias that learns quickly can do without the trunk's help.
-        has_offsets = self._network.offsets and not self._network.optimisers
-        self._may_centre_fully = has_offsets and hyperparameters.hastens_offsets(job)
         self._frozen = self._network.trunk.frozen_statistics()
         self.cut = self._network.cut
         self.weights_bytes = self._network.trunk.weights_bytes
@@ -101,9 +97,8 @@ class Trunk(Adding):
 
     @_users_code()
     def forward(self, served: bytes, activations: Buffer) -> TrunkPass:
-        weights, some_finished = self._weights(served), have_some_finished(served)
         with self._precision():
-            return _Pass(self._network, weights, activations, self._centring, some_finished)
+            return _Pass(self._network, self._weights(served), activations, self._centring)
 
     @_users_code()
     def measure(self, served: bytes, activations: Buffer, so_far: bytes) -> bytes:
@@ -146,9 +141,6 @@ class Trunk(Adding):
         optimisers.update(tensors, gradients, [trunk], rules, self._network.optimisers)
         for name in trunk.momenta.keys() - self._frozen:
             optimisers.kept(tensors, _STALE, name)
-        tensors.pop(SOME_FINISHED, None)
-        if facts.unfinished < 1 and self._may_centre_fully:
-            tensors[SOME_FINISHED] = torch.ones(1)
         rounds = hyperparameters.rounds_ahead(self._job, facts)
         for name, old in before.items():
             torch.sub(tensors[name], old, out=optimisers.kept(tensors, "lead", name)).mul_(rounds)
@@ -177,12 +169,7 @@ def _key(network: BuiltNetwork, received: torch.Tensor) -> bytes:
 
 class _Pass:
     def __init__(
-        self,
-        network: BuiltNetwork,
-        weights: Tensors,
-        activations: Buffer,
-        centring: float,
-        some_finished: bool,
+        self, network: BuiltNetwork, weights: Tensors, activations: Buffer, centring: float
     ) -> None:
         received = network.wire.unpack(activations).requires_grad_()
         forward = network.trunk.train(weights, received, _key(network, received))
@@ -190,9 +177,7 @@ class _Pass:
         # Every activation reaches every feature of its study, so 16 MiB need not be searched.
         require_finite("the activations or the trunk's features are", [forward.output])
         self._held = [(received, forward, network.wire.bitmaps_in(activations))]
-        self._network = network
-        # A study that is alone in its batch is its own mean, and would teach nothing.
-        self._centring = 1 if some_finished and len(received) > 1 else centring
+        self._network, self._centring = network, centring
         self.gradient_norm = 0.0
         self.features = bytes(to_wire(forward.output))
 
