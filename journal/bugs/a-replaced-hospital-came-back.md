@@ -12,7 +12,7 @@ job either. It leaves the note `jobs/.queue/replaced`, and refuses to start whil
 `test_a_hospital_that_another_copy_has_replaced_stops_until_a_person_says_otherwise`.
 
 **Cost.** The copy that joins last wins. So an old machine that was off when the new one started, and is then switched on,
-stops the new one until a person deletes the note. A lying trunk server can stop a hospital's `serve` in the same way, as
-facts are not signed. Before, it could keep a hospital out of one job at a time, by saying that it was retired.
+stops the new one until a person deletes the note. At first
+[a lying trunk server could do the same](a-liar-stopped-a-hospital-for-good.md).
 
 **Tried and failed.** Nothing.

@@ -37,7 +37,7 @@ from splitledger.installation.desk import Desk
 from splitledger.installation.folders import lay_out
 from splitledger.operations.provision import provision
 from splitledger.protocol.accounts import Batches
-from splitledger.protocol.entries import Add, encode
+from splitledger.protocol.entries import Add, Joined, encode
 from splitledger.protocol.messages import QueueNews
 from splitledger.protocol.notices import (
     Began,
@@ -56,6 +56,7 @@ from splitledger.protocol.notices import (
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.roster import Place, Roster
+from splitledger.protocol.signatures import Signer
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import make_folder
 from splitledger.storage.ownership import own_records
@@ -157,12 +158,51 @@ def test_a_finished_job_is_started_again_while_its_mirror_lacks_anything(
         assert await is_started()
 
 
+SIGNER = Signer(b"secret", "run")
+
+
+def fenced_by(next_nonce: Callable[[bytes], bytes]) -> Exit:
+    """How a process ends that has joined, and hears of a `Join` whose nonce follows its own."""
+    state = HospitalState(Batches(2), [], b"")
+    hospital = mock.Mock(_has_joined=False, _salt=bytes(16), state=state)
+    hospital._store.signer, hospital._job.steps_of.return_value = SIGNER, 2
+    nonce = SIGNER.nonce_after(0, b"", hospital._salt)
+    Hospital._note_joined(hospital, Joined(SITE, 1, nonce, SIGNER.key, 64))
+    with pytest.raises(FencedError) as fenced:
+        Hospital._note_joined(hospital, Joined(SITE, 2, next_nonce(nonce), SIGNER.key, 64))
+    return Exit(1, str(fenced.value))
+
+
+@pytest.mark.parametrize(
+    "lie",
+    [
+        lambda own: own,
+        lambda own: Signer(b"a guess", "run").nonce_after(1, own, b"s" * 16),
+        lambda own: SIGNER.nonce_after(1, b"a dead process's", b"s" * 16),
+        lambda own: SIGNER.nonce_after(0, own, b"s" * 16),
+    ],
+    ids=["repeated", "made up", "held back", "of another incarnation"],
+)
+def test_no_word_of_a_server_stops_a_hospital_for_good(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, lie: Callable[[bytes], bytes]
+) -> None:
+    ends = [fenced_by(lie), FatalError("It has started again.")]
+    monkeypatch.setattr(duties, "run_command", mock.AsyncMock(side_effect=ends))
+    monkeypatch.setattr(Contacts, "has_heard_all", True)
+
+    @played
+    async def _() -> None:
+        node = lonely(SITE)
+        with pytest.raises(FatalError, match="started again"):
+            await serving._Site(node.copy, node.contacts, "text", None).run()
+        assert not (node.copy.kit.queue / "replaced").exists()
+
+
 def test_a_hospital_that_another_copy_has_replaced_stops_until_a_person_says_otherwise(
     lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    with pytest.raises(FencedError) as fenced:
-        Hospital._note_joined(mock.Mock(_has_joined=True), mock.Mock())
-    ends = [Exit(1, str(fenced.value)), *[FatalError("It has started again.")] * 2]
+    fenced = fenced_by(lambda own: SIGNER.nonce_after(1, own, b"s" * 16))
+    ends = [fenced, *[FatalError("It has started again.")] * 2]
     monkeypatch.setattr(duties, "run_command", started := mock.AsyncMock(side_effect=ends))
     monkeypatch.setattr(Contacts, "has_heard_all", True)
 

@@ -112,7 +112,7 @@ class Hospital:
     ) -> None:
         self._name, self._run, self._job, self._terms = name, run, job, terms
         self._model, self._voucher, self._ports = model, voucher, ports
-        self._nonce = ports.chance.randbytes(16)  # tells its own `Join` from another process's
+        self._salt = ports.chance.randbytes(16)  # tells its own `Join` from another process's
         self._changed = changed = Signal()
         self._tasks = asyncio.TaskGroup()
         self._unheard: collections.deque[Item] = collections.deque()  # of the latest news
@@ -222,41 +222,53 @@ class Hospital:
     # Joining.
 
     async def _join(self, last: int) -> None:
-        await self._home.propose(self._join_after(last), lambda: self.state.incarnation > last)
+        join = self._join_after(last, self.state.nonce)
+        await self._home.propose(join, lambda: self.state.incarnation > last)
 
-    def _join_after(self, last: int) -> Join:
+    def _join_after(self, last: int, its_nonce: bytes) -> Join:
+        nonce = self._store.signer.nonce_after(last, its_nonce, self._salt)
         voucher, studies = (None, 0) if last else (self._voucher, self._job.studies_of(self._name))
         left_open, has_mirror = self._history.left_open(last), bool(self._ports.mirror)
         return self._store.signer.signed(
-            Join(self._name, last + 1, self._nonce, left_open, voucher, studies, has_mirror)
+            Join(self._name, last + 1, nonce, left_open, voucher, studies, has_mirror)
         )
 
     def _note_joined(self, joined: Joined) -> None:
-        if self._has_joined:
+        nonce_with = functools.partial(
+            self._store.signer.nonce_after, self.state.incarnation, self.state.nonce
+        )
+        if self._has_joined and joined.nonce == nonce_with(joined.nonce):
             raise FencedError("Another process has joined as this hospital, so this one stops.")
+        if self._has_joined:  # in other words, by which `serve` knows to start it again
+            raise FencedError(
+                "A trunk server says that another process has replaced this one, but this hospital "
+                "has not signed that. Tell the operator that a server may be lying."
+            )
         self._store.require_own_key(joined.key)
         self._require_own_count(joined.studies)
         self.state.key, self.state.studies = joined.key, joined.studies
         # A checkpoint from before its first `Join` may have been made with another count.
         self.state.batches.recount(self._job.steps_of(self._name))
         self.state.incarnation, self.state.sequence = joined.incarnation, 0
-        self._has_joined = self._mirror.has_joined = joined.nonce == self._nonce
+        self.state.nonce = joined.nonce
+        self._has_joined = self._mirror.has_joined = joined.nonce == nonce_with(self._salt)
 
     async def _join_again(self) -> int:
         """It had finished, but may have another mirror now, for which no earlier waiver may speak.
 
         Its state hears no more facts, so it looks through the feed for its own `Join`.
         """
-        follow, last, more = self.state.follow, self.state.incarnation, False
+        follow, more = self.state.follow, False
+        join = self._join_after(self.state.incarnation, self.state.nonce)
         while True:
             if not more:
-                await self._home.offer(self._join_after(last))
+                await self._home.offer(join)
             news = await self._home.news(self._history.vouched(follow))
             for item in news.items:
                 if isinstance(joined := item.fact, Joined):
-                    last = joined.incarnation
-                    if joined.nonce == self._nonce:
-                        return last
+                    if joined.nonce == join.nonce:
+                        return join.incarnation
+                    join = self._join_after(joined.incarnation, joined.nonce)
                 follow = Follow(follow.heard + 1, item.position, item.chain_hash)
             more = news.more
             await asyncio.sleep(FOLLOW_APART_S)

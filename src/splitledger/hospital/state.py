@@ -20,6 +20,7 @@ class HospitalState(msgspec.Struct):
     position: int = 0  # in the log, of the last fact heard
     heard: int = 0  # how many facts of its feed
     incarnation: int = 0
+    nonce: bytes = b""  # of the `Join` that began it
     sequence: int = 0  # of its oldest undecided step
     key: bytes = b""  # with which it signs, and so of the secret that its weights came from
     studies: int = 0  # how many the log says that it trains on, once it has joined

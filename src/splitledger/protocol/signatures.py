@@ -46,6 +46,15 @@ class Signer:
         """Ed25519 signs a statement in one way only, and to sign is quicker than to verify."""
         return hmac.compare_digest(self._sign(_statement(signed)), signed.signature)
 
+    def nonce_after(self, incarnation: int, its_nonce: bytes, salt: bytes) -> bytes:
+        """For the next `Join`. The first half is of the salt, and the second signs that half.
+
+        It shows the process that is fenced that a holder of this key has heard of that very
+        process. So a server can neither make one up, nor keep an old one for the purpose.
+        """
+        signature = self._sign(encode(("replaces", incarnation, its_nonce, salt[:8])))
+        return salt[:8] + blake3(signature).digest(8)
+
     def voucher(self, certificate: bytes, its_key: ec.EllipticCurvePrivateKey) -> Voucher:
         scheme = ec.ECDSA(hashes.SHA256(), deterministic_signing=True)
         proof = its_key.sign(_VOUCHING + self.key + self._run, scheme)
