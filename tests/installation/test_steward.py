@@ -20,6 +20,7 @@ from splitledger.protocol.notices import (
     Grown,
     LeftOut,
     Offer,
+    Plan,
     ServerReport,
     SiteReport,
     signed,
@@ -72,6 +73,27 @@ def test_the_first_job_goes_on_with_an_admitted_hospital_when_its_founders_decli
         await node.hears("trunk-0", ended)
         again = await node.hears(OPERATOR, Offer(node.first, 1, None))
         assert node.copy.queue.ready == [again]  # for a server to read its log
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+def test_a_job_fails_when_the_last_hospital_that_is_not_retired_declines(
+    lonely: Lonelies, is_first: bool
+) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        if not is_first:
+            await node.hears_that_first_has_finished()
+            text, servers = "studies = [64, 64]\ntrunk_servers = 2", node.copy.config.servers
+            plan = Plan(node.first, "second", text, "stand-in", {}, dict([*servers.items()][:2]))
+            await node.hears(OPERATOR, Offer(plan.run, 1, plan))
+            await node.hears("trunk-0", Began(plan.run, 1, node.copy.queue.next_place))
+        await node.hears(SITE, Answer(node.copy.queue.running.run, "declined", bytes(16)))
+        status = training(SITE, ADMITTED)
+        assert await watched(node, status) == (None, [Retire(SITE)])
+        status.retired = [ADMITTED]
+        ended, orders = await watched(node, status)
+        assert not orders and ended.failure == NO_SITE
 
 
 def test_an_admitted_hospital_can_be_left_out(lonely: Lonelies) -> None:

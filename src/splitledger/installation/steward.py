@@ -262,10 +262,10 @@ def _unretired(status: Status) -> list[str]:
 
 
 def _has_no_site(job: Queued, status: Status | None) -> bool:
-    """Only the first job's log says which hospitals have been admitted to it."""
-    if job.plan:
-        return job.has_no_site
-    sites = status.saved_by_hospital if status else {}
+    """Only its log says which hospitals are retired, and which the first job has admitted."""
+    if job.plan and job.has_no_site:
+        return True
+    sites = (_unretired(status) or [*status.saved_by_hospital]) if status else []
     return bool(sites) and all(map(job.stays_away, sites))
 
 
