@@ -13,8 +13,7 @@ log decides neither, and the queue always lets that job begin again. Any hospita
 `test_the_first_job_goes_on_with_an_admitted_hospital_when_its_founders_decline` and the three tests after it.
 
 **Cost.** The first job fails for its sites only while it has the ledger. One certificate can leave out at most 1,000 admitted
-hospitals, which bounds a thief's notices. The operator's kit still counts a hospital that is enrolled and was never admitted, so
-`leave-out` does not refuse to leave out all the others, and the job then fails for want of a site.
+hospitals, which bounds a thief's notices.
 
 **Tried and failed.** We rejected a notice that names the log's hospitals. A `LeftOut` that reached a node before it would be
 dropped, so copies could no longer be merged in any order.

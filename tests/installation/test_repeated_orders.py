@@ -8,12 +8,12 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from splitledger.config.folder import OPERATOR
-from splitledger.errors import FatalError
+from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.errors import BadInputError, FatalError
 from splitledger.installation import commands, offers
 from splitledger.protocol.notices import Offer, Plan
 from tests.clusters import write_job
-from tests.installation.test_consent import LATECOMER, Site, alliance, site
+from tests.installation.test_consent import FOUNDER, LATECOMER, Site, alliance, site
 
 __all__ = ["alliance", "site"]  # fixtures
 
@@ -46,3 +46,23 @@ def test_nobody_is_left_out_for_an_answer_that_a_silent_server_may_have(
         with pytest.raises(FatalError, match="trunk-1, trunk-2"):
             asyncio.run(commands.leave_out(site.copy, "second", []))
     assert asyncio.run(commands.leave_out(site.copy, "second", [LATECOMER])) == [LATECOMER]
+
+
+@pytest.mark.parametrize("latecomer", ["enrolled", "unknown", "retired", "admitted"])
+def test_only_a_hospital_that_is_in_the_log_spares_the_founder(
+    alliance: RunFolder, monkeypatch, latecomer: str
+) -> None:
+    copy = commands.open_copy(alliance.root)
+    sites = [FOUNDER] if latecomer == "enrolled" else [FOUNDER, LATECOMER]
+    retired = [LATECOMER] if latecomer == "retired" else []
+    status = mock.Mock(position=9, saved_by_hospital=dict.fromkeys(sites, 0), retired=retired)
+    behind = mock.Mock(position=1, saved_by_hospital={FOUNDER: 0}, retired=[])
+    empty = mock.Mock(position=0, saved_by_hospital={}, retired=[])
+    statuses = {} if latecomer == "unknown" else {"trunk-1": behind, "trunk-2": status}
+    survey = mock.AsyncMock(return_value={"trunk-0": None, "trunk-3": empty} | statuses)
+    monkeypatch.setattr(commands.Operator, "survey", survey)
+    monkeypatch.setattr(commands, "up_to_date", lambda _: contextlib.nullcontext(mock.Mock()))
+    monkeypatch.setattr(commands, "say", say := mock.AsyncMock())
+    with contextlib.suppress(BadInputError, FatalError):
+        asyncio.run(commands.leave_out(copy, "first", [FOUNDER]))
+    assert say.called == (latecomer == "admitted")

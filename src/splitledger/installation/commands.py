@@ -252,7 +252,7 @@ async def leave_out(copy: Copy, name: str, sites: list[str]) -> list[str]:
                 "Run the command again when more servers answer, or name the sites to leave out."
             )
         sites = sites or [*job.unanswered, *sorted(job.left_out)]
-        if sites and not {*job.hospitals, *job.unanswered} - {*sites}:
+        if sites and not await _has_a_site_but(copy, job, sites):
             raise BadInputError(
                 f"Job {name} would have no site left. Wait for a site to approve it, or run "
                 f"`splitledger cancel DIR {name}`."
@@ -260,6 +260,25 @@ async def leave_out(copy: Copy, name: str, sites: list[str]) -> list[str]:
         for site in sites:  # also those that an earlier command may have told too few servers of
             await say(copy, contacts, LeftOut(job.run, site))
         return sites
+
+
+async def _has_a_site_but(copy: Copy, job: Queued, sites: list[str]) -> bool:
+    """Only its log says which hospitals are retired, and which the first job has admitted."""
+    others = {*job.hospitals, *job.unanswered} - {*sites}
+    if not others or job.ended:  # its end names the hospitals of its log
+        return bool(others)
+    if job.has_begun or not job.plan:
+        with contextlib.closing(Operator(lay_out(copy, job))) as operator:
+            statuses = filter(None, (await operator.survey()).values())
+        begun = (each for each in statuses if each.saved_by_hospital)
+        if status := max(begun, key=lambda each: each.position, default=None):
+            return bool(others.intersection(status.saved_by_hospital).difference(status.retired))
+    if not job.plan and others.isdisjoint(job.job.founding):
+        raise FatalError(
+            f"No trunk server says whether another hospital was admitted to job {job.name}, so "
+            "nobody is left out. Run the command again when more servers answer."
+        )
+    return True
 
 
 async def cancel(copy: Copy, name: str) -> Queued:
