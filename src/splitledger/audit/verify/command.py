@@ -31,7 +31,7 @@ def _check(source: Source, is_history_lost: bool) -> None:
         _check_whole_log(folder, log, findings)
     if is_history_lost and source.feed:
         findings.unchecked.append(
-            "the outcomes that this hospital was told, because its history file is lost"
+            "the outcomes that this hospital was told, because its history is lost or has gaps"
         )
     else:
         _check_histories(source, findings)
@@ -71,5 +71,6 @@ def _check_histories(source: Source, findings: Findings) -> None:
         check_history(source.log, name, path, disk.history, findings, disk.is_running)
     if source.feed and len(findings.problems) > before:
         findings.notes.append(
-            "if this hospital's history file was lost with a machine, add `--history-lost`"
+            "if this hospital's history file was lost, or lacks steps that were made after it was "
+            "copied, add `--history-lost`"
         )
