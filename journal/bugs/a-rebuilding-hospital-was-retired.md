@@ -14,4 +14,4 @@ egress record shows, unless the hospital has reported that the job keeps failing
 
 **Cost.** A job waits for a hospital whose share of scans hangs as it starts, until the operator retires that hospital.
 
-**Tried and failed.** Nothing. Under `start` there is no `serve`, and a hospital is still absent until it has read its scans.
+**Tried and failed.** Nothing. Under `start` there is no `serve`, and that took [a fix of its own](retired-while-it-read-its-scans.md).

@@ -65,9 +65,10 @@ def hospital(
     kit: Kit,
     form: Format = "text",
     metrics_file: MetricsFile = None,
-    # These are for `serve`, which knows how a job that is not running stands.
+    # These are for `serve`, which knows how a job stands, and shows it that the hospital is there.
     ended: Annotated[bool, typer.Option("--ended", hidden=True)] = False,
     unfinished: Annotated[bool, typer.Option("--unfinished", hidden=True)] = False,
+    served: Annotated[bool, typer.Option("--served", hidden=True)] = False,
 ) -> None:
     """Run a hospital, until it has trained on all its studies and stored its final snapshot."""
     with _started("hospital", kit, form) as config:
@@ -81,7 +82,7 @@ def hospital(
         with _lasting_objects():
             from splitledger.hospital.process import run_hospital
 
-        asyncio.run(run_hospital(config, metrics_file, ended))
+        asyncio.run(run_hospital(config, metrics_file, ended, served))
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -17,7 +17,7 @@ import msgspec
 
 from splitledger.concurrency import now_s
 from splitledger.config.policy import Policy
-from splitledger.config.timing import LONGEST_CONVERSATION_S
+from splitledger.config.timing import HANDSHAKE_S, LONGEST_CONVERSATION_S
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import (
     ROUNDED_TO,
@@ -58,7 +58,7 @@ from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Channel, DeclinedError, Departure, Egress, LinkError, Network
 from splitledger.protocol.rights import may_propose
 from splitledger.protocol.signatures import vouches_for
-from splitledger.protocol.steps import StepId, digest
+from splitledger.protocol.steps import StepId, digest, first_chain_hash
 
 Outgoing = (
     Ask
@@ -351,3 +351,12 @@ class Boundary:
                     f"{server} answered {declined.reason} to a request that is not a pass"
                 ) from None
             raise
+
+
+async def show_itself(
+    hospital: str, run: str, network: Network, egress: Egress, server: str
+) -> None:
+    """A job's servers take a hospital that asks for no news for absent."""
+    async with asyncio.timeout(HANDSHAKE_S), network.dial(server) as channel:
+        await Outlet(hospital, channel, egress, {}).send(Follow(0, 0, first_chain_hash(run)))
+        await channel.receive(News)

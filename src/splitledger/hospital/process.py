@@ -2,7 +2,7 @@
 
 import logging
 import random
-from contextlib import closing
+from contextlib import closing, nullcontext
 from dataclasses import replace
 from pathlib import Path
 
@@ -21,6 +21,7 @@ from splitledger.hospital.keeping import keep_model, mirror_of, records_of
 from splitledger.hospital.metrics import MetricsFiles
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.hospital.refusals import UntrainableError
+from splitledger.hospital.showing import showing_itself
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.approval import require_approved
@@ -52,11 +53,14 @@ _CORRECTED = (
 
 
 async def run_hospital(
-    config: NodeConfig, metrics_file: Path | None = None, has_ended: bool = False
+    config: NodeConfig,
+    metrics_file: Path | None = None,
+    has_ended: bool = False,
+    is_served: bool = False,
 ) -> None:
     """Once its job `has_ended`, it has only to keep its model, for which it may need no study."""
     try:
-        await _take_part(config, metrics_file, has_ended)
+        await _take_part(config, metrics_file, has_ended, is_served)
     except BadInputError as error:
         if is_passing(error) or not (config.mirror or has_ended):
             raise
@@ -69,7 +73,9 @@ async def run_hospital(
             raise
 
 
-async def _take_part(config: NodeConfig, metrics_file: Path | None, has_ended: bool) -> None:
+async def _take_part(
+    config: NodeConfig, metrics_file: Path | None, has_ended: bool, is_served: bool
+) -> None:
     job = config.own_job()
     policy = config.policy or Policy()
     require_approved(job, policy)
@@ -90,7 +96,9 @@ async def _take_part(config: NodeConfig, metrics_file: Path | None, has_ended: b
         scans = msgspec.structs.replace(job.scans, window=window or None)
         job = msgspec.structs.replace(job, scans=scans)
     check_in_child(job, len(findings_of(job, config.name)), config.name)
-    studies, fingerprint = open_held(job, config.name, secret, credentials.studies)
+    must_show = job.scans and not (is_served or has_ended)  # `serve` does that for its process
+    with showing_itself(config, secret, job.retire_after_s) if must_show else nullcontext():
+        studies, fingerprint = open_held(job, config.name, secret, credentials.studies)
     job = counted(job, config.name, studies)
     if fingerprint:
         if (

@@ -22,7 +22,6 @@ from splitledger.concurrency import Waits, now_s
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.config.timing import (
     ABSENT_S,
-    HANDSHAKE_S,
     QUEUE_GOSSIP_S,
     QUEUE_HOLD_S,
     QUEUE_LOOK_S,
@@ -30,7 +29,8 @@ from splitledger.config.timing import (
 )
 from splitledger.hospital.boundary import Outlet
 from splitledger.hospital.egress import EgressFile
-from splitledger.identity.credentials import CORE_ROLES, Credentials
+from splitledger.hospital.showing import show_itself_to_all
+from splitledger.identity.credentials import CORE_ROLES
 from splitledger.installation import code
 from splitledger.installation.copy import Copy, Slot, readable
 from splitledger.protocol.machines import Machines
@@ -40,8 +40,6 @@ from splitledger.protocol.messages import (
     CompareBackup,
     Done,
     FetchCode,
-    Follow,
-    News,
     QueueNews,
     Revoked,
     StoreCode,
@@ -59,7 +57,6 @@ from splitledger.protocol.notices import (
 )
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
 from splitledger.protocol.release import QUEUE
-from splitledger.protocol.steps import first_chain_hash
 from splitledger.transport.network import TlsNetwork
 
 _LONGEST_S = 60.0  # of a conversation that carries no code
@@ -203,18 +200,8 @@ class Contacts(contextlib.ExitStack):
             return await channel.receive(Revoked)
 
     async def show_itself(self, config: NodeConfig) -> None:
-        """To a job's servers, which take a hospital that asks for no news for absent."""
-
-        async def ask(server: str) -> None:
-            assert self._egress
-            async with asyncio.timeout(HANDSHAKE_S), network.dial(server) as channel:
-                outlet = Outlet(self._name, channel, self._egress, {})
-                await outlet.send(Follow(0, 0, first_chain_hash(config.run)))
-                await channel.receive(News)
-
-        own = Credentials(Path(config.credentials))
-        with contextlib.closing(TlsNetwork(own, config.servers, proxy=config.proxy)) as network:
-            await self.with_each(ask, network.servers)
+        assert self._egress
+        await show_itself_to_all(config, self._egress)
 
     async def _compare(self, server: str, may_wait: bool = False) -> None:
         news, until_s = await self._hear(server, may_wait), now_s() + _LONGEST_S

@@ -194,7 +194,7 @@ class _Site(Party):
             return ["--unfinished"]
         if self._job(duty).is_over:
             return ["--ended"]
-        return ["--metrics-file", self._metrics_file] if self._metrics_file else []
+        return ["--served", *(["--metrics-file", self._metrics_file] if self._metrics_file else [])]
 
     async def _report(self, duty: Duty, error: str) -> None:
         """The error itself may name a study, and stays here."""
