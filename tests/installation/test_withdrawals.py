@@ -67,8 +67,9 @@ async def sent_while_it_starts(copy: Copy, channel: mock.AsyncMock) -> list[type
 
 @pytest.mark.parametrize("has_declined", [False, True])
 def test_a_site_that_waits_to_hear_of_its_withdrawal_shows_the_job_that_it_is_there(
-    alliance: RunFolder, tmp_path: Path, channel: mock.AsyncMock, has_declined: bool
+    alliance: RunFolder, tmp_path: Path, channel: mock.AsyncMock, has_declined: bool, monkeypatch
 ) -> None:
+    monkeypatch.setattr(duties, "run_command", mock.AsyncMock(side_effect=AssertionError))
     copy = Site(alliance, tmp_path).copy
     if has_declined:
         asyncio.run(copy.say(consent.answer(copy, copy.queue.running, "declined")))

@@ -109,3 +109,32 @@ def test_an_optimiser_sees_the_attributes_of_its_weights() -> None:
 def test_an_optimiser_that_looks_for_the_models_own_weights_is_refused() -> None:
     with pytest.raises(BadInputError, match="it is given copies"):
         check_network(job_of("spares by identity"))
+
+
+KERNEL = torch.linspace(-1, 1, 18).view(2, 1, 3, 3)
+
+
+def ordinary(setting, habit):
+    bottom = nn.Sequential(nn.Conv2d(1, 2, 3), nn.BatchNorm2d(2))
+    trunk = nn.Sequential(nn.Conv2d(2, 2, 3), nn.BatchNorm2d(2), nn.Flatten())
+    width = trunk(bottom(torch.zeros(1, 1, 8, 8))).numel() if habit == "tries itself" else 32
+    if habit == "wraps a global":
+        bottom[0].weight = nn.Parameter(KERNEL)
+
+    def summed(logits, labels):
+        return torch.tensor(0.0, requires_grad=True) + logits.square().mean()
+
+    return SplitNetwork(
+        model=nn.Sequential(bottom, trunk, nn.Linear(width, 1)),
+        input_shape=(1, 8, 8),
+        loss=summed if habit == "begins a sum" else None,
+        optimisers={"bottom": lambda weights: torch.optim.SGD(weights, lr=0.1)},
+    )
+
+
+@pytest.mark.parametrize("habit", ["tries itself", "begins a sum", "wraps a global"])
+def test_ordinary_habits_are_accepted(habit: str) -> None:
+    before, build = KERNEL.clone(), f"{__name__}:ordinary"
+    network = NetworkChoice(build=build, options={"habit": habit}, cut_after=("0", "1"))
+    check_network(replace(job_of(habit), network=network))
+    assert KERNEL.equal(before)

@@ -25,8 +25,10 @@ def test_a_new_run_starts_with_the_weights_of_a_snapshot(tmp_path: Path) -> None
         ended = load_file(part_path(new.folder.state(node), 0))
         chosen, final = (load_file(part_path(old.folder.state(node), n)) for n in (0, 1))
         weights = [name for name in chosen if not name.startswith("optimiser.")]
-        assert all(numpy.array_equal(ended[name], chosen[name]) for name in weights)
-        assert not all(numpy.array_equal(ended[name], final[name]) for name in weights)
+        for part, is_the_start in (chosen, True), (final, False):
+            # The trunk is scored with its lead, and so a new run starts with that.
+            scored = {name: part[name] + part.get(f"optimiser.lead.{name}", 0) for name in weights}
+            assert all(numpy.array_equal(ended[n], scored[n]) for n in weights) == is_the_start
 
     job = write_job(tmp_path, 'studies = [64]\n[start]\nrun = "old/run"\nsnapshot = 7')
     said = splitledger("run", job, "--dir", tmp_path / "never", status=2).stderr

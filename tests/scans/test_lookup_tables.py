@@ -61,3 +61,18 @@ def test_a_modality_table_of_signed_values(tmp_path, vr: str, first: int, count:
     stored[-1, -1] = 32767
     found = shown(tmp_path, stored, ramp_table("Modality", first, count), vr=vr)
     np.testing.assert_allclose(found, RAMP, atol=0.005)
+
+
+@pytest.mark.filterwarnings("ignore:Invalid value")
+def test_a_long_table_of_a_file_that_does_not_say_its_sign(tmp_path: Path) -> None:
+    stored = np.rint(-20000 + RAMP * 39999).astype("i2")
+    name, kind, [item] = ramp_table("VOI", 2**16 - 20000, 40000)
+    found = shown(tmp_path, stored, (name, kind, [item]), vr="Implicit")
+    np.testing.assert_allclose(found, RAMP, atol=0.005)
+
+
+def test_a_voi_table_that_begins_high_although_values_can_be_negative(tmp_path: Path) -> None:
+    rescale = ("RescaleSlope", "DS", 1), ("RescaleIntercept", "DS", -1000)
+    stored, table = np.rint(34000 + RAMP * 2047).astype("u2"), ramp_table("VOI", 33000, 2048)
+    found = shown(tmp_path, stored, table, *rescale, vr="Explicit")
+    np.testing.assert_allclose(found, RAMP, atol=0.005)

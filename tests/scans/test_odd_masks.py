@@ -27,10 +27,15 @@ def test_a_mask_that_is_drawn_in_its_transparency_is_refused(tmp_path, mode: str
 
 
 @pytest.mark.parametrize(("bits", "row"), [(2, b"\x33"), (4, b"\x03\x03"), (8, b"\0\3\0\3")])
-def test_a_mask_of_few_bits_keeps_its_numbers(tmp_path: Path, bits: int, row: bytes) -> None:
+def test_a_mask_of_few_bits_is_refused(tmp_path: Path, bits: int, row: bytes) -> None:
+    """Some programs store a class's number there, and others a shorter form of its grey."""
     header = b"IHDR" + struct.pack(">IIB4x", 4, 1, bits)
     content = b"\x89PNG\r\n\x1a\n"
     for chunk in header, b"IDAT" + zlib.compress(b"\0" + row), b"IEND":
         content += (len(chunk) - 4).to_bytes(4) + chunk + zlib.crc32(chunk).to_bytes(4)
     (tmp_path / "a.png").write_bytes(content)
-    assert flat.read_mask(tmp_path / "a.png").values.ravel().tolist() == [0, 3, 0, 3]
+    if bits == 8:
+        assert flat.read_mask(tmp_path / "a.png").values.ravel().tolist() == [0, 3, 0, 3]
+    else:
+        with pytest.raises(BadInputError, match="Save it with 8 bits"):
+            flat.read_mask(tmp_path / "a.png")

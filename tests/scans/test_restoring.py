@@ -5,11 +5,16 @@ import signal
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger.config.folder import RunFolder
+from splitledger.data import sides
+from splitledger.data.images import read_scan
 from splitledger.data.opening import open_held
+from splitledger.results import predict
 from splitledger.storage.files import part_path
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger
@@ -51,6 +56,16 @@ def kit(finished: Path, tmp_path: Path) -> RunFolder:
 def has_its_model(kit: RunFolder, finished: Path) -> bool:
     own, true = (part_path(each.state(NAME), 0) for each in (kit, RunFolder(finished)))
     return own.exists() and own.read_bytes() == true.read_bytes()
+
+
+def test_a_model_that_comes_back_without_its_record_keeps_its_window(finished, tmp_path) -> None:
+    kit = RunFolder(shutil.copytree(finished, tmp_path / "kit"))
+    sides.own_path(kit.credentials(NAME)).unlink()
+    config, shape = kit.node(NAME), (1, 8, 8)
+    config = replace(config, scans=replace(config.scans, window=(0, 50)))
+    scan = min(kit.scans(NAME).rglob("*.png"))
+    [read] = predict.in_files([scan], Mock(config=config, network=Mock(input_shape=shape))).values()
+    assert (read() == read_scan(scan, shape)).all()
 
 
 @pytest.mark.parametrize("has_mirror", [False, True])

@@ -233,8 +233,10 @@ def _by_its_own_window(values: NDArray[Any], study: pydicom.Dataset) -> NDArray[
     elif tables := study.get("VOILUTSequence"):
         count, first, bits = tables[0].LUTDescriptor
         # `first` is signed if the rescaled values can be. pydicom guesses by the stored ones.
-        if _whole_range(study)[0] < 0:
-            first = (first + 2**15) % 2**16 - 2**15
+        lowest = _whole_range(study)[0]
+        signed = (first + 2**15) % 2**16 - 2**15
+        if lowest < 0 and signed + (count % 2**16 or 2**16) > lowest:  # or no value would reach it
+            first = signed
         elif study.original_encoding[0]:  # implicit VR, in which the file does not say
             first %= 2**16
         shown = _looked_up(values, _entries(tables[0].LUTData, count, study), first) / (2**bits - 1)
@@ -268,7 +270,7 @@ def _entries(given: Any, count: int, study: pydicom.Dataset) -> NDArray[Any]:
     """Of a table, whose words hold one entry each, or two of 8 bits."""
     if isinstance(given, bytes):
         given = np.frombuffer(given, "<u2" if study.original_encoding[1] else ">u2")
-    words, count = np.ravel(given).astype("<u2"), count or 2**16
+    words, count = np.ravel(given).astype("<u2"), count % 2**16 or 2**16
     if len(words) < count and len(words) != (count + 1) // 2:
         raise ValueError("one of its lookup tables is cut short")
     return (words if len(words) >= count else words.view(np.uint8))[:count]

@@ -57,8 +57,11 @@ def read_mask(path: Path) -> Picture:
             "it in grey without transparency, with each class as its number."
         )
     values = values[None, None, :, :, 0]
-    if picture.mode == "L":
-        values = values // _stretch(path)
+    if picture.mode == "L" and values.any() and _has_few_bits(path):
+        raise BadInputError(
+            f"its mask {path.name} has 2 or 4 bits, whose numbers some programs stretch and others "
+            "do not. Save it with 8 bits, and with each class as its number."
+        )
     return Picture.of(values > 0 if np.isin(values, (0, 255)).all() else values)
 
 
@@ -69,11 +72,9 @@ def _is_drawn_in_alpha(greys: NDArray[Any], alpha: NDArray[Any]) -> bool:
     return bool(greys[alpha == 0].any() or (alpha_of[greys] != alpha).any())
 
 
-def _stretch(path: Path) -> int:
-    """The factor by which Pillow brings greys of 2 or 4 bits to 8."""
+def _has_few_bits(path: Path) -> bool:
     with Image.open(path, formats=_FORMATS) as opened:
-        few = re.search(r"\bL;([24])", str(opened.tile[0].args))
-    return 255 // ((1 << int(few[1])) - 1) if few else 1
+        return bool(re.search(r"\bL;[24]", str(opened.tile[0].args)))
 
 
 def _array(picture: Image.Image) -> NDArray[Any]:

@@ -25,7 +25,7 @@ from splitledger.protocol.steps import digest
 log = logging.getLogger(__name__)
 
 _IN_THE_CACHE = np.empty(0, np.float32)  # the labels of a study that has a mask
-_WAY_OF_READING = 3  # raise it when a file is decoded differently, as a cache may be older
+_WAY_OF_READING = 4  # raise it when a file is decoded differently, as a cache may be older
 _ITEMS_READ_TWICE = 8
 
 

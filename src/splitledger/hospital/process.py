@@ -171,6 +171,7 @@ async def _take_part(
                 may_recompute = job.privacy.label_epsilon is None
                 fingerprint.follow_from(saved, hospital.state.fingerprint, may_recompute)
                 hospital.state.fingerprint = fingerprint.digest
+                hospital.state.window = divided.window
                 hospital.state.score_on(divided.scored)
             work = [hospital.run(), keep_up(network, waits, hospital.boundary.revoked)]
             if fingerprint:

@@ -26,6 +26,7 @@ class HospitalState(msgspec.Struct):
     studies: int = 0  # how many the log says that it trains on, once it has joined
     fingerprint: bytes = b""  # the digest of its own studies, with which all applied steps agree
     held_out: bytes = b""  # and of those on which its snapshots have been scored
+    window: tuple[float, ...] | None = None  # as in `Sides`, but this copy is mirrored
     parts: dict[int, bytes] = {}  # the digests of its parts, by snapshot
     unfiled: list[int] = []  # snapshots whose part is written, but not yet in the log
     versions: dict[int, int] = {}  # of the trunk, by snapshot, once the trunk's part is filed

@@ -10,10 +10,13 @@ from pathlib import Path
 import numpy as np
 import torch
 
+from splitledger.audit.disks import read_hospital_state
+from splitledger.config.node import NodeConfig
 from splitledger.config.scans import Scans
 from splitledger.data import images, sides, sources
 from splitledger.data.decoders import Decode, decoded
 from splitledger.errors import BadInputError, FatalError
+from splitledger.hospital.state import HospitalState
 from splitledger.learning import privacy
 from splitledger.learning.studies import Floats, Shape
 from splitledger.learning.tensors import decode, from_wire
@@ -30,7 +33,7 @@ def in_files(paths: list[Path], model: TrainedModel) -> NewScans:
     own = model.config.scans
     shape, window = model.network.input_shape, own.window if own else None
     # The node file has one `[scans]` for all jobs, and may have been changed for a later one.
-    if (trained := sides.past_in(Path(model.config.credentials)).own.window) is not None:
+    if (trained := _window_of_training(model.config)) is not None:
         window = (trained[0], trained[1]) if trained else None
 
     def files() -> Iterator[Path]:
@@ -43,6 +46,14 @@ def in_files(paths: list[Path], model: TrainedModel) -> NewScans:
             yield from found
 
     return {str(path): functools.partial(images.read_scan, path, shape, window) for path in files()}
+
+
+def _window_of_training(config: NodeConfig) -> tuple[float, ...] | None:
+    """A model that has come back from the mirror has its checkpoint, but maybe not its record."""
+    if record := sides.read(sides.own_path(Path(config.credentials))):
+        return record.window
+    checkpoint = read_hospital_state(Path(config.state))
+    return checkpoint.window if isinstance(checkpoint, HospitalState) else None
 
 
 def in_dataset(function: str, model: TrainedModel) -> NewScans:

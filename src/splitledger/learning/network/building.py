@@ -89,6 +89,9 @@ def as_defined(
         raise fault(choice, f"it returns a {type(network).__name__}. Return {wanted}.")
     _check_modules(choice, network)
     start_in_training(network)
+    for layer in layers_of(network).values():
+        for weight in layer.parameters():  # its memory may be a global's, which every build shares
+            weight.data = weight.data.clone()
     if unknown := set(network.optimisers) - {"bottom", "trunk", "head"}:
         raise fault(choice, f"`optimisers` names {min(unknown)!r}. Use bottom, trunk or head.")
     if not isinstance(network.task, Task):

@@ -292,7 +292,9 @@ def _check_loss(network: BuiltNetwork, logits: Tensor) -> None:
         f"{[*labels.shape]}."
     )
     _check_repeats(network, "the loss", fix, loss)
-    if any(leaf is not logits for leaf in _leaves(network.loss(logits, labels))):
+    # A sum may begin as `torch.tensor(0.0, requires_grad=True)`, which is new at each call.
+    first, second = (_leaves(network.loss(logits, labels)) for _ in range(2))
+    if {*map(id, first)} & {*map(id, second)} - {id(logits)}:
         raise fault(
             network.choice,
             "the loss uses weights, but it is differentiated only by the logits, so it would train "

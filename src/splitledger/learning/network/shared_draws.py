@@ -83,7 +83,9 @@ def _outputs(network: BuiltNetwork, parts: Sequence[Part]) -> list[bytes]:
     inputs, outputs = network.made_up_scans(2), []
     for part, common in zip(parts, network.parts, strict=False):
         trained = {name: stirred(name, common.initial[name]) for name in common.trained}
-        weights, skips = part.initial | trained, network.made_up_skips(common, len(inputs))
+        statistics = {name: common.initial[name] for name in common.momenta}  # are no constants
+        weights = part.initial | trained | statistics
+        skips = network.made_up_skips(common, len(inputs))
         given = part.infer(weights, inputs, skips), *part.skips(weights, inputs)
         outputs.append(b"".join(each.numpy(force=True).tobytes() for each in given))
         inputs = as_received(common.infer(common.initial, inputs, skips))
