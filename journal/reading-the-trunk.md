@@ -32,4 +32,4 @@ whose server is retired or whose weights cannot be made again.
 
 There was almost none. `vulture`, and a pass over mypy's types for attributes that are never read, found no unused
 constant, message field or key of a file: what they listed is called by a library, read by the console's page, or
-documented. `duplicates` found no logic twice. Reading all the Python found three helpers that repeated others.
+documented. A search for repeated code found no logic twice. Reading all the Python found three helpers that repeated others.

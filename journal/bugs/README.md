@@ -32,3 +32,23 @@ about 0.7 s longer, on a machine whose cores were all busy, and we have not foun
 |---|---|---|---|
 | e50d3e7 | 93.9, 106.0 and 109.0 | 0.851, 0.854 and 0.852 | 3.5, 2.3 and 2.2 s |
 | 1dde1b1 | 102.0, 105.0 and 104.5 | 0.853, 0.853 and 0.850 | 3.9, 3.0 and 3.0 s |
+
+## Suspected, and not yet reproduced
+
+Testers and developers left these leads. Most come from reading the code. Each needs a reproduction, and then a fix or an
+argument.
+
+| Where | What may happen |
+|---|---|
+| `retire`, `drain` | Between jobs, two commands from two copies of the alliance's folder may still leave all servers on one machine. A suspended command may hold the lock for ever. |
+| `admitted` | If its lines are reordered between a hospital's admission and its first start, that hospital may be dealt other studies of `data.npz`. |
+| `certificate revoke` | From an operator's folder without a queue, it may count only the first job's servers. |
+| `retry` | An operator's older kit may refuse it for the job `first` after the founders have declined. After a change of `scans.window`, an unfinished job may not go on. |
+| Absence | A hospital whose starting model is never rebuilt, or whose disk is full before its first message, may hold a job until it is retired by hand. |
+| `decline` | It may race with the automatic approval of a job that starts from the declined one. |
+| Slow hospitals | In 4 of 16 simulated runs with three servers of one step each, a slow hospital saved nothing for 23 s, because its trial turned it away. |
+| `keep_best` | Credentials that are restored from before a hospital's first score may hide a correction of its held-out studies. |
+| Held-out studies | A placeholder picture that links most patients may put most studies on the held-out side, with no warning. |
+| Shared draws | A random constant that the bottom shares with a later part escapes the check if it is used only in training. |
+| `predict` | A link to a folder above the one that is searched is skipped without a word. |
+| `fit` | The calibration of its probabilities has not been checked since the bias of the logits began to learn faster. |

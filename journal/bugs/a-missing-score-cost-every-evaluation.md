@@ -14,5 +14,6 @@ trained all its steps and would lose the use of its model.
 `test_a_hospital_that_withdraws_before_it_has_scored_keeps_no_other_from_sharing`, and the last test of
 `tests/installation/test_last_scores.py`.
 
-**Cost.** The log has a new entry, `StopWaiting`, and `Status` has a new field. A score that still comes in the job's last
-two minutes counts. If it changes the best epoch, the evaluations that were shared before it are of another epoch.
+**Cost.** The log has a new entry, `StopWaiting`, and `Status` has a new field. A score that comes after that entry
+is recorded, but no longer changes the best epoch (`test_a_score_that_was_given_up_changes_no_best_epoch` in
+`tests/protocol/test_epochs.py`).

@@ -143,7 +143,8 @@ def test_a_command_that_reached_too_few_servers_fails_again(tmp_path: Path) -> N
         kits.submit("second", STUDIES, approved_by=("mercy",))
         kits.kill("trunk-1")
         for command in "leave-out", "leave-out", "cancel", "cancel", "retry", "retry":
-            said = splitledger(command, kits.root, "second", status=1).stderr
+            sites = ["charite"] if command == "leave-out" else []
+            said = splitledger(command, kits.root, "second", *sites, status=1).stderr
             assert "only trunk-0 has stored it" in said
 
 

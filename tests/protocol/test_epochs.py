@@ -246,3 +246,14 @@ def test_the_last_scores_are_given_up_only_once_the_run_has_finished() -> None:
     state.snapshots[-1].awaited = []
     land(state, StopWaiting())
     assert not state.may_change_best
+
+
+@pytest.mark.parametrize("has_stopped_waiting", [False, True])
+def test_a_score_that_was_given_up_changes_no_best_epoch(has_stopped_waiting: bool) -> None:
+    """The other hospitals may have shared their evaluations of the best so far."""
+    train(state := begun(Job(studies=(64, 64), epochs=2, training=Training(keep_best=True))), 4)
+    for snapshot in state.snapshots:
+        snapshot.awaited = []
+    land(state, Score(A, 1, 500), Score(B, 1, 500), Score(A, 2, 900))
+    land(state, *[StopWaiting()] * has_stopped_waiting, Score(B, 2, 900))
+    assert usual_snapshot(state.snapshots) == (0 if has_stopped_waiting else 1)

@@ -492,6 +492,8 @@ class State(msgspec.Struct):
 
     def _judge_epochs(self) -> list[Fact]:
         assert self.terms is not None
+        if self.has_stopped_waiting:  # so hospitals have evaluated the best as it stood
+            return []
         hospitals = set(self.batches_by_hospital())
         since_best = judge(self.snapshots, hospitals, self.terms.higher_is_better)
         return self._stop() if self.patience and since_best >= self.patience else []
