@@ -482,6 +482,22 @@ def test_a_server_notices_that_a_closed_jobs_replicas_are_deleted(lonely: Loneli
         assert not server._is_whole(duty)
 
 
+def test_a_server_notices_that_a_closed_jobs_log_is_deleted(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        server = node.as_server()
+        await node.hears_that_first_has_finished()
+        (records := node.state / "records.sqlite").touch()
+        await server._note_whole(duty := server._keeping(node.copy.queue.jobs[0]))
+        for _ in range(2):
+            await server._notice_a_new_disk(duty)
+        assert server._is_whole(duty)
+        records.unlink()
+        await server._notice_a_new_disk(duty)
+        assert not server._is_whole(duty)
+
+
 def test_a_server_checks_and_counts_the_code_of_a_job_that_waits(lonely: Lonelies) -> None:
     @played
     async def _() -> None:

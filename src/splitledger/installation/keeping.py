@@ -17,6 +17,7 @@ from splitledger.protocol.entries import encode
 from splitledger.storage.blobs import blob_folder
 from splitledger.storage.files import drop_from_cache, part_path, write_durably
 from splitledger.storage.ownership import owned_by, server_of
+from splitledger.storage.records import records_path
 from splitledger.whole_files import files_in, files_under
 
 _WHOLE = "whole"
@@ -31,10 +32,15 @@ def note_whole(state: Path, stamp: object) -> None:
 
 
 def glance(state: Path) -> list[int]:
-    """When the note was made, and when files last came or went. Empty if there is no note."""
+    """When the note was made, and when files last came or went. Empty if there is no note.
+
+    The records lie beside files that come and go all the time, so only their inode counts.
+    """
     with contextlib.suppress(OSError):
         folders = filter(Path.exists, [blob_folder(state), part_path(state, 0).parent])
-        return [path.stat().st_mtime_ns for path in (state / _WHOLE, *folders)]
+        records = records_path(state)
+        times = [path.stat().st_mtime_ns for path in (state / _WHOLE, *folders)]
+        return [*times, records.stat().st_ino if records.exists() else 0]
     return []
 
 
