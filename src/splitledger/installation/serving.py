@@ -125,8 +125,21 @@ class _Site(Party):
         return [job for job in jobs if self._takes_part_in(job) or self._only_keeps(job)]
 
     def _only_keeps(self, job: Queued) -> bool:
-        """It has declined the job after its end. Its model is still copied, which sends nothing."""
-        return consent.has_withdrawn_late(job, self._name)
+        """What it has of such a job is still copied, which sends nothing.
+
+        It has declined the job after its end. Or it has left the job, but needs its part to start
+        another. Or the job has failed by the word of a server that had not read of its admission.
+        """
+        if self._takes_part_in(job) or job is self._copy.queue.running:
+            return False
+        name, copy = self._name, self._copy
+        is_admitted = name in job.job.hospitals and name not in job.job.founding
+        heirs = (each for each in copy.queue.heirs_of(job) if each.takes_part(name))
+        return (
+            consent.has_withdrawn_late(job, name)
+            or any(consent.started_from(copy, each) for each in heirs)
+            or (is_admitted and job.takes_part(name) and not job.has_final_snapshot)
+        )
 
     def _keeping(self, job: Queued) -> Duty:
         has_model = job.has_final_snapshot or job is self._copy.queue.running
