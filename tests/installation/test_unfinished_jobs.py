@@ -1,5 +1,6 @@
 """A hospital keeps two copies of its weights in a job that has stopped, and may go on."""
 
+import asyncio
 import shutil
 from pathlib import Path
 
@@ -10,7 +11,8 @@ from splitledger.concurrency import Waits
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import OPERATOR
 from splitledger.config.node import NodeConfig
-from splitledger.hospital.keeping import records_of
+from splitledger.config.scans import Scans
+from splitledger.hospital.keeping import keep_model, keep_unfinished, records_of
 from splitledger.hospital.state import HospitalState
 from splitledger.installation import consent, duties, serving
 from splitledger.installation.copy import Copy
@@ -133,3 +135,9 @@ def test_a_site_keeps_a_job_that_it_left_midway_if_it_starts_another_from_there(
         site = await checked(node)
         assert not site._cannot_get(node.first)
         assert site._arguments(*site._duties()) == ["--unfinished"]
+
+
+def test_scans_for_a_later_job_do_not_end_the_keeping_of_the_first(node: Lonely) -> None:
+    config = replace(node.copy.config, scans=Scans(folder="scans"))
+    asyncio.run(keep_unfinished(config))
+    assert not asyncio.run(keep_model(config))  # as it has trained nothing

@@ -10,6 +10,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import Any, cast
 
+from msgspec.structs import replace
+
 from splitledger.concurrency import Signal, Waits
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
@@ -69,7 +71,8 @@ async def keep_unfinished(config: NodeConfig) -> None:
 
 
 async def _mend(config: NodeConfig, copy: Callable[[Mirror], Awaitable[None]]) -> bool:
-    name, run, job = config.name, config.run, config.own_job()
+    # The node file's `[scans]` may be for a later job, and no study is read here.
+    name, run, job = config.name, config.run, replace(config, scans=None).own_job()
     secret, is_whole = Credentials(Path(config.credentials)).secret(), False
     no_server = cast(Any, None)  # as nothing is proposed
 
