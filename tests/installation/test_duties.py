@@ -513,7 +513,8 @@ def test_a_server_notices_that_a_closed_jobs_replicas_are_deleted(lonely: Loneli
         assert not server._is_whole(duty)
 
 
-def test_a_server_notices_that_a_closed_jobs_log_is_deleted(lonely: Lonelies) -> None:
+@pytest.mark.parametrize("looks", [0, 2])
+def test_a_server_notices_that_a_closed_jobs_log_is_deleted(lonely: Lonelies, looks: int) -> None:
     @played
     async def _() -> None:
         node = lonely("trunk-0")
@@ -521,7 +522,7 @@ def test_a_server_notices_that_a_closed_jobs_log_is_deleted(lonely: Lonelies) ->
         await node.hears_that_first_has_finished()
         (records := node.state / "records.sqlite").touch()
         await server._note_whole(duty := server._keeping(node.copy.queue.jobs[0]))
-        for _ in range(2):
+        for _ in range(looks):
             await server._notice_a_new_disk(duty)
         assert server._is_whole(duty)
         records.unlink()

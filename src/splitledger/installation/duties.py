@@ -410,6 +410,7 @@ class Party(Node):
 
     async def _check(self, duty: Duty) -> None:
         state = self._state_of(self._job(duty))
+        self._glances[duty.run] = await asyncio.to_thread(keeping.glance, state)
         if not await asyncio.to_thread(keeping.is_whole, state, duty):
             self._lacking.setdefault(duty.run, REFILL_TURN_S)
         self._scrubbed_s[duty] = now_s()
@@ -430,6 +431,8 @@ class Party(Node):
 
     async def _note_whole(self, duty: Duty) -> None:
         """With the duty, since an old disk has a true note of a time when less was asked."""
-        await asyncio.to_thread(keeping.note_whole, self._state_of(self._job(duty)), duty)
+        state = self._state_of(self._job(duty))
+        await asyncio.to_thread(keeping.note_whole, state, duty)
+        self._glances[duty.run] = await asyncio.to_thread(keeping.glance, state)
         self._lacking.pop(duty.run, None)
         self._scrubbed_s[duty] = now_s()
