@@ -49,8 +49,9 @@ def describe_damaged(folder: RunFolder, node: str, path: Path) -> str:
         return words
     command = f"splitledger {role_of(node)} {shlex.quote(str(folder.node_file(node)))}"
     return (
-        f"{words} If the run has finished, `splitledger run` starts no node. Run `{command}` "
-        "instead, and press Ctrl-C if it is still running once the file has been written."
+        f"{words} If the run has finished, `splitledger run` notices only a missing file. Run "
+        f"`{command}` instead, and press Ctrl-C if it is still running once the file has been "
+        "written."
     )
 
 

@@ -66,7 +66,7 @@ async def recover_run(
 ) -> Status | None:
     """`splitledger recover`, for a run on this machine that has stopped."""
     with _set_up(folder.job_file, folder, node_command) as cluster:
-        if cluster.logbook.is_over:
+        if cluster.is_over:
             raise FatalError(
                 f"The run in {folder.root} has finished, so its ledger need not be recovered."
             )
@@ -82,7 +82,10 @@ async def retire_from_run(folder: RunFolder, node: str) -> None:
 
     with _set_up(folder.job_file, folder, node_command) as cluster:
         if cluster.logbook.is_over:
-            raise FatalError(f"The run in {folder.root} has finished, so nobody need be retired.")
+            raise FatalError(
+                f"The run in {folder.root} has finished, so nobody need be retired. If a hospital "
+                "cannot rebuild its model, restore its state folder from a backup."
+            )
         if node in cluster.job.servers:
             cluster.nodes[node].vanish()
         try:

@@ -20,7 +20,8 @@ from splitledger.config.node import NodeConfig
 from splitledger.config.scans import PATHS, Scans
 from splitledger.data import sides
 from splitledger.data.opening import open_held, open_studies
-from splitledger.errors import BadInputError, is_passing
+from splitledger.errors import BadInputError, FatalError, is_passing
+from splitledger.hospital.metrics import lines_of, notes_in
 from splitledger.identity.credentials import Credentials
 from splitledger.storage.files import is_in_use, part_path
 from splitledger.storage.records import records_path
@@ -117,11 +118,19 @@ def check_finished(job: Job, folder: RunFolder) -> None:
 def has_lost_a_model(folder: RunFolder) -> bool:
     """Of a finished run, whose hospitals would otherwise never start again to rebuild theirs."""
     log = read_facts(folder)
-    states, final = (
-        map(folder.state, log.remaining(log.job.hospitals)),
-        len(log.state.snapshots) - 1,
-    )
-    return not all(records_path(at).exists() and part_path(at, final).exists() for at in states)
+    if not (log.state.snapshots or any(folder.state(each).exists() for each in log.job.servers)):
+        raise FatalError(
+            f"The run in {folder.root} has finished, but the state folders of all its trunk "
+            "servers are missing. Restore them from a backup, or give `--dir` a new folder."
+        )
+
+    def is_whole(state: Path) -> bool:
+        """The score comes last, so a rebuild that was cut short lacks it."""
+        files = records_path(state), part_path(state, len(log.state.snapshots) - 1)
+        is_scored = any(note.final for note in notes_in(lines_of(state)))
+        return is_scored and all(each.exists() and each.stat().st_size for each in files)
+
+    return not all(is_whole(folder.state(name)) for name in log.remaining(log.job.hospitals))
 
 
 def _last_written(folder: RunFolder) -> Job | None:
