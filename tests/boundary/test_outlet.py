@@ -165,7 +165,6 @@ def forge(path: Path) -> None:
         ),
         lambda path: path.unlink(),
         lambda path: anchor_path(path).unlink(),
-        forge,
     ],
 )
 def test_tampering_shows_and_training_on_does_not_hide_it(tmp_path: Path, tamper) -> None:
@@ -176,6 +175,38 @@ def test_tampering_shows_and_training_on_does_not_hide_it(tmp_path: Path, tamper
         with pytest.raises(DamagedError):
             sizes_in(path)
         record(path, range(5))
+
+
+def test_a_forged_record_shows_and_is_not_continued(tmp_path: Path) -> None:
+    record(path := tmp_path / "egress.log", range(5))
+    forge(path)
+    for _ in range(2):
+        with pytest.raises(DamagedError):
+            sizes_in(path)
+        with pytest.raises(FatalError, match="different secret"):
+            record(path, range(5))
+
+
+@pytest.mark.parametrize("count", [0, 1, 5])
+def test_a_wrong_secret_leaves_the_record_as_it_was(tmp_path: Path, count: int) -> None:
+    record(path := tmp_path / "egress.log", range(count))
+    with pytest.raises(FatalError, match="Restore the file `secret`"):
+        record(path, range(3), b"a wrong one")
+    record(path, range(count, 7))
+    assert sizes_in(path) == [*range(7)]
+
+
+@pytest.mark.parametrize("count", [0, 2, 5])
+def test_damage_to_both_files_is_not_taken_for_a_wrong_secret(tmp_path: Path, count: int) -> None:
+    for at in range(83):
+        record(path := tmp_path / f"{at}.log", range(count))
+        for each in path, anchor_path(path):
+            if content := bytearray(each.read_bytes()):
+                content[at] ^= 1
+                each.write_bytes(content)
+        record(path, range(1))
+        with pytest.raises(DamagedError):
+            sizes_in(path)
 
 
 def test_a_loss_of_power_is_not_taken_for_tampering(tmp_path: Path) -> None:

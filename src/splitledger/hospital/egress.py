@@ -16,7 +16,9 @@ import asyncio
 import contextlib
 import fcntl
 import logging
+import operator
 import os
+import re
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -24,7 +26,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from splitledger.concurrency import Waits
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, FatalError
 from splitledger.protocol.ports import DamagedError, Departure
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import insist, make_folder, write_again, write_durably
@@ -34,6 +36,8 @@ log = logging.getLogger(__name__)
 _LINE_BYTES = 512  # no line is nearly as long
 _MOST_UNSYNCED_BYTES = 1 << 16  # a message that is given up on leaves its line waiting
 _WRITE_S = 0.2
+_ANCHOR = re.compile(rb"\d{16} (?:[0-9a-f]{32}|-{32}) [0-9a-f]{32}\n")
+_SEALED = re.compile(rb"([ -~]+) ([0-9a-f]{32})\n")
 
 
 class TornError(DamagedError):
@@ -122,6 +126,13 @@ class EgressFile:
             if end.size_bytes > size_bytes:
                 raise DamagedError(f"{path} has been truncated")
         except DamagedError as error:
+            if _is_of_another_secret(path, self._secret):
+                raise FatalError(
+                    f"{path} was sealed with a different secret. Restore the file `secret` in this "
+                    "hospital's credentials folder, and keep a copy of the present one. If that is "
+                    "the right one already, the record was begun with a wrong secret, or has been "
+                    "forged. Move it and its anchor file elsewhere, and keep them as evidence."
+                ) from None
             log.warning(
                 "%s. The egress record continues, and `splitledger egress` will always report "
                 "this.",
@@ -141,6 +152,26 @@ class EgressFile:
             self._file.truncate(end.size_bytes)
             os.fsync(self._file.fileno())
         return end
+
+
+def _is_of_another_secret(path: Path, secret: bytes) -> bool:
+    """Damage spoils the form, or a few seals. Another secret leaves the form, and fits no seal."""
+    if not anchor_path(path).exists():
+        return False
+    with anchor_path(path).open("rb") as file:
+        anchor = file.read(_LINE_BYTES)
+    with path.open("rb") as file:
+        lines = [line for _ in range(64) if (line := file.readline(_LINE_BYTES))]
+    if not _ANCHOR.fullmatch(anchor):
+        return False
+    text, _, written = anchor.rstrip().rpartition(b" ")
+    seals, before = [(written, _seal(secret, b"anchor", text))], b""
+    for sealed in filter(None, map(_SEALED.fullmatch, lines)):
+        seals.append((sealed[2], _seal(secret, before, sealed[1])))
+        before = sealed[2]
+    is_empty = not lines and _anchor(secret, End()).startswith(text)
+    is_near = any(sum(map(operator.eq, *pair)) >= 16 for pair in seals)  # of their 32 digits
+    return (is_empty or len(seals) > 1) and not is_near
 
 
 def is_begun(path: Path) -> bool:
