@@ -61,7 +61,7 @@ class Store:
         if logged not in (b"", self.signer.key):
             raise FatalError(
                 "This hospital joined the run with a different secret. Restore the file `secret` "
-                "in its credentials folder."
+                "in its credentials folder, and keep a copy of the present one."
             )
 
     def require_own_state(self) -> None:

@@ -52,6 +52,7 @@ from splitledger.transport.door import Door
 log = logging.getLogger(__name__)
 
 _REPLACED = "Another process has joined as this hospital"
+_OTHER_SECRET = "This hospital joined the run with a different secret"
 
 
 async def serve(node_file: Path, log_format: str, metrics_file: Path | None) -> None:
@@ -80,6 +81,7 @@ class _Site(Party):
         self._mirror_due_s: dict[str, float] = {}  # by run: when it is next checked
         self._has_caught_up = False
         self._replaced_note = copy.kit.queue / "replaced"
+        self._last_errors: dict[str, str] = {}  # of each job's last process
 
     async def run(self, *beside: Work) -> None:
         if self._replaced_note.exists():
@@ -98,7 +100,19 @@ class _Site(Party):
             with contextlib.suppress(OSError):
                 write_durably(self._replaced_note, b"")
             raise self._replaced()
+        self._last_errors[duty.run] = end.error
         return end
+
+    def _require_one_secret(self, job: Queued) -> None:
+        """With two, the jobs' ε would add up, and no one file could rebuild both models."""
+        first = next(filter(self._takes_part_in, self._copy.queue.closed), job)
+        is_wrong = self._last_errors.get(first.run, "").startswith(_OTHER_SECRET)
+        if is_wrong and first is not job and not lay_out(self._copy, job).history_path.exists():
+            raise BadInputError(
+                f"This hospital joined job {first.name} with a different secret, so it begins no "
+                "other job with this one. Restore the file `secret` in its credentials folder, and "
+                "start again. If it is lost for good, ask the operator for a kit under a new name."
+            )
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         return [*super()._chores(), self._answer, self._note_addresses, self._check_mirrors]
@@ -175,6 +189,7 @@ class _Site(Party):
                 "this site's firewall, or have the operator start or retire those servers"
             )
         if not job.is_over:
+            self._require_one_secret(job)
             consent.require_within_total(self._copy, job, policy_of(self._copy))
         return await super()._prepare(duty)
 
