@@ -253,7 +253,7 @@ def test_a_score_that_was_given_up_changes_no_best_epoch(has_stopped_waiting: bo
     """The other hospitals may have shared their evaluations of the best so far."""
     train(state := begun(Job(studies=(64, 64), epochs=2, training=Training(keep_best=True))), 4)
     for snapshot in state.snapshots:
-        snapshot.awaited = []
+        snapshot.awaited, snapshot.parts = [], dict.fromkeys((A, B), DIGEST)
     land(state, Score(A, 1, 500), Score(B, 1, 500), Score(A, 2, 900))
     land(state, *[StopWaiting()] * has_stopped_waiting, Score(B, 2, 900))
     assert usual_snapshot(state.snapshots) == (0 if has_stopped_waiting else 1)
