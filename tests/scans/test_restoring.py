@@ -13,7 +13,8 @@ from msgspec.structs import replace
 from splitledger.config.folder import RunFolder
 from splitledger.data import sides
 from splitledger.data.images import read_scan
-from splitledger.data.opening import open_held
+from splitledger.data.opening import open_held, open_unchanged
+from splitledger.identity.credentials import Credentials
 from splitledger.results import predict
 from splitledger.storage.files import part_path
 from tests.alliance.kits import Kits
@@ -134,3 +135,9 @@ def test_a_model_is_rebuilt_after_its_scans_were_set_for_a_later_job(
     kit.node_file(NAME).write_text(later if changed == "window" else written)
     splitledger("hospital", kit.root, "--ended")
     assert has_its_model(kit, finished)
+
+
+def test_a_model_is_checked_after_the_window_was_set_for_a_later_job(kit: RunFolder) -> None:
+    written, own = kit.node_file(NAME).read_text(), Credentials(kit.credentials(NAME))
+    kit.node_file(NAME).write_text(written.replace("[scans]", "[scans]\nwindow = [50, 200]"))
+    open_unchanged(kit.node(NAME).own_job(), NAME, own.secret(), own.studies)

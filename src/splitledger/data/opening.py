@@ -4,6 +4,8 @@ import functools
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from splitledger.config.folder import OPERATOR, STARTING_WEIGHTS, RunFolder
 from splitledger.config.job import Job
 from splitledger.data import medmnist, sides, synthetic
@@ -103,9 +105,17 @@ def open_held(
     return fingerprint.guarding(studies), fingerprint
 
 
+def as_trained(job: Job, credentials: Path) -> Job:
+    """With the window that its scans were read with. The node file may have a later job's."""
+    window = sides.past_in(credentials).own.window
+    if job.scans is None or window is None:
+        return job
+    return replace(job, scans=replace(job.scans, window=window or None))
+
+
 def open_unchanged(job: Job, name: str, secret: bytes, kept: Path) -> Studies:
     """For those who check a run, and cannot accept a correction."""
-    studies, fingerprint = open_held(job, name, secret, kept)
+    studies, fingerprint = open_held(as_trained(job, kept.parent), name, secret, kept)
     if fingerprint and fingerprint.changes:
         heading = (
             f"these studies have changed since {name} last started. Put them back as they were, or "

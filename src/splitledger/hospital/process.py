@@ -13,7 +13,14 @@ from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
 from splitledger.crashes import check_in_child
 from splitledger.data import sides
-from splitledger.data.opening import counted, findings_of, open_held, sides_of, warnings_of
+from splitledger.data.opening import (
+    as_trained,
+    counted,
+    findings_of,
+    open_held,
+    sides_of,
+    warnings_of,
+)
 from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.history_file import HistoryWriter
@@ -91,10 +98,8 @@ async def _take_part(
         )
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     secret, voucher = credentials.secret(), credentials.voucher(config.run)
-    window = sides.past_in(credentials.folder).own.window if has_ended else None
-    if job.scans and window is not None:  # the node file may have a later job's
-        scans = msgspec.structs.replace(job.scans, window=window or None)
-        job = msgspec.structs.replace(job, scans=scans)
+    if has_ended:
+        job = as_trained(job, credentials.folder)
     check_in_child(job, len(findings_of(job, config.name)), config.name)
     must_show = job.scans and not (is_served or has_ended)  # `serve` does that for its process
     with showing_itself(config, secret, job.retire_after_s) if must_show else nullcontext():
