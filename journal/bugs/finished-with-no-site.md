@@ -8,6 +8,9 @@ took its final snapshot.
 
 **Fix.** They count only the hospitals that the log has not retired. The job fails, because no site takes part.
 
+A tester of this fix found the same if the last hospital was retired after the others had declined. A job that ends with
+every hospital retired is now shown as failed too (`test_so_does_a_job_whose_last_hospital_is_retired`).
+
 **Test.** `tests/installation/test_steward.py`, `test_a_job_fails_when_the_last_hospital_that_is_not_retired_declines`.
 
 **Cost.** None.

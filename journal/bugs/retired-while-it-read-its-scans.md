@@ -7,6 +7,9 @@ hospital that rebuilds on a new machine first reads all its scans, and a hospita
 
 **Fix.** Meanwhile a child process asks the servers for news, as `serve` does. Its messages are in the egress record.
 
+A tester of this fix found that a hospital whose reading kept failing was then never retired. So after a reading that
+has raised an error, the next one shows nothing. A reading that is killed leaves no such note.
+
 **Test.** `tests/scans/test_slow_scans.py`.
 
 **Cost.** One more process while the scans are read. A job waits for a hospital whose share of scans hangs as it starts,

@@ -96,6 +96,19 @@ def test_a_job_fails_when_the_last_hospital_that_is_not_retired_declines(
         assert not orders and ended.failure == NO_SITE
 
 
+@pytest.mark.parametrize("retired", [[SITE], [SITE, ADMITTED]])
+def test_so_does_a_job_whose_last_hospital_is_retired(lonely: Lonelies, monkeypatch, retired):
+    monkeypatch.setattr(steward._Watch, "_end_of_log", mock.AsyncMock(return_value=9))
+
+    @played
+    async def _() -> None:
+        status = training(SITE, ADMITTED)
+        status.retired, status.finished, status.cancelled = retired, True, False
+        status.may_change_best = False
+        ended, _ = await watched(lonely("trunk-0"), status)
+        assert (ended.failure, ended.final_position) == (NO_SITE * (ADMITTED in retired), 9)
+
+
 def test_an_admitted_hospital_can_be_left_out(lonely: Lonelies) -> None:
     @played
     async def _() -> None:

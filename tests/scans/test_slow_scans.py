@@ -49,3 +49,12 @@ def test_a_hospital_shows_the_job_that_it_is_there_while_it_reads_its_scans(
     assert set(psutil.Process().children()) <= before
     EgressFile(record, kits.credentials(NAME).secret(), Waits()).close()  # it is free again
     assert "broken off" not in record.read_text()
+
+    # Its reading has failed, and one that keeps failing must be retired in the end.
+    def fail_again(*_: object) -> None:
+        assert set(psutil.Process().children()) <= before
+        raise EOFError
+
+    monkeypatch.setattr(process, "open_held", fail_again)
+    with pytest.raises(EOFError):
+        asyncio.run(process.run_hospital(config))

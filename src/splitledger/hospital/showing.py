@@ -33,7 +33,8 @@ async def show_itself_to_all(config: NodeConfig, egress: Egress) -> None:
 def showing_itself(config: NodeConfig, secret: bytes, retire_after_s: float) -> Iterator[None]:
     """From a child process. Reading scans forks, and a fork would inherit a thread's locks.
 
-    The child is killed at the end. The egress record bears that as it does any crash.
+    The child is killed at the end. The egress record bears that as it does any crash. A hospital
+    whose last reading failed shows nothing, so that one which keeps failing is retired.
     """
 
     async def keep_showing() -> None:
@@ -45,6 +46,11 @@ def showing_itself(config: NodeConfig, secret: bytes, retire_after_s: float) -> 
             ):
                 await show_itself_to_all(config, egress)
 
+    has_failed = Path(config.credentials, "reading-failed")
+    if has_failed.exists():
+        yield
+        has_failed.unlink(missing_ok=True)
+        return
     die_with_us = dying_with_us()
     if not (child := os.fork()):
         try:
@@ -54,6 +60,10 @@ def showing_itself(config: NodeConfig, secret: bytes, retire_after_s: float) -> 
             os._exit(1)  # it must never return into its parent's work
     try:
         yield
+    except Exception:
+        with contextlib.suppress(OSError):
+            has_failed.touch(0o600)
+        raise
     finally:
         os.kill(child, signal.SIGKILL)
         os.waitpid(child, 0)

@@ -167,7 +167,8 @@ class _Watch:
                 await self._give_orders(job, status)
             if status and status.finished:
                 if end := await self._end_of_log(job, status):
-                    return _ended(job, status, CANCELLED if status.cancelled else "", end)
+                    why = NO_SITE if status.retired and not _unretired(status) else ""
+                    return _ended(job, status, CANCELLED if status.cancelled else why, end)
             elif is_in_job and (failure := self._failure(job, status)):
                 return _ended(job, self.last, CANCELLED if job.is_cancelled else failure)
             if job.is_cancelled and self._has_held("cancelled", 2 * STOPPING_S):
