@@ -180,3 +180,20 @@ The rest held, each in one run unless the table says otherwise.
 | C1, C10 | In two runs, nodes lost their routes to only some machines, or ran out of file descriptors or memory. Nothing was lost, and no node stopped. Once a server's child process printed a traceback, as it could open no file to import Python's own modules, and the server carried on. |
 
 S12, R7, V5, X4, X5 and X6 were not checked.
+
+## 92ab8c6, seed 601
+
+All scenarios but `partitions` ran once, with 24,574 saved steps and 138 faults, in 18 minutes on 10 cores that other
+work shared. Of 78 rows, 76 held, and **R3 and P10 were broken.** All 24 kinds of forged record were caught. No saved step
+was lost, and no weight was wrong. The list and the checker were the same as on 7ee005d.
+
+| Rows | Scenario | What happened |
+|---|---|---|
+| R3, P10 | `prune` | As before, `replay` [could not check the pruned steps](bugs/pruned-steps-cannot-be-replayed.md), and exited with 3. |
+
+`stall-one-step` no longer trains. Since 4e90b61, a job's only server refuses to start if it has memory for one step and
+there are several hospitals, and the scenario has always accepted such a refusal. So L1 was measured only in
+`stall-two-steps` and `stall-several`. No scenario covers [a job that is left with one such
+server](bugs/a-lone-server-is-kept-idle.md), which is an open bug.
+
+The scenarios that broke O7 and X3 on 7ee005d are not in the checker, and were not part of this run.
