@@ -10,6 +10,9 @@ window was applied to all three kinds. The NIfTI reader did not look at the file
 **Fix.** The values are clipped to the table, which is then read with 16 bits. Those two kinds of window may have any
 width above 0. An 8-bit NIfTI file spans all that it could store.
 
+At first that made a NIfTI file of only 0 and 1 all but black, as the scripts of two earlier bugs showed. Such a file is
+black and white again.
+
 **Test.** The first four tests in `tests/scans/test_odd_files.py`.
 
 **Cost.** Such files give other scans than before.

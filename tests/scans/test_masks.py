@@ -81,7 +81,7 @@ def test_the_mask_of_an_oblique_volume_is_written_onto_it(tmp_path: Path) -> Non
     truth = np.random.default_rng(0).integers(0, 2, (4, 4, 4), np.uint8)
     for angles in itertools.product(np.radians([0, 30, 45, 90]), repeat=3):
         turn = nibabel.eulerangles.euler2mat(*angles) * [1.5, 1.5, 8]
-        image = nibabel.Nifti1Image(255 * truth, nibabel.affines.from_matvec(turn))
+        image = nibabel.Nifti1Image(truth, nibabel.affines.from_matvec(turn))
         nibabel.save(image, scan := tmp_path / "scan.nii")
         seen = images.read_scan(scan, (1, 4, 4, 4))[0] > 0
         chances = np.stack([~seen, seen]).astype(np.float32)

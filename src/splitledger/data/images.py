@@ -118,7 +118,7 @@ def _read(path: Path, shape: Shape, window: Window) -> Picture:
                 f"{shape[0]}. Remove the extra channels from the file, or ask for another "
                 "`input_shape`."
             )
-        window = window or nifti.whole_range(path)
+        window = window or nifti.whole_range(path, picture)
         picture = picture._replace(values=np.stack([windowed(c, window) for c in picture.values]))
     elif path.is_dir():
         picture = dicom.read_series(path, frames, window)

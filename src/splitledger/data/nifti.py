@@ -40,11 +40,13 @@ def read(path: Path, may_turn: bool = True) -> Picture:
     return picture._replace(plane=affine) if is_placed and not is_made_up else picture
 
 
-def whole_range(path: Path) -> Window:
-    """Of all that the file could store, if it has 8 bits."""
+def whole_range(path: Path, picture: Picture) -> Window:
+    """Of all that the file could store, if it has 8 bits. One bit is stored as 0 and 1 in those."""
     image = _load(path)
     if (kind := image.get_data_dtype()).itemsize > 1:
         return None
+    if np.isin(picture.values, (0, 1)).all():
+        return 0.0, 1.0
     stored = np.array([np.iinfo(kind).min, np.iinfo(kind).max])
     values = stored * image.dataobj.slope + image.dataobj.inter
     return float(values.min()), float(values.max())
