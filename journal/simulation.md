@@ -49,3 +49,12 @@ about two seeds in 100,000 miss a time limit. The journal tells of each failure.
 | 0dd6810 | 7,000,000; 10,700,000; 20,700,000 | 99,999 of 100,000 | A retired hospital stopped with the wrong message. That is mended. |
 | cc01bf6 | 8,000,000; 10,800,000; 20,800,000 | 100,478 of 100,480 | A hospital was silent for 10 s, and a ledger was slow to return. Both are mended. |
 | 009bc8a | 9,000,000; 10,900,000; 20,900,000 | 100,077 of 100,080 | Seeds 9002046, 9027380 and 9074866 miss a time limit. They were [mended later](bugs.md). |
+
+## The sweeps of the last fixes
+
+Each sweep took about equal numbers of new seeds from eight of the ranges. Neither comes near the 100,000 seeds of the earlier sweeps.
+
+| Code | Seeds, within each range | Passed | What failed |
+|---|---|---|---|
+| 7ee005d | From 3,300,000 | 22,499 of 22,500 | Seed 143300243 met [a wrong check](bugs/tried-and-not-found.md). |
+| 92ab8c6 | From 3,400,000 | 10,499 of 10,500 | In seed 18401353, [a retired hospital never exited](bugs/a-retired-hospital-tried-to-join-for-ever.md). That is mended. |

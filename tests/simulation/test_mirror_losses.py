@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from splitledger.config.job import Disks, Job
 from splitledger.config.training import Training
 from splitledger.hospital.boundary import Boundary
-from splitledger.protocol.entries import Mark, Prune, Stop, encode
+from splitledger.protocol.entries import Mark, Prune, Retire, Stop, encode
 from tests.simulation.disk import Harm
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.test_recoveries import run_for
@@ -205,6 +205,16 @@ def test_a_finished_hospital_that_moves_to_another_mirror_holds_pruning_back_aga
             run_for(alliance, 3)
             order(alliance, Prune(0))
             assert bool(alliance.oracle.replay.pruned) != bool(hospital.mirror.failing)
+
+
+def test_a_finished_hospital_that_is_retired_does_not_wait_to_join() -> None:
+    with training(BY_HAND) as (alliance, hospital):
+        order(alliance, Stop(), 3)
+        order(alliance, Retire(hospital.name))
+        hospital.mirror.failing = 1
+        restart(hospital)
+        run_for(alliance, 8)
+        assert hospital.has_finished and not hospital.process
 
 
 def test_a_finished_hospital_tells_of_a_failing_mirror_however_long_that_takes() -> None:

@@ -265,6 +265,8 @@ class Hospital:
                 await self._home.offer(join)
             news = await self._home.news(self._history.vouched(follow))
             for item in news.items:
+                if isinstance(item.fact, Retired):  # so no `Join` of its own will ever count
+                    raise FencedError("This hospital has been retired from the run.")
                 if isinstance(joined := item.fact, Joined):
                     if joined.nonce == join.nonce:
                         return join.incarnation
