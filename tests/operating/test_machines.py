@@ -77,6 +77,9 @@ def test_every_kind_of_node_is_replaced_and_each_party_checks_its_own(tmp_path: 
         shutil.copy(
             kits.credentials("hospital-0").secret_file, kits.credentials("hospital-1").folder
         )
+        assert "different secret" in splitledger("replay", later, status=3).stderr
+        for path in [*later.glob("egress/*.checks.log*")]:  # which the right secret has sealed
+            path.unlink()
         assert "hospital's gradient differs" in splitledger("replay", later, status=1).stdout
         for name in ("trunk-1", "trunk-2"):
             for path in RunFolder(kits.kit(name)).state(name).glob("blobs/sum.*"):
