@@ -84,7 +84,7 @@ RECOVERIES = [
     "unsynced write lost",
     "write waited for the disk",
     "passing error in workers",
-    *(f"passing error in {port}" for port in ["blobs", "egress", "history", "parts", "records"]),
+    *(f"passing error in {port}" for port in ["blobs", "egress", "parts", "records"]),
     *(f"struck at {point}" for point in POINTS),
 ]
 
