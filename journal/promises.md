@@ -197,3 +197,8 @@ there are several hospitals, and the scenario has always accepted such a refusal
 server](bugs/a-lone-server-is-kept-idle.md), which is an open bug.
 
 The scenarios that broke O7 and X3 on 7ee005d are not in the checker, and were not part of this run.
+
+## b84c322, seed 602
+
+An author of the fixes ran all 23 scenarios but `partitions`. Of 78 rows, 76 held, and **R3 and P10 were broken** in
+`prune`, as before. All 24 kinds of forged record were caught.

@@ -10,14 +10,22 @@ offers of that certificate, not counting removed jobs. `submit` refuses the next
 dropped, as every node still takes what a server hands on. A thief who gives each server other offers at the same moment
 can therefore add up to 200 through each server. At 16 servers that is 3,200.
 
-It is open for a thief who also has the key of a trunk server or ledger member, and so can hand offers on.
+A thief who also has the key of a trunk server or ledger member can hand on any number. If a revoked key has over 200
+offers that no site has approved, and of which no key in force has said anything but a refusal, the nodes now set those
+jobs aside. They fetch no code for them, and `jobs` only counts them. A command can still name one, and an approval
+brings it back at every node. With 50,000 offers, reading the queue took 0.2 s instead of 3.2 s.
 
-**Test.** `tests/installation/test_floods.py`. In `tests/protocol/test_doubted_notices.py`,
-`test_a_flood_of_offers_does_not_outlast_the_key_that_signed_them` is expected to fail.
+**Still open.** The offers stay on every node's disk. A node or command checks their signatures as it starts, which took
+14 s for those 50,000. A job that the thief has also approved, with a hospital's key, is not set aside, because an
+approval may have spent privacy.
 
-**Cost.** An operator with 200 jobs must remove some, or renew the certificate. So must one whose key a thief has used up.
+**Test.** `tests/installation/test_floods.py`, where `test_a_flood_of_offers_leaves_the_disk` is expected to fail.
 
-**Tried and failed.** Three designs for the rest failed on paper, as each can lose a real job.
+**Cost.** An operator with 200 jobs must remove some, or renew the certificate. So must one whose key a thief has used
+up. A real job that has no approval yet is set aside with the thief's, and is listed again when it is approved or
+submitted again.
+
+**Tried and failed.** Three designs that drop the offers failed on paper, as each can lose a real job.
 
 - If a node also limits what servers hand on, a thief fills a new disk first, and that node never gets the real jobs.
 - If every node keeps the same 200 by some order, the thief chooses offers that come first in that order.

@@ -206,10 +206,3 @@ def test_stolen_keys_that_call_a_job_deleted_do_not_doom_the_job_that_it_starts_
     said += new("trunk-1", Began(HEIR.run, 2, 1))
     finals = (new(name, Removed(HEIR.run, 1, is_final=True)) for name in ("trunk-0", "trunk-2"))
     assert not any(job.is_removed_in_time for job in queue_of(said, *finals).jobs)
-
-
-@pytest.mark.xfail(strict=True, reason="Every node takes the offers that a server hands on.")
-def test_a_flood_of_offers_does_not_outlast_the_key_that_signed_them() -> None:
-    plans = [replace(A, name=f"flood-{number}") for number in range(1000)]
-    flood = old("operator-two", *(Offer(plan.run, 1, plan) for plan in plans))
-    assert len(queue_of(flood).jobs) < len(plans)

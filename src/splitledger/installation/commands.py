@@ -78,7 +78,7 @@ async def up_to_date(copy: Copy) -> AsyncIterator[Contacts]:
 
 
 def job_named(copy: Copy, name: str) -> Queued:
-    match copy.queue.named(name):
+    match copy.named(name):
         case [only]:
             return only
         case []:
@@ -127,7 +127,7 @@ async def _keep_start(copy: Copy, job: Queued) -> None:
     if job.plan and (start := job.plan.start):
         paths = [Credentials(folder_of(copy, job).credentials(s)).start for s in job.job.servers]
         if not all(map(Path.exists, paths)):
-            if not (part := await fetch_trunk(lay_out(copy, copy.queue.by_run[start.run]), start)):
+            if not (part := await fetch_trunk(lay_out(copy, copy.job(start.run)), start)):
                 raise FatalError("No trunk server that answers has the snapshot to start from.")
             write_private(paths[0], part)
             for path in paths[1:]:
@@ -143,7 +143,7 @@ def submit(copy: Copy, path: Path, name: str) -> Queued:
         async def offer() -> Queued:
             async with up_to_date(copy) as contacts:
                 plan = await offers.plan_of(copy, path, name, job, digest, draft)
-                if any(other.plan != plan for other in copy.queue.named(name)):
+                if any(other.plan != plan for other in copy.named(name)):
                     raise BadInputError(
                         f"There is a job {name} already, with other code or settings, and a job "
                         "cannot be changed once it is offered. Give `--name` a new name, and the "
@@ -164,7 +164,7 @@ def submit(copy: Copy, path: Path, name: str) -> Queued:
                     )
                 _require_kept(copy, holders)
                 await contacts.compare_with_all()
-                if (queued := copy.queue.by_run[plan.run]).lacks_its_start:
+                if (queued := copy.job(plan.run)).lacks_its_start:
                     raise FatalError(f"Job {name} cannot run, as {NO_START}.")
                 return queued
 
@@ -203,7 +203,7 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
                 raise FatalError(f"No trunk server that answers has the code of job {name}.")
             code.require_as_claimed(job.plan, folder)
         await say(copy, contacts, consent.answer(copy, job, "approved"))
-        lay_out(copy, job := copy.queue.by_run[job.run])
+        lay_out(copy, job := copy.job(job.run))
         return job
 
 
@@ -230,7 +230,7 @@ async def decline(copy: Copy, name: str) -> Queued:
                 "from this site if an image of its disk is restored. Run the command again when "
                 "more servers answer."
             )
-        return copy.queue.by_run[job.run]
+        return copy.job(job.run)
 
 
 def _offered(copy: Copy, name: str) -> Queued:
@@ -287,7 +287,7 @@ async def cancel(copy: Copy, name: str) -> Queued:
         if (job := job_named(copy, name)).is_cancelled or not job.is_over:
             await say(copy, contacts, Cancelled(job.run, job.attempt, job.is_waiting))
         until_s = now_s() + 2 * STOPPING_S + ORDER_PATIENCE_S
-        while not (job := copy.queue.by_run[job.run]).is_over:
+        while not (job := copy.job(job.run)).is_over:
             if now_s() > until_s:
                 raise FatalError(
                     f"Job {name} is cancelled, but has not ended yet. Follow it with `splitledger "
@@ -312,7 +312,7 @@ async def retry(copy: Copy, name: str) -> Queued:
             raise BadInputError(f"No site takes part in job {name}. Submit it under a new name.")
         attempt = copy.queue.next_attempt if job.is_over else job.attempt
         await say(copy, contacts, Offer(job.run, attempt, job.plan))
-        return copy.queue.by_run[job.run]
+        return copy.job(job.run)
 
 
 async def remove(copy: Copy, name: str, is_confirmed: bool) -> None:
@@ -335,7 +335,7 @@ async def remove(copy: Copy, name: str, is_confirmed: bool) -> None:
         if is_confirmed:
             await say(copy, contacts, Removed(job.run, job.attempt))
             await contacts.compare_with_all()
-            if not copy.queue.by_run[job.run].is_removed:
+            if not copy.job(job.run).is_removed:
                 raise FatalError(
                     f"Job {name} is kept for now, as it or a job that starts from it has just "
                     "begun. See `splitledger jobs DIR`."

@@ -26,7 +26,7 @@ from splitledger.identity.credentials import Credentials, read_key
 from splitledger.identity.revocations import lists_of
 from splitledger.installation.restores import Mark
 from splitledger.protocol import notices
-from splitledger.protocol.belief import Signed, belief_in, capped
+from splitledger.protocol.belief import Signed, belief_in, capped, floods_in
 from splitledger.protocol.entries import encode
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Revoked
@@ -68,6 +68,8 @@ class Copy:
         self.held: dict[Slot, Notice] = {}  # in the order in which they came
         self.count = 0  # of those that have come, the replaced among them
         self.unsealed: set[str] = set()  # runs that somebody has approved in this site's name
+        self.set_aside: dict[str, Offer] = {}  # by run. The queue lacks these jobs.
+        self._recalled: set[str] = set()  # runs that a command has named, though they are set aside
         self._numbers: dict[Slot, int] = {}
         self._files: set[str] = set()  # that have been looked at
         self._unwritten: list[Notice] = []  # removals, by which a full disk gets room again
@@ -133,6 +135,25 @@ class Copy:
         own = (notice for slot, notice in self.held.items() if slot[1] == self.config.name)
         return [notice for notice in own if isinstance(notice.statement, Answer)]
 
+    def find(self, run: str) -> Queued | None:
+        """Of a job that is set aside, it tells only what was offered."""
+        if (offer := self.set_aside.get(run)) and offer.plan:
+            return Queued(run, offer.plan.job, offer.plan, offer.attempt)
+        return self.queue.by_run.get(run)
+
+    def job(self, run: str) -> Queued:
+        """One that the queue has had, though a revocation may since have set it aside."""
+        return self.find(run) or self.queue.by_run[run]
+
+    def named(self, name: str) -> list[Queued]:
+        """If the queue has no such job, one that is set aside is read again, by this process."""
+        if not self.queue.named(name):
+            plans = ((run, offer.plan) for run, offer in self.set_aside.items())
+            if runs := {run for run, plan in plans if plan and name in (run, plan.name)}:
+                self._recalled |= runs
+                self._read_anew()
+        return self.queue.named(name)
+
     def since(self, count: int) -> list[tuple[int, Notice]]:
         """Each with the count at its coming."""
         numbered = ((self._numbers[slot], notice) for slot, notice in self.held.items())
@@ -148,10 +169,10 @@ class Copy:
 
     def has_room_for(self, run: str, serial: int) -> bool:
         """Whether that certificate may offer the job. Only a new job is ever turned away."""
-        jobs = self.queue.by_run
+        removed = {job.run for job in self.queue.jobs if job.is_removed}
         own = (notice.statement for slot, notice in self.held.items() if slot[2] == serial)
-        kept = [each for each in own if isinstance(each, Offer) and not jobs[each.run].is_removed]
-        return run in jobs or len(kept) < MOST_OFFERS
+        kept = [each for each in own if isinstance(each, Offer) and each.run not in removed]
+        return run in self.queue.by_run or len(kept) < MOST_OFFERS
 
     def has_room_to_leave_out(self, order: LeftOut, serial: int) -> bool:
         """Only a name that the job did not begin with is ever turned away."""
@@ -252,7 +273,7 @@ class Copy:
             return False
         if len(encode(notice)) > _MOST_NOTICE_BYTES:
             return False
-        job = self.queue.by_run.get(statement.run)
+        job = self.find(statement.run)
         if isinstance(statement, Offer):
             return self._is_sound(statement) and (job is None or job.plan == statement.plan)
         if job and isinstance(statement, Answer) and author == self.config.name:
@@ -310,9 +331,13 @@ class Copy:
         self.changed.notify()
 
     def _read_queue(self) -> Queue:
-        said = (Signed(*slot[1:], notice.statement) for slot, notice in self.held.items())
-        belief = belief_in(said, *(each.serials for each in self._lists))
-        return Queue(self.config.run, self._first_job, *belief)
+        said = [Signed(*slot[1:], notice.statement) for slot, notice in self.held.items()]
+        core, edge = (each.serials for each in self._lists)
+        self.set_aside = floods_in(said, core, edge, MOST_OFFERS)
+        for run in self._recalled:
+            self.set_aside.pop(run, None)
+        read = (each for each in said if each.statement.run not in self.set_aside)
+        return Queue(self.config.run, self._first_job, *belief_in(read, core, edge))
 
     def _path(self, notice: Notice) -> Path:
         return self._folder / f"{digest(encode(notice)).hex()}.notice"

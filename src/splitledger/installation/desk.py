@@ -131,7 +131,7 @@ class Desk:
                 await copy.take([notice])
 
     async def _move_code(self, channel: Channel, request: FetchCode | StoreCode) -> None:
-        job = self._copy.queue.by_run.get(request.run)
+        job = self._copy.find(request.run)
         if not (job and job.plan):
             raise DeclinedError("not-found")
         folder, role = folder_of(self._copy, job).code, role_of(channel.peer)

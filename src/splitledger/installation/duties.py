@@ -183,7 +183,7 @@ class Node:
                 await asyncio.to_thread(write_durably, note, b"")
 
     def _job(self, duty: Duty) -> Queued:
-        return self._copy.queue.by_run[duty.run]
+        return self._copy.job(duty.run)
 
     def _is_failing(self, run: str) -> bool:
         """Of a job that has ended. Nobody is likely to mend it, so it is seldom tried."""

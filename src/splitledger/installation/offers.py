@@ -46,7 +46,7 @@ def read_job(copy: Copy, path: Path, name: str, draft: Path) -> tuple[Job, str]:
     job, config = load_job(path), copy.config
     if "trunk_servers" not in tomllib.loads(path.read_text("utf-8")):
         # A command that is repeated must offer the same job, though a server has come since.
-        before = (each.job.trunk_servers for each in copy.queue.named(name))
+        before = (each.job.trunk_servers for each in copy.named(name))
         job = replace(job, trunk_servers=next(before, len(config.servers)))
     _check_fit(copy, path, job)
     job = tried(job, path)

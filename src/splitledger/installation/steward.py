@@ -47,7 +47,7 @@ async def keep_jobs_going(copy: Copy, contacts: Contacts, desk: Desk) -> None:
 async def _begin(copy: Copy, contacts: Contacts, job: Queued) -> None:
     """Not if a removal is being stored, as the others may delete on this server's word."""
     began = Began(job.run, job.attempt, copy.queue.next_place)
-    await contacts.say(began, lambda: not copy.queue.by_run[job.run].is_over)
+    await contacts.say(began, lambda: not copy.job(job.run).is_over)
     if not copy.queue.running:  # a thief may have used up the places, until it is revoked
         await asyncio.sleep(QUEUE_LOOK_S)
 
@@ -72,7 +72,7 @@ async def check_the_end(copy: Copy, contacts: Contacts, job: Queued, is_whole: b
 
 async def tell_how_far(copy: Copy, contacts: Contacts, job: Queued, end: LogEnd) -> None:
     """Tells the queue how far the job's log has come, if that is news."""
-    known = copy.queue.by_run[job.run].reached
+    known = copy.job(job.run).reached
     if (end.generation, end.position) > (known.generation, known.position):
         path = Credentials(Path(lay_out(copy, job).credentials)).generation
         signed = path.read_bytes() if path.exists() else b""
@@ -95,11 +95,11 @@ async def _see_out(copy: Copy, contacts: Contacts, job: Queued, desk: Desk) -> N
 
     async def take_the_lead() -> None:
         """The job has the ledger, so it must outrank any job that an old copy may yet begin."""
-        if not is_past() and copy.queue.by_run[job.run].place == job.place:
+        if not is_past() and copy.job(job.run).place == job.place:
             await contacts.say(Began(job.run, job.attempt, copy.queue.next_place + PLACES_AHEAD))
 
     async def tell_of_servers(status: Status) -> None:
-        now, count = copy.queue.by_run[job.run], len(status.roster.places)
+        now, count = copy.job(job.run), len(status.roster.places)
         if count > len(now.roster) and not _to_add(copy, now, status):
             await contacts.say(Grown(job.run, count))
 
@@ -108,7 +108,7 @@ async def _see_out(copy: Copy, contacts: Contacts, job: Queued, desk: Desk) -> N
         start = job.reached.position
         while True:
             await asyncio.sleep(LOOK_S)
-            known, end = copy.queue.by_run[job.run].reached, _end_in(watch.last)
+            known, end = copy.job(job.run).reached, _end_in(watch.last)
             contacts.saved[job.run] = max(end.saved, contacts.saved.get(job.run, 0))
             if status := watch.now:
                 desk.saved[job.run] = end.saved
@@ -155,7 +155,7 @@ class _Watch:
         while True:
             status = await self._operator.inspect(self._name)
             self._copy.read_again()  # that process may have heard that a thief cancelled the job
-            job = self._copy.queue.by_run[self._run]
+            job = self._copy.job(self._run)
             # The process that kept the job while it was closed may answer a last time.
             self.now = status if status and status.ready and not status.closed else None
             if status and _end_in(status) >= _end_in(self.last):

@@ -10,15 +10,20 @@ not depend on when the node has heard of a revocation.
 
 A counter is read as at most a ceiling, which rises with every revocation. A revoked certificate
 keeps the ceiling that it last had, so there is always room above whatever it has signed.
+
+If a revoked key has offered more jobs than an operator may, those that nobody has taken up are
+*set aside*. Their notices are kept and handed on, so a site's approval brings a job back.
 """
 
-from collections.abc import Iterable, Mapping
+import collections
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from splitledger.config.node import role_of
 from splitledger.protocol.notices import (
+    Answer,
     Began,
     Denied,
     Key,
@@ -53,12 +58,37 @@ def belief_in(notices: Iterable[Signed], core: Revocations, edge: Revocations) -
         revoked = core if role_of(author) == "trunk" else edge
         statement = capped(signed, revoked.get(serial, len(revoked)))
         key = key_of(statement, author)
-        is_ordered = isinstance(statement, Warranted) and role_of(author) != "trunk"
-        if serial in revoked and not is_ordered:
+        if _is_doubted(author, serial, statement, core, edge):
             belief.doubted.append((key, statement))
         elif (other := belief.sure.get(key)) is None or rank_of(other) < rank_of(statement):
             belief.sure[key] = statement
     return belief
+
+
+def floods_in(
+    notices: Collection[Signed], core: Revocations, edge: Revocations, most: int
+) -> dict[str, Offer]:
+    """The offers to set aside, by run. An approval always counts, as it may have spent privacy."""
+    offered = collections.defaultdict[int, dict[str, Offer]](dict)
+    taken_up = set()
+    for author, serial, statement in notices:
+        if isinstance(statement, Offer) and statement.plan and serial in edge:
+            offered[serial][statement.run] = statement
+        elif isinstance(statement, Answer):
+            taken_up |= {statement.run} if statement.says == "approved" else set()
+        elif not _is_doubted(author, serial, statement, core, edge):
+            taken_up.add(statement.run)
+    idle = [{run: own[run] for run in own.keys() - taken_up} for own in offered.values()]
+    real = {run for own in idle if len(own) <= most for run in own}
+    return {run: offer for own in idle for run, offer in own.items() if run not in real}
+
+
+def _is_doubted(
+    author: str, serial: int, statement: Statement, core: Revocations, edge: Revocations
+) -> bool:
+    if role_of(author) == "trunk":
+        return serial in core
+    return serial in edge and not isinstance(statement, Warranted)
 
 
 def capped(statement: Statement, revocations: int) -> Statement:

@@ -42,6 +42,11 @@ def listed(copy: Copy, saved: dict[str, int]) -> Iterator[str]:
         sites = f"{len(job.hospitals)} of {len(job.job.hospitals)} sites"
         yield f"{job.name:<{width}}  {state:<8}  {steps:>9} steps saved  {sites}"
         yield from (f"{'':<{width}}  {remark}" for remark in _remarks(job))
+    if copy.set_aside:
+        yield (
+            f"{len(copy.set_aside):,} more jobs are not listed, because a revoked key has offered "
+            "them and no site has approved them. Each can still be shown or approved by its name."
+        )
 
 
 def in_full(copy: Copy, job: Queued, saved: dict[str, int]) -> Iterator[str]:
