@@ -49,6 +49,5 @@ argument.
 | Slow hospitals | In 4 of 16 simulated runs with three servers of one step each, a slow hospital saved nothing for 23 s, because its trial turned it away. |
 | `keep_best` | Credentials that are restored from before a hospital's first score may hide a correction of its held-out studies. |
 | Held-out studies | A placeholder picture that links most patients may put most studies on the held-out side, with no warning. |
-| Shared draws | A random constant that the bottom shares with a later part escapes the check if it is used only in training. |
 | `predict` | A link to a folder above the one that is searched is skipped without a word. |
 | `fit` | The calibration of its probabilities has not been checked since the bias of the logits began to learn faster. |

@@ -10,6 +10,9 @@ The check compared the parts with the whole model within one build.
 network if one draw changes the constants of both the bottom and a later part. With `privacy.common_start` there is only
 one build, and nothing is refused.
 
+At first the check ran the parts only in `eval` mode. A reader of the code suspected that it missed a permutation that is
+used only in training, and it did. It now runs each part in both modes.
+
 **Test.** `tests/learning/test_beyond_the_parts.py`:
 `test_a_draw_that_the_bottom_shares_is_refused_unless_all_start_alike`.
 

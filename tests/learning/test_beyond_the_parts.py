@@ -26,6 +26,13 @@ class Shuffling(nn.Module):
         return self.out(self.deep(shuffled)[:, self.inverse])
 
 
+class ShufflingInTraining(Shuffling):
+    def forward(self, scans):
+        if self.training:
+            return super().forward(scans)
+        return self.out(self.deep(self.shuffled(self.stem(scans).flatten(1))))
+
+
 class Tempered(nn.Module):
     def __init__(self) -> None:
         super().__init__()
@@ -40,10 +47,10 @@ def build(setting, habit):
     order = torch.randperm(72, generator=None if "permutation" in habit else own)
     if habit == "shares a draw of the setting":
         order = setting.uniform((72,), "order").argsort()
-    inverse = torch.randperm(72) if habit == "has two permutations" else order.argsort()
+    inverse = torch.randperm(72) if "two permutations" in habit else order.argsort()
     if habit == "shares a permutation in lists":
         order, inverse = order.tolist(), inverse.tolist()
-    model = Shuffling(order, inverse)
+    model = (ShufflingInTraining if "in training" in habit else Shuffling)(order, inverse)
     model.out.bias._no_weight_decay = True
 
     def is_spared(weight) -> bool:
@@ -78,7 +85,12 @@ def job_of(habit: str) -> Job:
 
 @pytest.mark.parametrize(
     "habit",
-    ["shares a permutation", "shares a permutation in lists", "shares a draw of the setting"],
+    [
+        "shares a permutation",
+        "shares a permutation in lists",
+        "shares a permutation in training",
+        "shares a draw of the setting",
+    ],
 )
 def test_a_draw_that_the_bottom_shares_is_refused_unless_all_start_alike(habit: str) -> None:
     with pytest.raises(BadInputError, match="constants from the same random draw"):
@@ -86,7 +98,10 @@ def test_a_draw_that_the_bottom_shares_is_refused_unless_all_start_alike(habit: 
     check_network(replace(job_of(habit), privacy=Privacy(common_start=True)))
 
 
-@pytest.mark.parametrize("habit", ["plain", "has two permutations", "has a frozen loss"])
+@pytest.mark.parametrize(
+    "habit",
+    ["plain", "has two permutations", "has two permutations in training", "has a frozen loss"],
+)
 def test_what_only_resembles_a_mistake_is_accepted(habit: str) -> None:
     check_network(job_of(habit))
 

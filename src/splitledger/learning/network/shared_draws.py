@@ -80,13 +80,15 @@ def _parts(network: BuiltNetwork, chance: _Redrawing) -> list[Part]:
 
 def _outputs(network: BuiltNetwork, parts: Sequence[Part]) -> list[bytes]:
     """Each with the inputs and the trained weights of `network`, so that only constants tell."""
-    inputs, outputs = network.made_up_scans(2), []
+    inputs, outputs = network.made_up_scans(4), []
     for part, common in zip(parts, network.parts, strict=False):
         trained = {name: stirred(name, common.initial[name]) for name in common.trained}
         statistics = {name: common.initial[name] for name in common.momenta}  # are no constants
         weights = part.initial | trained | statistics
         skips = network.made_up_skips(common, len(inputs))
-        given = part.infer(weights, inputs, skips), *part.skips(weights, inputs)
+        step = part.train(weights, inputs.clone(), "check", skips=skips)
+        scored = part.infer(weights, inputs, skips), *part.skips(weights, inputs)
+        given = step.output, *step.skips, *scored  # a constant may be used in either mode alone
         outputs.append(b"".join(each.numpy(force=True).tobytes() for each in given))
         inputs = as_received(common.infer(common.initial, inputs, skips))
     return outputs
