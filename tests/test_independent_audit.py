@@ -179,7 +179,7 @@ def retire_one_that_is_there(evidence: Evidence) -> None:
 
 
 def share_a_score(evidence: Evidence) -> None:
-    score = ["Score", "hospital-0", 1, 9, 0, "00" * 64]
+    score = ["Score", "hospital-0", 1, 9, 0, "00" * 16, "00" * 64]
     lines(evidence, "hospital", "sent", "Propose")[0]["message"][1] = score
 
 

@@ -15,7 +15,7 @@ from those, it withholds its scores, and so counts for no epoch.
 
 **Cost.** Such a hospital has no say in the best epoch or in early stopping. If no other shares its scores, the last
 snapshot is used. A checkpoint and the record of sides each have a new field. A record from a backup that is older than
-the first score cannot show the correction.
+the first score cannot show the correction, so [the log checks too](a-backup-hid-a-correction.md).
 
 **Tried and failed.** We considered letting a hospital replace its scores in the log. It would then share more than one
 score for an epoch, which the privacy page rules out, and an early stop cannot be undone.

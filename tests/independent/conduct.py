@@ -33,7 +33,7 @@ _SAYINGS = re.compile(
     rf"|Join H N D {_STEPS} (None|\[K C P D\]) N (True|False)) S\])\]"
 )
 _IPV6_TRIAL = ["::1", 0]  # which urllib3 binds and closes when it is imported, as by pydicom
-_SCORE = "[Propose [Score H N N N S]]"  # only if its policy allows
+_SCORE = "[Propose [Score H N N N D S]]"  # only if its policy allows
 _BYTES = {"D": "[0-9a-f]{32}", "K": "[0-9a-f]{64}", "S": "[0-9a-f]{128}"}
 _REASONS = {
     *("lease-expired", "no-room", "not-ready", "server-lost", "hospital-lost", "hospital-silent"),

@@ -131,6 +131,14 @@ def test_a_hospital_that_stops_sharing_counts_no_more_and_counts_again_once_it_h
     assert best(state) == [1]
 
 
+def test_a_hospital_whose_scores_are_of_other_studies_counts_no_more() -> None:
+    train(state := begun(), 6)
+    score(state, A, 500, 600, 700)
+    score(state, B, 900)
+    land(state, *(Score(B, n, 100, held_out=b"corrected labels") for n in (1, 2, 3)))
+    assert best(state) == [3] and not state.stopped
+
+
 def test_no_epoch_is_the_best_once_nobody_shares() -> None:
     train(state := begun(), 4)
     score(state, A, 900)

@@ -17,6 +17,7 @@ from splitledger.audit.log import read_facts
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import load_job
 from splitledger.config.network import NetworkChoice
+from splitledger.data import sides
 from splitledger.data.opening import open_held, open_studies, open_unchanged
 from splitledger.errors import BadInputError
 from splitledger.hospital.state import HospitalState
@@ -183,3 +184,21 @@ def test_a_correction_has_the_earlier_epochs_scored_again() -> None:
     assert not state.unscored
     state.score_on(b"after")
     assert state.unscored == [0, 1]
+
+
+@pytest.mark.parametrize("is_corrected", [False, True])
+def test_a_backup_from_before_the_first_score_hides_no_correction(tmp_path, is_corrected) -> None:
+    job = make_scans(tmp_path, "--hospitals", 1, "--studies", 96, "--epochs", 3).read_text()
+    with Kits(tmp_path, "trunk_servers = 1", job, "[training]", "keep_best = true") as kits:
+        kits.provision("--trial")
+        kits.start(*kits.job.members, *kits.job.servers)
+        kit, credentials = RunFolder(kits.kit(NAME)), kits.credentials(NAME).folder
+        first = [sys.executable, "-P", "-c", DIES_AFTER_ONE_SCORE, "start", kit.root]
+        assert subprocess.run(first, timeout=200).returncode == 9
+        shutil.rmtree(kit.state(NAME))
+        sides.note(credentials, replace(sides.past_in(credentials).own, judged=b""))
+        if is_corrected:
+            flip_label(kit.scans(NAME) / "labels.csv", "00096.dcm")  # which is held out
+        splitledger("start", kit.root)
+        snapshots = read_facts(kits.gather()).state.snapshots
+    assert any(each.is_best for each in snapshots) != is_corrected

@@ -94,7 +94,7 @@ class HospitalPorts:
     # Raises if this batch has a study that has changed, and that is not accepted yet.
     require_unchanged: Callable[[int], None] = lambda batch: None
     # Is called before it shares a score that counts towards the best epoch.
-    note_judged: Callable[[], None] = lambda: None
+    note_judged: Callable[[], bytes] = lambda: b""  # returns the held-out studies' digest
 
 
 class Hospital:

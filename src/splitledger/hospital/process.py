@@ -136,11 +136,12 @@ async def _take_part(
         if job.data.is_real:
             sides.note(credentials.folder, msgspec.structs.replace(divided, judged=judged))
 
-    def note_judged() -> None:
+    def note_judged() -> bytes:
         nonlocal judged
         if not judged and (kept := sides.read(sides.own_path(credentials.folder))):
             sides.note(credentials.folder, msgspec.structs.replace(kept, judged=divided.scored))
         judged = divided.scored
+        return judged
 
     async def train(waits: Waits) -> None:
         async with records_of(config, waits) as records:

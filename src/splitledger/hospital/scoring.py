@@ -25,7 +25,7 @@ from splitledger.hospital.home import HomeServer, PrunedError
 from splitledger.hospital.measuring import Measurement, Measuring
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.store import Store
-from splitledger.protocol.entries import NoScore, Score
+from splitledger.protocol.entries import UNNAMED, NoScore, Score
 from splitledger.protocol.models import HospitalModel, NonFiniteError
 from splitledger.protocol.ports import MetricsLog, Workers
 
@@ -56,7 +56,7 @@ class Scorer:
     _metrics: MetricsLog
     _changed: Signal
     _measuring: Measuring
-    _note_judged: Callable[[], None]
+    _note_judged: Callable[[], bytes]
 
     def __post_init__(self) -> None:
         self._state, self._signer = self._store.state, self._store.signer
@@ -115,7 +115,7 @@ class Scorer:
             state.has_withheld = True
             await self._home.share(self._signer.signed(NoScore(self._hospital, epochs, "withheld")))
         part = state.states[-1] if is_final else await self._parts.read(snapshot)
-        statistics, mean = state.statistics.get(snapshot), None
+        statistics, mean, held_out = state.statistics.get(snapshot), None, UNNAMED
         if part and (statistics or not self._model.has_trunk_statistics):
             mean = await self._mean(_Model(epochs, version, part, statistics), is_final)
         if mean is None:
@@ -123,12 +123,14 @@ class Scorer:
         if is_judged and shares and mean is None:
             await self._home.share(self._signer.signed(NoScore(self._hospital, epochs, "failed")))
         elif is_judged and shares:
-            self._note_judged()
-        await self._share(epochs, mean, is_final)
+            held_out = self._store.digest(self._note_judged())
+        await self._share(epochs, mean, is_final, held_out)
 
-    async def _share(self, epochs: int, mean: float | None, final: bool = False) -> None:
+    async def _share(
+        self, epochs: int, mean: float | None, final: bool = False, held_out: bytes = UNNAMED
+    ) -> None:
         if self._policy.share_scores and mean is not None and epochs <= self._job.epochs:
-            score = Score.of(self._hospital, epochs, mean)
+            score = Score.of(self._hospital, epochs, mean, held_out)
             score = await self._store.first_score(0 if final else epochs, score)
             await self._home.share(self._signer.signed(score))
 

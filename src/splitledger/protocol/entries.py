@@ -36,6 +36,7 @@ _MOST_EXPONENT = 60  # beyond float32 at either end
 Digits = Annotated[int, msgspec.Meta(ge=-(10**SCORE_DIGITS), le=10**SCORE_DIGITS)]
 Exponent = Annotated[int, msgspec.Meta(ge=-_MOST_EXPONENT, le=_MOST_EXPONENT)]
 WhyNoScore = Literal["withheld", "failed"]
+UNNAMED = bytes(16)  # the held-out studies of a `Score` that is compared with no other
 
 
 class Tagged(msgspec.Struct, frozen=True, array_like=True, tag=True, forbid_unknown_fields=True):
@@ -238,12 +239,13 @@ class Score(Tagged, frozen=True):
     epochs: Number
     digits: Digits
     exponent: Exponent = -3
+    held_out: Digest = UNNAMED  # of those studies, by its secret, if the job keeps its best epoch
     signature: Signature = UNSIGNED
 
     @classmethod
-    def of(cls, hospital: str, epochs: int, mean: float) -> "Score":
+    def of(cls, hospital: str, epochs: int, mean: float, held_out: bytes = UNNAMED) -> "Score":
         [digits], exponent = to_digits([mean], SCORE_DIGITS)
-        return cls(hospital, epochs, digits, exponent)
+        return cls(hospital, epochs, digits, exponent, held_out)
 
     @property
     def value(self) -> float:

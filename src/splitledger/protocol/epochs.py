@@ -7,8 +7,9 @@ their snapshots.
 
 Sites differ, so only the same sites' scores can be compared. A hospital *counts* if it has shared
 a score and has withheld none, and an epoch in which such a hospital has failed cannot be the best.
-The best has the best mean, and is the earliest of its equals. All this follows from the log, so
-every reader finds the same epoch.
+A score on other held-out studies than the hospital's first score is taken as withheld. The best has
+the best mean, and is the earliest of its equals. All this follows from the log, so every reader
+finds the same epoch.
 """
 
 import itertools

@@ -483,6 +483,8 @@ class State(msgspec.Struct):
         account = self._active(score.hospital)
         if account is None or not self.is_from(score.hospital, score):
             return []
+        if isinstance(score, Score) and score.held_out != (account.score or score).held_out:
+            score = NoScore(score.hospital, score.epochs, "withheld")  # it cannot be compared
         latest = account.score.epochs if account.score else 0
         if isinstance(score, Score) and score.epochs >= latest:
             account.score = score
