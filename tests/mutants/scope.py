@@ -35,7 +35,7 @@ class Scope(NamedTuple):
 
 SCOPES = {
     "protocol/accounts.py": Scope(RULES),
-    "protocol/belief.py": Scope(QUEUE),
+    "protocol/belief.py": Scope([*QUEUE, "tests/installation/test_floods.py"]),
     "protocol/generations.py": Scope(["tests/protocol", "tests/ledger/test_rules.py", *SERVER]),
     "protocol/lags.py": Scope(["tests/protocol/test_lags.py"]),
     "protocol/lease.py": Scope(RULES),
