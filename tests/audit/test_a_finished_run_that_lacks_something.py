@@ -6,11 +6,14 @@ from unittest import mock
 
 import pytest
 
+from splitledger.audit.log import read_facts
+from splitledger.cluster import resuming
 from splitledger.cluster.launcher import Cluster, recover_run
 from splitledger.cluster.resuming import has_lost_a_model
 from splitledger.config.folder import RunFolder
 from splitledger.errors import FatalError
 from splitledger.hospital.metrics import metrics_path
+from splitledger.storage.files import part_path
 
 SITE = "hospital-1"
 
@@ -27,6 +30,15 @@ def test_an_empty_part_is_a_lost_one(folder: RunFolder) -> None:
     assert has_lost_a_model(folder)
 
 
+def test_the_best_epochs_part_counts_as_well(folder: RunFolder) -> None:
+    snapshots = (log := read_facts(folder)).state.snapshots
+    snapshots[0].is_best, snapshots[0].epochs = True, 1
+    with mock.patch.object(resuming, "read_facts", return_value=log):
+        assert not has_lost_a_model(folder)
+        part_path(folder.state(SITE), 0).unlink()
+        assert has_lost_a_model(folder)
+
+
 def test_the_ledger_can_be_recovered_for_a_rebuild(folder: RunFolder) -> None:
     with mock.patch.object(Cluster, "recover") as recover:
         with pytest.raises(FatalError, match="has finished"):
@@ -36,8 +48,13 @@ def test_the_ledger_can_be_recovered_for_a_rebuild(folder: RunFolder) -> None:
     recover.assert_awaited_once()
 
 
-def test_nobody_waits_for_trunk_servers_that_have_lost_everything(folder: RunFolder) -> None:
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_nobody_waits_for_trunk_servers_that_have_lost_everything(
+    folder: RunFolder, is_emptied: bool
+) -> None:
     for server in folder.job().servers:
         shutil.rmtree(folder.state(server))
+        if is_emptied:
+            folder.state(server).mkdir()
     with pytest.raises(FatalError, match="trunk servers"):
         has_lost_a_model(folder)

@@ -23,7 +23,7 @@ from splitledger.data.opening import open_held, open_studies
 from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.hospital.metrics import lines_of, notes_in
 from splitledger.identity.credentials import Credentials
-from splitledger.storage.files import is_in_use, part_path
+from splitledger.storage.files import files_in, is_in_use, part_path
 from splitledger.storage.records import records_path
 
 
@@ -118,19 +118,24 @@ def check_finished(job: Job, folder: RunFolder) -> None:
 def has_lost_a_model(folder: RunFolder) -> bool:
     """Of a finished run, whose hospitals would otherwise never start again to rebuild theirs."""
     log = read_facts(folder)
-    if not (log.state.snapshots or any(folder.state(each).exists() for each in log.job.servers)):
+    kept = (files_in(folder.state(server), "*") for server in log.job.servers)
+    if not (log.state.snapshots or any(kept)):
         raise FatalError(
             f"The run in {folder.root} has finished, but the state folders of all its trunk "
-            "servers are missing. Restore them from a backup, or give `--dir` a new folder."
+            "servers are missing or empty. Restore them, or give `--dir` a new folder."
         )
 
-    def is_whole(state: Path) -> bool:
+    def is_whole(name: str) -> bool:
         """The score comes last, so a rebuild that was cut short lacks it."""
-        files = records_path(state), part_path(state, len(log.state.snapshots) - 1)
-        is_scored = any(note.final for note in notes_in(lines_of(state)))
+        state, snapshots = folder.state(name), log.state.snapshots
+        best = {n: each for n, each in enumerate(snapshots) if each.is_best and name in each.parts}
+        files = records_path(state), *(part_path(state, n) for n in (*best, len(snapshots) - 1))
+        notes = [note for note in notes_in(lines_of(state)) if note.step is None]
+        shared = {each.epochs for each in best.values() if isinstance(each.scores.get(name), float)}
+        is_scored = any(note.final for note in notes) and shared <= {note.epochs for note in notes}
         return is_scored and all(each.exists() and each.stat().st_size for each in files)
 
-    return not all(is_whole(folder.state(name)) for name in log.remaining(log.job.hospitals))
+    return not all(map(is_whole, log.remaining(log.job.hospitals)))
 
 
 def _last_written(folder: RunFolder) -> Job | None:
