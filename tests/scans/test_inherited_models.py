@@ -161,6 +161,11 @@ def test_run_and_submit_compare_with_the_code_that_the_earlier_job_had(tmp_path:
             job.write_text(f'{text}\n[start]\nrun = "{earlier}"')
             assert "draws other constants" in splitledger(*command, status=2).stderr
 
+        job.write_text(f'{text}\n[start]\nrun = "second"')
+        shutil.rmtree(kits.root / "jobs/second")  # as at another operator
+        said = splitledger("submit", kits.root, job, "--name", "third", status=2).stderr
+        assert "draws other constants" in said
+
 
 def test_run_refuses_a_seed_that_would_change_the_starting_model(home: Path) -> None:
     (home / "code/tiny.py").write_text(PROJECTING)

@@ -142,6 +142,7 @@ def submit(copy: Copy, path: Path, name: str) -> Queued:
 
         async def offer() -> Queued:
             async with up_to_date(copy) as contacts:
+                await offers.fetch_earlier_code(copy, contacts, path, job)
                 plan = await offers.plan_of(copy, path, name, job, digest, draft)
                 if any(other.plan != plan for other in copy.named(name)):
                     raise BadInputError(

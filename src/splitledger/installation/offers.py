@@ -17,8 +17,9 @@ from splitledger.config.timing import OPENING_S
 from splitledger.config.training import length_warning
 from splitledger.errors import BadInputError, FatalError
 from splitledger.installation import code
+from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
-from splitledger.installation.folders import lay_out
+from splitledger.installation.folders import folder_of, lay_out
 from splitledger.learning.network.user_code import code_digest, copy_code, is_copied
 from splitledger.operations.operator import Operator
 from splitledger.operations.provision import tried
@@ -88,6 +89,14 @@ def _check_machines(copy: Copy, path: Path, job: Job) -> None:
             f"{path}: `trunk_servers` is {job.trunk_servers}, which puts all the job's servers on "
             "one machine, whose loss would lose saved steps. Raise it, or remove it."
         )
+
+
+async def fetch_earlier_code(copy: Copy, contacts: Contacts, path: Path, job: Job) -> None:
+    """Another operator may have offered it, and Python would then take this job's code for it."""
+    for earlier in _jobs_at(copy, path, Path(job.start.run)) if job.start else ():
+        plan = earlier.plan if earlier.has_final_snapshot and not earlier.is_removed else None
+        if plan and not await contacts.fetch_code(plan, folder_of(copy, earlier).code):
+            raise FatalError(f"No trunk server that answers has the code of job {earlier.name}.")
 
 
 async def plan_of(copy: Copy, path: Path, name: str, job: Job, digest: str, draft: Path) -> Plan:
