@@ -219,3 +219,16 @@ def test_revoke_succeeds_only_if_the_node_is_shut_out_for_good(
     monkeypatch.setattr(Operator, "revoke", hear)
     with contextlib.nullcontext() if is_done else pytest.raises(FatalError, match="not be shut"):
         commands.revoke(kits.root, node)
+
+
+def test_revoke_fails_if_the_server_has_a_certificate_that_the_folder_lacks(
+    tmp_path: Path, monkeypatch
+) -> None:
+    async def hear(self: Operator, _: Revoked) -> dict[str, bool]:
+        return dict.fromkeys(self.network.servers, True)
+
+    with Kits(tmp_path, "studies = [64]", "trunk_servers = 3") as kits:
+        kits.provision("--trial")
+    monkeypatch.setattr(Operator, "revoke", hear)
+    with pytest.raises(FatalError, match="trunk-2 still answers"):
+        commands.revoke(kits.root, "trunk-2")

@@ -202,6 +202,12 @@ def revoke(
             f"it, so {node} is not shut out yet. Run this command again when a server is "
             "running and can write to its disk."
         )
+    if has_heard.get(node) and not keep_newest:  # as no revoked server is ever dialled
+        raise FatalError(
+            f"{node} still answers, with a certificate that {folder.authorities} does not know, "
+            f"so the folder may be an old copy. Copy that certificate to {folder.authorities}/"
+            f"issued/{node}.{len(doomed)}.pem, and run this command again."
+        )
     machines, others = Machines.at(servers), [server for server in servers if server != node]
     absent = [server for server in others if not has_heard.get(server)]
     # Servers on two machines can save steps by themselves, and a list on one can be lost.

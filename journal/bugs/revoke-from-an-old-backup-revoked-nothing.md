@@ -1,0 +1,15 @@
+# `revoke` from an old backup said that a server was shut out, and it trained on
+
+**How it showed.** A tester of the operator's tools found it. The operator added a server, and then restored a backup
+from before that. `revoke` advised `provision`, and then exited with 0.
+
+**Cause.** `provision` signed a second certificate, and only that was revoked. The guide asked for a new backup only
+after `sign` and `revoke`.
+
+**Fix.** `revoke` fails if the server still answers, and says where to put its certificate. The guide asks for a backup
+after `provision` and `recover` too. A hospital answers no call, so for a hospital only the backup helps.
+
+**Test.** `test_revoke_fails_if_the_server_has_a_certificate_that_the_folder_lacks` in
+`tests/alliance/test_revoking.py`.
+
+**Cost.** None.
