@@ -17,7 +17,8 @@ from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
 from splitledger.config.scans import Scans
 from splitledger.data.sources import datasets
-from splitledger.errors import FatalError
+from splitledger.errors import BadInputError, FatalError
+from splitledger.learning.network import own_files
 from splitledger.learning.network.user_code import load_function
 from splitledger.protocol.entries import Begin
 from splitledger.results.export import export_warning
@@ -155,6 +156,33 @@ def test_a_run_outlasts_a_change_to_its_code_and_a_move_of_the_project(tmp_path:
     splitledger("export", run, "--out", tmp_path / "model.safetensors")
     splitledger("replay", run)
     assert "has already finished" in splitledger("run", run / "job.toml", "--dir", run).stdout
+
+
+def test_a_run_uses_its_own_copy_though_the_project_is_on_the_path(tmp_path: Path) -> None:
+    for place in "copy", "original":
+        (tmp_path / place).mkdir()
+        (tmp_path / place / "net.py").write_text("from layers import build")
+        (tmp_path / place / "layers.py").write_text(f"def build(): return {place!r}")
+    program = """
+from splitledger.config.network import NetworkChoice
+from splitledger.learning.network.user_code import load_function
+print(load_function(NetworkChoice(build="net:build", path="../copy", files={"layers.py": ""}))())
+"""
+    printed = subprocess.check_output([sys.executable, "-c", program], cwd=tmp_path / "original")
+    assert printed == b"copy\n"
+
+
+def test_an_edited_file_in_the_working_folder_is_not_taken_for_the_runs(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (copy := tmp_path / "copy").mkdir()
+    (copy / "configured.py").touch()
+    for folder in copy, tmp_path:
+        (folder / "config.json").write_text(folder.name)
+    monkeypatch.chdir(tmp_path)
+    choice = NetworkChoice(build="configured:build", path=str(copy), files={"config.json": ""})
+    with pytest.raises(BadInputError, match="in the working folder"), own_files.watched(choice):
+        Path("config.json").read_text()
 
 
 def test_a_dataset_is_read_where_it_lies_though_the_run_has_a_copy_of_its_file(tmp_path) -> None:

@@ -18,6 +18,7 @@ from pathlib import Path
 import msgspec
 
 from splitledger.config.network import STAND_IN, NetworkChoice
+from splitledger.errors import BadInputError
 from splitledger.learning.network.user_code import file_digest, folder_of, package_of, sources
 
 _NOT_THE_USERS = re.compile(r"\..*|__pycache__|(site|dist)-packages|.*\.(egg|dist)-info")
@@ -40,6 +41,13 @@ def watched(choice: NetworkChoice) -> Iterator[None]:
     finally:
         del _watchers[id(opened)]
     folder = folder_of(choice)
+    for name in {os.path.normpath(path) for path in opened} & choice.files.keys():
+        if Path(name).is_file() and Path(name).read_bytes() != (folder / name).read_bytes():
+            raise BadInputError(
+                f"The network opens {name} in the working folder, and that file differs from the "
+                f"job's own copy. Run this command in {folder}. In the next job's code, find the "
+                "file from `Path(__file__).parent`."
+            )
     found = set(_beside(folder, {path for path in opened if not path.endswith((".py", ".pyc"))}))
     for module in sys.modules.keys() - before:
         path = getattr(sys.modules[module], "__dict__", {}).get("__file__")

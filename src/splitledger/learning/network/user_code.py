@@ -10,9 +10,10 @@ import contextlib
 import functools
 import importlib
 import importlib.util
+import os
 import sys
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import ModuleType
@@ -67,6 +68,7 @@ def file_digest(choice: NetworkChoice, name: str) -> str:
 def load_function(choice: NetworkChoice) -> Callable[..., object]:
     module, _, name = choice.build.partition(":")
     folder = None if choice.build == STAND_IN else choice.path  # as its digest covers no file
+    _put_before_originals(folder, choice.files)
     try:
         function: Callable[..., object] = getattr(imported(module, folder), name)
     except (ImportError, AttributeError) as error:
@@ -144,6 +146,23 @@ def _add_to_path(folder: str | None) -> None:
     if folder is not None and folder not in sys.path:
         sys.path.append(folder)  # last, so that its other files replace nothing that is installed
         _added.append(folder)
+
+
+def _put_before_originals(folder: str | None, files: Iterable[str]) -> None:
+    """The project that a run was copied from may be on Python's path, and have been edited."""
+    _add_to_path(folder)
+    if folder is None:
+        return
+    helpers = [name for name in files if name.endswith(".py")]
+    with _swapping:
+        for entry in sys.path[: sys.path.index(folder)]:
+            place = Path(entry).resolve()
+            is_library = place.name in PIP_FOLDERS or place == Path(os.__file__).resolve().parent
+            if entry in _added or is_library or place == Path(folder).resolve():
+                continue
+            if any((place / name).is_file() for name in helpers):
+                sys.path[:] = [each for each in sys.path if each != entry]
+                _add_to_path(entry)
 
 
 def _taken_out(packages: set[str]) -> dict[str, ModuleType]:
