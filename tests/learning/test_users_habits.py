@@ -1,5 +1,7 @@
 """A user's loss, optimiser, hooks and constants work as in plain PyTorch, or are refused."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 import torch
@@ -13,8 +15,9 @@ from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training
 from splitledger.errors import BadInputError
 from splitledger.learning.hospital import BottomAndHead, HeldOut
+from splitledger.learning.network import parts
 from splitledger.learning.network.building import network_of
-from splitledger.learning.network.check import check_network
+from splitledger.learning.network.check import check_network, loss_takes
 from splitledger.learning.optimisers import step_with
 from splitledger.learning.studies import Batch, Studies
 from splitledger.learning.tensors import decode, encode
@@ -128,6 +131,21 @@ def test_a_loss_that_writes_to_its_arguments_changes_no_label_and_no_prediction(
     found = scored("scribbles")
     np.testing.assert_array_equal(found.labels, LABELS)
     np.testing.assert_array_equal(found.predictions, scored("plain").predictions)
+
+
+@pytest.mark.parametrize("masks", [False, True])
+def test_a_loss_must_not_take_an_unknown_label_for_the_first_class(masks: bool) -> None:
+    def loss(logits, labels):
+        each = nn.functional.cross_entropy(logits, labels.argmax(1), reduction="none")
+        return (each * ~labels.isnan().any(1) if masks else each).mean()
+
+    network = mock.Mock(logit_shape=(2,), loss=loss)
+    assert loss_takes(network, np.float32([[0, 1], [np.nan, np.nan]])) == masks
+
+
+def test_a_layer_for_distributed_training_is_refused_by_its_name() -> None:
+    with pytest.raises(BadInputError, match=r"trunk\.0 is a `SyncBatchNorm`"):
+        parts._take_over_statistics("trunk", nn.Sequential(nn.SyncBatchNorm(2)))
 
 
 def test_the_held_out_loss_is_the_mean_over_the_known_labels() -> None:

@@ -326,12 +326,23 @@ def _check_missing_labels(network: BuiltNetwork, logits: Tensor) -> None:
 
 
 def loss_takes(network: BuiltNetwork, labels: Floats) -> bool:
+    """Whether it stays finite, and takes no NaN for a label, as `argmax` and `== 1` would."""
     logits = torch.full((len(labels), *network.logit_shape), 0.5, requires_grad=True)
-    try:
-        value = network.loss(logits, torch.tensor(labels))
-        return bool((value + torch.autograd.grad(value, logits)[0]).isfinite().all())
-    except Exception:
+
+    def gradient(given: Tensor) -> Tensor | None:
+        try:
+            value = network.loss(logits, given)
+            found = torch.autograd.grad(value, logits)[0]
+        except Exception:
+            return None
+        return found if (value + found).isfinite().all() else None
+
+    if (found := gradient(torch.tensor(labels))) is None:
         return False
+    if found.shape != labels.shape or not found[torch.tensor(labels).isnan()].any():
+        return True
+    filled = (gradient(torch.tensor(labels).nan_to_num(label)) for label in (0, 1))
+    return not any(each is not None and each.equal(found) for each in filled)
 
 
 def _check_repeats(

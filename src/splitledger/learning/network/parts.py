@@ -29,6 +29,7 @@ from torch.nn.modules.batchnorm import _NormBase
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_map
 
+from splitledger.errors import BadInputError
 from splitledger.learning import draws
 from splitledger.learning.network.cutting import Piece
 from splitledger.learning.network.definition import PartName
@@ -237,6 +238,11 @@ def _take_over_statistics(part: str, module: nn.Module) -> dict[str, float]:
     momenta: dict[str, float] = {}
     for name, layer in module.named_modules(prefix=part):
         if isinstance(layer, _NormBase) and layer.track_running_stats:
+            if isinstance(layer, nn.SyncBatchNorm):
+                raise BadInputError(
+                    f"The layer {name} is a `SyncBatchNorm`, which is for PyTorch's own "
+                    "distributed training. Use `BatchNorm1d`, `BatchNorm2d` or `BatchNorm3d`."
+                )
             momentum = _USUAL_MOMENTUM if layer.momentum is None else layer.momentum
             momenta |= {f"{name}.running_mean": momentum, f"{name}.running_var": momentum}
             layer.num_batches_tracked = None
