@@ -99,3 +99,15 @@ def test_a_test_picture_is_refused_whichever_hospital_trained_on_it(tmp_path: Pa
     job = replace(job, studies={"renamed": 4}, start=Start(run=str(tmp_path / "first")))
     with pytest.raises(BadInputError, match="trained on 4 of the test pictures"):
         check_scans(job, RunFolder(tmp_path / "second"))
+
+
+def test_a_renamed_hospital_holds_out_no_picture_that_has_trained_the_weights(tmp_path) -> None:
+    write_scans(tmp_path / "scans", range(30), held_out=range(10))
+    scans = Scans(folder=str(tmp_path / "scans"))
+    job = Job(studies=(20,), data=Data(findings=("effusion", "mass")), scans=scans)
+    (credentials := RunFolder(tmp_path / "first").credentials(NAME)).mkdir(parents=True)
+    sides.note(credentials, open_own(job, NAME).sides())
+    write_scans(tmp_path / "scans", range(30), held_out=range(20, 30))
+    job = replace(job, studies={"renamed": 20}, start=Start(run=str(tmp_path / "first")))
+    with pytest.raises(BadInputError, match="starting weights were trained on"):
+        check_scans(job, RunFolder(tmp_path / "second"))

@@ -77,8 +77,16 @@ def sides_in(folder: RunFolder) -> dict[str, Sides]:
 
 
 def inherited_sides(job: Job) -> dict[str, Sides]:
-    """For a job on one machine that has not begun."""
-    return sides_in(RunFolder(Path(job.start.run))) if job.start else {}
+    """For a job on one machine that has not begun.
+
+    A hospital may have a new name or another's studies, so each gets the pictures of all.
+    """
+    own = sides_in(RunFolder(Path(job.start.run))) if job.start else {}
+    if not (own and job.data.findings):
+        return own
+    marks = (mark for each in own.values() for mark in each.trained)
+    pictures = Sides(frozenset(mark for mark in marks if mark[0] in ("pixels", "file")))
+    return own | {name: sides.joined([own.get(name, Sides()), pictures]) for name in job.hospitals}
 
 
 def sides_of(job: Job, name: str, own: "OwnStudies | None", credentials: Path) -> Sides:
