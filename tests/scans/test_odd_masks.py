@@ -39,3 +39,13 @@ def test_a_mask_of_few_bits_is_refused(tmp_path: Path, bits: int, row: bytes) ->
     else:
         with pytest.raises(BadInputError, match="Save it with 8 bits"):
             flat.read_mask(tmp_path / "a.png")
+
+
+@pytest.mark.parametrize("palette", [None, [0, 0, 0, *[255] * 6]])
+def test_a_mask_whose_palette_merges_classes_is_refused(tmp_path: Path, palette) -> None:
+    mask = Image.frombytes("P", (3, 1), b"\0\1\2")
+    if palette:
+        mask.putpalette(palette)
+    mask.save(tmp_path / "a.png", bits=8)
+    with pytest.raises(BadInputError, match="several classes the same grey"):
+        flat.read_mask(tmp_path / "a.png")

@@ -92,6 +92,11 @@ def test_a_folder_of_new_scans_has_one_for_each_series(tmp_path: Path) -> None:
     assert list(images.scans_in(tmp_path, SHAPE)) == expected
 
 
+def test_a_clip_is_found_among_single_pictures(tmp_path: Path) -> None:
+    clip = shutil.copy(get_testdata_file("examples_ybr_color.dcm"), write_series(tmp_path) / "z")
+    assert clip in images.scans_in(tmp_path, SHAPE)
+
+
 def site(home: Path, shape=SHAPE):
     """Study `a`, which is trained on, is a series with a NIfTI mask that is stored another way."""
     write_series(home / "a"), write_nifti(home / "a.nii", BODY % 3 == 0, axes="RAI")

@@ -127,7 +127,8 @@ def _run_written(job: dict[str, Any], beside: Path, folder: Path) -> None:
 
 def _plain(value: Any, key: str) -> Any:
     if isinstance(value, Mapping):
-        given = ((name, each) for name, each in value.items() if each is not None)
+        is_option = key.startswith("network.options")  # without which the default would be trained
+        given = ((name, each) for name, each in value.items() if each is not None or is_option)
         return {name: _plain(each, f"{key}.{name}".lstrip(".")) for name, each in given}
     if isinstance(value, list | tuple):
         return [_plain(each, key) for each in value]

@@ -68,7 +68,7 @@ def evaluate(
 
     folder = RunFolder(place)
     out, points = out or folder.evaluation, specificity or (0.9, 0.95)
-    with Console(stderr=True).status("reading the log") as status:
+    with _prints_aside(), Console(stderr=True).status("reading the log") as status:
         if (own := folder.lone_node()) and role_of(own.name) == "operator" and not hospital:
             outcome = command.of_the_alliance(own, snapshot, out)
         else:
@@ -110,6 +110,8 @@ def predict(
             "Check that the Dataset used the same scale."
         )
 
+    screen = sys.stdout
+
     async def score() -> int:
         async with open_model(folder, config, snapshot, from_disks) as model:
             if masks and model.network.task.label_kind != "mask":
@@ -120,7 +122,7 @@ def predict(
                 else scoring.in_files(scans, model)
             )
             unread, shape = 0, model.network.input_shape
-            with _writing(out, "w") if out else contextlib.nullcontext(sys.stdout) as file:
+            with _writing(out, "w") if out else contextlib.nullcontext(screen) as file:
                 table = csv.writer(file, lineterminator="\n")
                 table.writerow(["file", *scoring.columns(model), *(["mask"] if masks else [])])
                 async for name, found in scoring.predict(model, new, not is_dataset):
@@ -135,7 +137,8 @@ def predict(
             _say(f"Scored {len(new) - unread:,} of {len(new):,} scans, using {_described(model)}.")
             return unread
 
-    raise typer.Exit(1 if asyncio.run(score()) else 0)
+    with _prints_aside():
+        raise typer.Exit(1 if asyncio.run(score()) else 0)
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -151,7 +154,8 @@ def held_out(
     numerics.pin()
     from splitledger.results.places import held_out_in
 
-    identities = held_out_in(place, hospital)
+    with _prints_aside():
+        identities = held_out_in(place, hospital)
     csv.writer(sys.stdout, lineterminator="\n").writerows(
         [("file", "patient", "group"), *identities]
     )
@@ -234,8 +238,8 @@ def fit(
 
     folder = RunFolder(source)
     job = require_code_in(folder, folder.job()) if source.is_dir() else load_approved_job(source)
-    part = fitting.trunk_in(trunk, job) if trunk else fitting.last_trunk(source)
-    with Console(stderr=True).status("reading the scans") as status:
+    with _prints_aside(), Console(stderr=True).status("reading the scans") as status:
+        part = fitting.trunk_in(trunk, job) if trunk else fitting.last_trunk(source)
         own = fitting.scans_at(job, scans, labels)
         model, part, scores = fitting.fit(
             job, own, part, fitting.trained_in(source), epochs, status.update
@@ -247,7 +251,8 @@ def fit(
         print(*describe(scores.metric, summary), sep="\n")
         for finding, value in summary["findings"].items():
             print(f"  {finding}: {value:.3f}")
-    path, content = _exported(model, part, out, "fitted")
+    with _prints_aside():
+        path, content = _exported(model, part, out, "fitted")
     with _writing(path, "wb") as file:
         file.write(content)
     _say(f"Wrote the model to {path}. To load it, see docs/how-to/results.md.")
@@ -311,6 +316,11 @@ def _described(model: "TrainedModel") -> str:
     number, snapshot = model.chosen
     best = ", the best epoch" if snapshot.is_best else ""
     return f"{model.config.name}'s snapshot {number}{best}, after {snapshot.steps:,} steps"
+
+
+def _prints_aside() -> contextlib.AbstractContextManager[object]:
+    """What a user's network or `Dataset` prints must not land in the JSON or the CSV."""
+    return contextlib.redirect_stdout(sys.stderr)
 
 
 def _say(words: str) -> None:

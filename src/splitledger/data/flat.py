@@ -45,7 +45,12 @@ def read_mask(path: Path) -> Picture:
     picture, deep = _open(path)
     # A palette of colours only shows the classes, which are its indices.
     if picture.mode == "P" and _is_grey(np.reshape(picture.getpalette() or [], (-1, 3))):
-        picture = picture.convert("RGBA")
+        indices, picture = picture.getcolors(), picture.convert("RGBA")
+        if len(indices or ()) > len(picture.getcolors() or ()):
+            raise BadInputError(
+                f"its mask {path.name} has a palette that gives several classes the same grey. "
+                'Save it in grey (Pillow\'s mode "L"), with each class as its number.'
+            )
     values = _array(picture) if deep is None else deep
     if values.shape[-1] >= 3 and not _is_grey(values[..., :3]):
         raise BadInputError(

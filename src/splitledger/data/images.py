@@ -32,7 +32,7 @@ def scans_in(folder: Path, shape: Shape) -> Iterator[Path]:
     for path in sorted(_files_below(folder)):
         if path.suffix.lower() in _SUFFIXES or nifti.is_nifti(path) or not _may_be_read(path):
             found[path] = None
-        elif path.parent not in found and dicom.is_dicom(path):
+        elif dicom.is_dicom(path):  # a clip may lie among single pictures
             found[path.parent if len(shape) == 4 and not _may_be_clip(path) else path] = None
     return iter(found)
 

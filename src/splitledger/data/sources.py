@@ -25,7 +25,7 @@ from splitledger.protocol.steps import digest
 log = logging.getLogger(__name__)
 
 _IN_THE_CACHE = np.empty(0, np.float32)  # the labels of a study that has a mask
-_WAY_OF_READING = 4  # raise it when a file is decoded differently, as a cache may be older
+_WAY_OF_READING = 5  # raise it when a file is decoded differently, as a cache may be older
 _ITEMS_READ_TWICE = 8
 
 
@@ -212,7 +212,7 @@ def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool |
         with own_modules(scans.path):
             made = getattr(imported(module, scans.path), function)(hospital)
         found: list[tuple[str, bool | None, Any]] = [("item", None, made)]
-        if isinstance(made, tuple):
+        if isinstance(made, tuple) or _is_a_list_of_two(made):
             training, held_out = made
             found = [("item", False, training), ("held-out item", True, held_out)]
         found = [(kind, side, _AtHome(dataset, scans.path)) for kind, side, dataset in found]
@@ -226,6 +226,13 @@ def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool |
             "function must take the hospital's name, and return a `Dataset` with a length, or two: "
             "one to train on and one to hold out."
         ) from error
+
+
+def _is_a_list_of_two(made: Any) -> bool:
+    """As `random_split` returns. Any other list is a list of items."""
+    from torch.utils.data import Dataset
+
+    return isinstance(made, list) and len(made) == 2 and isinstance(made[0], Dataset)
 
 
 class _AtHome:
@@ -291,7 +298,11 @@ def _patient_of(item: Any, key: str | None) -> str:
 
 
 def _field(item: Any, name: str) -> Any:
-    """An item is a dictionary, as in MONAI, or a scan and its label."""
+    """An item is a dictionary, as in MONAI, or a scan and its label, or a new scan alone."""
+    if getattr(item, "ndim", 0) > 1:  # whose first channel must not be taken for the scan
+        if name != "image":
+            raise BadInputError("it is a scan alone. Return a pair of the scan and its label.")
+        return item
     if not isinstance(item, Mapping) and name in ("image", "label"):
         return item[("image", "label").index(name)]
     if not isinstance(item, Mapping) or name not in item:

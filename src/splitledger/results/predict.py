@@ -58,7 +58,7 @@ def _window_of_training(config: NodeConfig) -> tuple[float, ...] | None:
 
 def in_dataset(function: str, model: TrainedModel) -> NewScans:
     own, shape = model.config.scans, model.network.input_shape
-    scans = Scans(dataset=function, path=own.path if own else None)
+    scans = Scans(dataset=function, path=(own and own.path) or str(Path.cwd()))
     return {
         f"{kind} {index}": functools.partial(sources.scan_of, dataset, index, shape)
         for kind, _, dataset in sources.datasets(scans, model.config.name, function)

@@ -1,0 +1,68 @@
+"""A `Dataset` or a call that is written in an ordinary way is read rightly, or is refused."""
+
+import json
+from pathlib import Path
+from unittest import mock
+
+import numpy as np
+import pytest
+import torch
+from torch.utils.data import random_split
+
+from splitledger.cli.calls import _plain
+from splitledger.config.scans import Scans
+from splitledger.data import sources
+from splitledger.errors import BadInputError
+from splitledger.results.predict import in_dataset
+from tests.clusters import splitledger, write_job
+from tests.installation.served import NETWORK, OWN_NETWORK
+from tests.scans import sites
+
+CHATTY = """
+import torch
+
+def studies(hospital):
+    print("Loaded 40 studies.")
+    scans = torch.rand(40, 1, 8, 8, generator=torch.Generator().manual_seed(0))
+    return [(scan, [number % 2]) for number, scan in enumerate(scans)]
+"""
+
+
+def test_a_scan_without_a_label_keeps_all_its_channels() -> None:
+    scan = torch.arange(3.0).view(3, 1, 1).expand(3, 8, 8)
+    bare, paired = (sources.scan_of([item], 0, (3, 8, 8)) for item in (scan, (scan, [0])))
+    np.testing.assert_array_equal(bare, paired)
+
+
+def split(hospital: str) -> list:
+    return random_split(sites.dataset(hospital), [8, 2], torch.Generator().manual_seed(0))
+
+
+def test_the_list_from_random_split_is_taken_for_a_pair() -> None:
+    found = sources.datasets(Scans(dataset=f"{__name__}:split"), "hospital-0", "")
+    assert [(is_held_out, len(each)) for _, is_held_out, each in found] == [(False, 8), (True, 2)]
+
+
+def test_an_option_of_none_is_not_dropped() -> None:
+    assert _plain({"seed": None}, "") == {}
+    with pytest.raises(BadInputError, match=r"`network.options.norm` is a NoneType"):
+        _plain({"network": {"options": {"norm": None}}}, "")
+
+
+def test_what_a_dataset_prints_stays_out_of_the_results(tmp_path: Path) -> None:
+    (tmp_path / "code").mkdir()
+    (tmp_path / "code/tiny.py").write_text(NETWORK)
+    (tmp_path / "chatty.py").write_text(CHATTY)
+    scans = '[data]\nfindings = ["mass"]\n[scans]\ndataset = "chatty:studies"\npath = "."'
+    job = write_job(tmp_path, "studies = [36]", "trunk_servers = 1", OWN_NETWORK, scans)
+    splitledger("run", job, "--dir", run := tmp_path / "run")
+    assert json.loads(splitledger("evaluate", run, "--json").stdout)
+    assert splitledger("held-out", run).stdout.startswith("file,")
+    assert splitledger("predict", run, "chatty:studies").stdout.startswith("file,")
+
+
+def test_predict_finds_a_dataset_in_the_working_folder(tmp_path: Path, monkeypatch) -> None:
+    (tmp_path / "newcomers.py").write_text(CHATTY)
+    monkeypatch.chdir(tmp_path)
+    model = mock.Mock(**{"config.scans": None, "network.input_shape": (1, 8, 8)})
+    assert len(in_dataset("newcomers:studies", model)) == 40
