@@ -12,5 +12,5 @@ which covers a change of order or of numbers too.
 **Test.** `tests/alliance/test_provision.py`: `test_no_line_leaves_admitted_if_that_would_shift_a_share`.
 `tests/protocol/test_names.py`: `test_a_hospital_refuses_another_share_of_the_same_file`.
 
-**Cost.** A hospital that was never admitted must be put last before its line can go. If the lines are reordered between
-a hospital's admission and its first start, only `replay` can notice.
+**Cost.** A hospital that was never admitted must be put last before its line can go. Lines that were reordered between
+a hospital's admission and its first start needed [a further fix](reordered-admitted-shifted-a-share.md).

@@ -34,8 +34,9 @@ def test_a_pause_that_lands_late_does_not_undo_its_resumption(state: State) -> N
 
 def test_a_hospital_is_admitted_once_and_told_of_a_pause_that_it_missed(state: State) -> None:
     assert not state.is_over(StepId(C, 1, 0))  # or a server that is behind would drop its gradients
+    before = state.accounts[A].planned + state.accounts[B].planned
     [_, admitted] = land(state, Pause(0), Admit(A, 1), Admit(C, 33), Admit(C, 64))
-    assert admitted == Admitted(C, 33, state.terms, paused=True)
+    assert admitted == Admitted(C, 33, state.terms, paused=True, studies_before=before)
     assert state.steps_left == 4 + 2 + 2
 
 

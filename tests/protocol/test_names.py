@@ -2,6 +2,7 @@
 
 import json
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -13,15 +14,16 @@ from splitledger.config.node import role_of
 from splitledger.data.medmnist import check_turn, sides_of
 from splitledger.data.opening import open_studies
 from splitledger.data.sides import Past
-from splitledger.errors import BadInputError
-from splitledger.protocol.entries import Admit, Join, Stop, Voucher, encode
+from splitledger.errors import BadInputError, FatalError
+from splitledger.hospital.node import Hospital
+from splitledger.protocol.entries import Admit, Begin, Join, Stop, Voucher, encode
 from splitledger.protocol.messages import AskSnapshots, Probe, Propose
 from splitledger.protocol.rights import may_open, may_propose
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import MOST_NUMBER, Blob, Step, StepId
 from splitledger.transport.limits import SITE_MESSAGE_BYTES
 from tests.clusters import write_job
-from tests.protocol.scripts import DIGEST, kinds
+from tests.protocol.scripts import DIGEST, kinds, land
 
 LONGEST = "x" * MOST_NAME_CHARACTERS
 BAD_NAMES = {
@@ -105,3 +107,19 @@ def test_a_hospital_refuses_another_share_of_the_same_file(tmp_path: Path) -> No
     open_studies(job.grown({"z": 8, "a": 8, "b": 8}), "a", past)
     with pytest.raises(BadInputError, match="Put `admitted` in its node file back"):
         open_studies(job.grown({"a": 8}), "a", past)
+
+
+def test_a_hospital_refuses_a_share_that_the_log_did_not_give_it(tmp_path: Path) -> None:
+    """`admitted` was reordered before its first start, so it has no record of its studies yet."""
+    job = Job(studies={"m": 8}, data=Data(npz=str(scans_file(tmp_path, 66))))
+    state = State.initial(job, "run")
+    *_, admitted = land(state, Begin("job", ""), Admit("z", 8), Admit("a", 8))
+
+    def starts_with(job: Job) -> None:
+        Hospital._note_admitted(Mock(_job=job, _name="a"), admitted)
+
+    starts_with(job.grown({"z": 8, "a": 8, "b": 8}))
+    starts_with(Job(studies={"m": 8}).grown({"a": 8, "z": 8}))  # which deals nothing out
+    for lines in {"a": 8, "z": 8}, {"z": 9, "a": 8}, {"z": 8, "b": 8, "a": 8}:
+        with pytest.raises(FatalError, match="order of their admission"):
+            starts_with(job.grown(lines))

@@ -252,6 +252,10 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
         admitted = {name: count for name, count in given.items() if name not in self.founding}
         return replace(self, admitted=admitted, added_servers=added_servers, counted={})
 
+    def planned_before(self, hospital: str) -> int:
+        """The studies of the hospitals before it, after which its share of `data.npz` begins."""
+        return sum(map(self.planned_of, self.hospitals[: self.hospitals.index(hospital)]))
+
     def counting(self, counted: Mapping[str, int]) -> "Job":
         """With these hospitals' own numbers of studies. `total_steps` stays as it was planned."""
         return replace(self, counted={**self.counted, **counted})

@@ -100,8 +100,7 @@ def _marks(images: Iterable[NDArray[np.uint8]]) -> frozenset[Mark]:
 
 
 def _dealt(job: Job, name: str, train: Split) -> Indices:
-    start = sum(map(job.planned_of, _before(job, name)))
-    return deal(job, len(train.labels))[start:][: job.studies_of(name)]
+    return deal(job, len(train.labels))[job.planned_before(name) :][: job.studies_of(name)]
 
 
 def _before(job: Job, name: str) -> list[str]:

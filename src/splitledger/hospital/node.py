@@ -291,6 +291,12 @@ class Hospital:
                 f"This hospital was admitted with {admitted.studies} studies. "
                 "Make that the last number of `admitted` in its node file."
             )
+        if self._job.data.npz and admitted.studies_before != self._job.planned_before(self._name):
+            raise FatalError(
+                "This hospital would be dealt other studies of `data.npz` than the run gave it. "
+                "Under `admitted` in its node file, list the later hospitals in the order of their "
+                "admission, with the numbers that they were admitted with."
+            )
         self._note_pause(admitted.paused)
 
     # Submitting.

@@ -460,6 +460,7 @@ class Admitted(Tagged, frozen=True):
     studies: int
     terms: Begin
     paused: bool
+    studies_before: int  # that are planned for the hospitals that came earlier
 
 
 class Paused(Tagged, frozen=True):

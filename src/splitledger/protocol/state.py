@@ -549,9 +549,10 @@ class State(msgspec.Struct):
         if not is_new or self.is_trained or self.stopped:
             return []
         steps = self._steps_for(admit.studies)
+        before = sum(of.planned for of in self.accounts.values())
         self.accounts[admit.hospital] = Account(Batches(steps), admit.studies)
         self.steps_left += steps
-        admitted = Admitted(admit.hospital, admit.studies, self.terms, self.paused)
+        admitted = Admitted(admit.hospital, admit.studies, self.terms, self.paused, before)
         return [admitted, *self._judge_epochs()]
 
     def _rearrange(self, entry: Add | Enlist | Drain | Leave) -> list[Fact]:
