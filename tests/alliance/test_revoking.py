@@ -7,6 +7,7 @@ import secrets
 import threading
 from collections.abc import AsyncIterator
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -23,6 +24,7 @@ from splitledger.protocol.entries import Drain, Order, Pause, Prune, Retire, Sto
 from splitledger.protocol.messages import Done, Message, Propose, Revoked
 from splitledger.protocol.ports import Channel, LinkError
 from splitledger.protocol.release import QUEUE
+from splitledger.protocol.roster import Place, Roster
 from splitledger.transport.door import Door
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up, watch
@@ -232,3 +234,20 @@ def test_revoke_fails_if_the_server_has_a_certificate_that_the_folder_lacks(
     monkeypatch.setattr(Operator, "revoke", hear)
     with pytest.raises(FatalError, match="trunk-2 still answers"):
         commands.revoke(kits.root, "trunk-2")
+
+
+def test_a_folder_without_a_queue_counts_the_later_servers_too(tmp_path: Path, monkeypatch) -> None:
+    """A second operator has submitted the jobs. The first job's log names only its own servers."""
+
+    async def hear(self: Operator, _: Revoked) -> dict[str, bool]:
+        return {name: name in SERVERS for name in self.network.servers}
+
+    with Kits(tmp_path, "studies = [64]", "trunk_servers = 2") as kits:
+        subnet = kits.hosts["trunk-0"].rpartition(".")[0]
+        kits.hosts |= {"trunk-2": f"{subnet}.52", "trunk-3": f"{subnet}.53"}
+        kits.provision("--trial")
+    roster = Roster({name: Place() for name in SERVERS}, len(SERVERS))
+    monkeypatch.setattr(Operator, "inspect", AsyncMock(return_value=Mock(roster=roster)))
+    monkeypatch.setattr(Operator, "revoke", hear)
+    with pytest.raises(FatalError, match="trunk-2, trunk-3 did not store it"):
+        commands.revoke(kits.root, "hospital-0")

@@ -171,7 +171,8 @@ def revoke(
         """Returns which have stored the lists, and the addresses of those that have not left."""
         if is_at_rest(folder):
             return {}, {}
-        if folder.queue.exists() and (heard := await commands.revoke(root, authorities.revoked())):
+        may_be_served = not folder.is_on_one_machine
+        if may_be_served and (heard := await commands.revoke(root, authorities.revoked())):
             return heard, commands.open_copy(root).servers
         with contextlib.closing(Operator(folder.node(OPERATOR))) as operator:
             await operator.finds_a_server()  # and so learns of the servers that were added

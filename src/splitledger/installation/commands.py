@@ -350,6 +350,11 @@ async def revoke(place: Path, lists: Revoked) -> dict[str, bool] | None:
         operator.network.learn(copy.servers)
         if not any((has_heard := await operator.revoke(lists)).values()):
             return None
+        with _in_touch(copy) as contacts:  # this copy may not know who has come or gone
+            await contacts.compare_with_all()
+        if copy.servers.keys() - has_heard.keys():
+            operator.network.learn(copy.servers)
+            has_heard = await operator.revoke(lists)
     await asyncio.sleep(2 * LOOK_S)  # for the jobs' processes to read them
     return has_heard
 
