@@ -21,6 +21,7 @@ def test_a_job_waits_for_the_scores_that_choose_its_best_epoch(
     job = mock.Mock(job=Job(studies=(32,)), stays_away=lambda _: False, site_is=lambda *_: False)
     final = Snapshot(10, True, 3, [], epochs=5)
     status = SimpleNamespace(settled=True, position=7, snapshots=[final], roster=mock.Mock())
+    status.may_change_best = False
     watch = steward._Watch(mock.Mock(), mock.Mock(survey=mock.AsyncMock(return_value={})), "run")
     assert asyncio.run(watch._end_of_log(job, status)) is None and "hospital-0" in watch.awaited
     final.scores["hospital-0"] = "withheld"
@@ -35,6 +36,7 @@ def test_the_time_for_evaluating_begins_when_the_best_epoch_is_known(
     job = mock.Mock(job=Job(studies=(32,)), stays_away=lambda _: False, site_is=lambda *_: False)
     final = Snapshot(10, True, 3, [], epochs=5)
     status = SimpleNamespace(settled=True, position=7, snapshots=[final], roster=mock.Mock())
+    status.may_change_best = False
     watch = steward._Watch(mock.Mock(), mock.Mock(survey=mock.AsyncMock(return_value={})), "run")
 
     def end_at(time_s: float) -> int | None:
@@ -63,3 +65,18 @@ def test_the_hospitals_are_told_when_a_silent_one_is_awaited_no_longer(
 
     assert orders_by(0) == orders_by(job.job.retire_after_s - 1) == []
     assert orders_by(job.job.retire_after_s) == [StopWaiting()]
+
+
+def test_a_log_is_not_closed_while_a_late_score_could_change_its_best_epoch(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Only some servers need have what follows the end, and they would name another epoch."""
+    monkeypatch.setattr(steward, "LOOK_S", 0)
+    monkeypatch.setattr(steward, "_unretired", lambda _: ["hospital-0"])
+    job = mock.Mock(job=Job(studies=(32,)), stays_away=lambda _: True)
+    status = mock.Mock(position=7, snapshots=[Snapshot(10, True, 3, [], epochs=5)])
+    watch = steward._Watch(mock.Mock(), mock.Mock(survey=mock.AsyncMock(return_value={})), "run")
+    status.may_change_best = True
+    assert asyncio.run(watch._end_of_log(job, status)) is None
+    status.may_change_best = False
+    assert asyncio.run(watch._end_of_log(job, status)) == 7

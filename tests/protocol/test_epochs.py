@@ -247,6 +247,17 @@ def test_the_scores_are_named_by_the_runs_terms() -> None:
     assert state.metric == "Dice"
 
 
+def test_the_best_epoch_is_open_to_change_until_the_log_says_otherwise() -> None:
+    """Although all have answered, for a hospital may come to share the scores that it withheld."""
+    train(state := begun(Job(studies=(64, 64), epochs=2, training=Training(keep_best=True))), 4)
+    for snapshot in state.snapshots:
+        snapshot.awaited, snapshot.parts = [], dict.fromkeys((A, B), DIGEST)
+    land(state, Score(A, 1, 500), Score(A, 2, 600), *(NoScore(B, n, "withheld") for n in (1, 2)))
+    assert not state.may_change_best and state.is_best_open
+    land(state, StopWaiting(), Score(B, 1, 900), Score(B, 2, 100))
+    assert usual_snapshot(state.snapshots) == 1 and not state.is_best_open
+
+
 def test_the_last_scores_are_given_up_only_once_the_run_has_finished() -> None:
     land(state := begun(), StopWaiting())
     train(state, 20)

@@ -230,6 +230,9 @@ class _Watch:
         if unheard := self._yet_to_judge(job, status):
             self.awaited = f"{', '.join(unheard)} to score the epochs of job {job.name}"
             return None
+        if status.may_change_best:  # by an entry beyond the end, which only some servers would have
+            self.awaited = f"the ledger to record which epoch of job {job.name} is the best"
+            return None
         is_overdue = self._has_held("judged", SCORING_S)  # they evaluate the best epoch only now
         if not status.settled or (_scoring(job, status) and not is_overdue):
             return None

@@ -506,7 +506,7 @@ class Status(Tagged, frozen=True):
     may_mark: bool = True  # there is room for another snapshot
     keepers: list[str] = []  # the servers that may hold replicas. A closed log cannot say.
     to_be_pruned: int = 0  # the oldest version that the coordinator means to keep, once `finished`
-    may_change_best: bool = False  # as in `Snapshots`
+    may_change_best: bool = False  # until a `StopWaiting`, even if every hospital has answered
     holds_one_step: bool = False  # its memory has no room for two
     cancelled: bool = False  # which is why it has `stopped`
 

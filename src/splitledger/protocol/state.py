@@ -501,11 +501,15 @@ class State(msgspec.Struct):
         return self._stop() if self.patience and since_best >= self.patience else []
 
     @property
+    def is_best_open(self) -> bool:
+        """Even once all have answered, a hospital may share a withheld score, or be retired."""
+        return self.keeps_best and not self.has_stopped_waiting
+
+    @property
     def may_change_best(self) -> bool:
         """Every hospital answers for the final snapshot last."""
         answered = self.snapshots[-1].scores if self.is_trained else {}
-        is_waiting = self.keeps_best and not self.has_stopped_waiting
-        return is_waiting and not self.batches_by_hospital().keys() <= answered.keys()
+        return self.is_best_open and not self.batches_by_hospital().keys() <= answered.keys()
 
     def _stop(self, is_cancellation: bool = False) -> list[Fact]:
         if self.stopped or self.is_trained:

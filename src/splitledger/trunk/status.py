@@ -104,7 +104,7 @@ class Inspection:
             closed=self._reader.has_closed_log,
             keepers=self._keepers(),
             to_be_pruned=self._to_be_pruned() if finished else 0,
-            may_change_best=state.may_change_best,
+            may_change_best=state.is_best_open,
             metric=state.metric,
             score_by_hospital={
                 name: account.score.value
