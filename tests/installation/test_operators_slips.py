@@ -1,5 +1,6 @@
 """A node file that is edited, a folder that is mistaken, and two commands at once."""
 
+import asyncio
 import shutil
 from pathlib import Path
 from unittest import mock
@@ -16,8 +17,8 @@ from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import lay_out
 from splitledger.operations import orders
-from splitledger.protocol.notices import Dismissed, Statement
-from splitledger.protocol.queue import Queued
+from splitledger.protocol.notices import Answer, Dismissed, Ended, Notice, Statement
+from splitledger.protocol.queue import NO_SITE, Queued
 from splitledger.storage.files import make_folder
 from tests.installation.test_duties import SERVERS, SITE, Lonelies, alliance, lonely, played
 
@@ -90,3 +91,25 @@ def test_two_servers_that_leave_at_once_do_not_leave_one_machine(
         with pytest.raises(BadInputError, match="on one machine"):
             await getattr(leaving, verb)(copy, "trunk-2", *more)
         assert Copy(home.node_file(OPERATOR)).staying == [*SERVERS[2:]]
+
+
+@pytest.mark.parametrize("failure", ["its servers fail", NO_SITE])
+def test_an_older_kit_retries_the_first_job_for_a_hospital_that_was_admitted(
+    lonely: Lonelies, alliance: RunFolder, tmp_path: Path, monkeypatch, failure: str
+) -> None:
+    """Only the log knows whether the job has other hospitals than those in the kit."""
+    copy = Copy(RunFolder(shutil.copytree(alliance.root, tmp_path / "old")).node_file(OPERATOR))
+    monkeypatch.setattr(Contacts, "compare_with_all", mock.AsyncMock(return_value=[*SERVERS]))
+    monkeypatch.setattr(Contacts, "with_each", mock.AsyncMock(return_value=[*SERVERS]))
+
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        await node.hears(SITE, Answer(node.first, "declined", bytes(16)))
+        await node.hears("trunk-0", Ended(node.first, 0, failure, (), 0))
+        await copy.take([*node.copy.held.values()])
+        if failure == NO_SITE:
+            with pytest.raises(BadInputError, match="No site takes part"):
+                await leaving.commands.retry(copy, "first")
+        else:
+            assert (await leaving.commands.retry(copy, "first")).attempt == 1

@@ -26,7 +26,7 @@ from splitledger.operations.operator import Operator
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Revoked
 from splitledger.protocol.notices import Cancelled, LeftOut, Offer, Removed, Statement, Warranted
-from splitledger.protocol.queue import NO_START, Queued
+from splitledger.protocol.queue import NO_SITE, NO_START, Queued
 from splitledger.protocol.release import QUEUE
 from splitledger.storage.files import make_folder
 
@@ -309,7 +309,7 @@ async def retry(copy: Copy, name: str) -> Queued:
             )
         if job.lacks_its_start:
             raise BadInputError(f"Job {name} cannot run, as {NO_START}. Submit a new job.")
-        if job.has_no_site:
+        if job.has_no_site and (job.plan or job.failure == NO_SITE):  # or its log may have others
             raise BadInputError(f"No site takes part in job {name}. Submit it under a new name.")
         attempt = copy.queue.next_attempt if job.is_over else job.attempt
         await say(copy, contacts, Offer(job.run, attempt, job.plan))
