@@ -141,3 +141,14 @@ def test_a_model_is_checked_after_the_window_was_set_for_a_later_job(kit: RunFol
     written, own = kit.node_file(NAME).read_text(), Credentials(kit.credentials(NAME))
     kit.node_file(NAME).write_text(written.replace("[scans]", "[scans]\nwindow = [50, 200]"))
     open_unchanged(kit.node(NAME).own_job(), NAME, own.secret(), own.studies)
+
+
+def test_a_served_job_goes_on_after_the_window_was_set_for_a_later_job(
+    kit: RunFolder, finished: Path
+) -> None:
+    for folder in list(kit.mirror.iterdir()):
+        shutil.rmtree(folder)
+    written = kit.node_file(NAME).read_text()
+    kit.node_file(NAME).write_text(written.replace("[scans]", "[scans]\nwindow = [50, 200]"))
+    assert "keeps the `scans.window`" in splitledger("hospital", kit.root, "--served").stderr
+    assert has_its_model(kit, finished)

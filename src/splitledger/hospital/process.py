@@ -98,8 +98,9 @@ async def _take_part(
         )
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     secret, voucher = credentials.secret(), credentials.voucher(config.run)
-    if has_ended:
-        job = as_trained(job, credentials.folder)
+    if (has_ended or is_served) and (trained := as_trained(job, credentials.folder)) != job:
+        log.warning("this job keeps the `scans.window` that it began with, and not the node file's")
+        job = trained
     check_in_child(job, len(findings_of(job, config.name)), config.name)
     must_show = job.scans and not (is_served or has_ended)  # `serve` does that for its process
     with showing_itself(config, secret, job.retire_after_s) if must_show else nullcontext():
