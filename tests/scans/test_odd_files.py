@@ -1,5 +1,6 @@
 """Scans and folders that are rare, but that the documentation promises to read."""
 
+import shutil
 import sys
 from pathlib import Path
 from unittest.mock import Mock
@@ -155,3 +156,20 @@ def test_copies_do_not_shrink_the_held_out_share(tmp_path: Path, has_patients: b
     )
     own = OwnStudies(small_site(tmp_path), "hospital-0", scans, wanted)
     assert len(own.held_out) / 600 == pytest.approx(0.2, abs=3 * (0.2 * 0.8 / 200) ** 0.5)
+
+
+def test_a_placeholder_that_links_most_patients_does_not_hold_them_all_out(tmp_path: Path) -> None:
+    """Of 100 patients, 80 have it beside their own picture. Each site has other IDs, and lots."""
+    for number in range(101):
+        Image.new("L", (2, 2), number).save(tmp_path / f"{number}.png")
+    for number in range(80):
+        shutil.copy(tmp_path / "100.png", tmp_path / f"blank-{number}.png")
+    job, scans = small_site(tmp_path), Scans(folder=str(tmp_path), held_out_share=0.3)
+    for site in range(10):
+        rows = [f"{number}.png,1,{site}-{number}" for number in range(100)]
+        rows += [f"blank-{number}.png,1,{site}-{number}" for number in range(80)]
+        (tmp_path / "labels.csv").write_text("\n".join(["file,mass,patient", *rows]))
+        own = OwnStudies(job, "hospital-0", scans, Wanted(["mass"], Findings(), GREY))
+        assert 0 < len(own.held_out) < 20
+    [warning] = own.warnings()
+    assert "160 of" in warning and "blank-0.png" in warning

@@ -91,6 +91,12 @@ class OwnStudies:
         return [*filter(None, usual), *self._division_warnings()]
 
     def _division_warnings(self) -> Iterator[str]:
+        if linked := self._relations.linking_most():
+            yield (
+                f"{self.origin}: {linked[0]:,} of {self._hospital}'s studies are linked by their "
+                f"patients and by identical pictures, such as {linked[1].name}. They must all be "
+                "on one side, so fewer studies may be held out. Leave out any placeholder pictures."
+            )
         if kept_in := self._division.kept_in:
             yield (
                 f"{self.origin}: `scans.held_out_share` would hold out {len(kept_in):,} more of "

@@ -6,11 +6,12 @@ third, and related studies are never on both sides. A division that the hospital
 refused if it parts them.
 
 Otherwise each patient is drawn by a digest of the patient's own ID, so that no side changes when
-others come or go. Two things overrule the draw. Within a run a study keeps its side, whatever is
-corrected. And no study is held out that is related to one that trained the starting weights.
+others come or go. Three things overrule the draw. Within a run a study keeps its side, whatever is
+corrected. No study is held out that is related to one that trained the starting weights. And if
+something such as a placeholder picture links the patients of most studies, those are trained on.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -41,7 +42,7 @@ class Relations:
         self.groups = self._grouped()  # in the order of each group's first study
 
     def divide(self, share: float, past: Past) -> Division:
-        lots = [self._lot(group) for group in self.groups]
+        lots = [1.0 if self._is_most(group) else self._lot(group) for group in self.groups]
         is_seen = [self._is_in(past.inherited, group) for group in self.groups]
         drawn = {number for number, lot in enumerate(lots) if lot < share}
         if len(lots) > 1 and not past.own.held_out:
@@ -83,6 +84,18 @@ class Relations:
 
         return Sides(marks(division.training), marks(division.held_out + division.left_out))
 
+    def linking_most(self) -> tuple[int, Study] | None:
+        """How many studies such a group has, and one whose picture is its commonest."""
+        for group in filter(self._is_most, self.groups):
+            copies = Counter(self._known[each.name].pixels for each in group)
+            return len(group), max(group, key=lambda each: copies[self._known[each.name].pixels])
+        return None
+
+    def _is_most(self, group: list[Study]) -> bool:
+        """It is to be drawn, is no one patient's, and has over half of the studies."""
+        is_large = 2 * len(group) > len(self._studies) and group[0].is_held_out is None
+        return is_large and len({*self._keys(group)}) > 1
+
     def _content(self, study: Study) -> list[Mark]:
         """The pixels change with the window and the network's size, and the file with a header."""
         scan = self._known[study.name]
@@ -97,12 +110,14 @@ class Relations:
 
     def _lot(self, group: list[Study]) -> float:
         """From 0 to 1. One key draws for the whole group, so a large group has the same chance."""
-        keys = [ids[0][1] for each in group if (ids := self._ids[each.name])] or [
+        return int.from_bytes(digest(b"held-out share" + min(self._keys(group)))[:6]) / 2**48
+
+    def _keys(self, group: list[Study]) -> list[bytes]:
+        return [ids[0][1] for each in group if (ids := self._ids[each.name])] or [
             # A file keeps its name if it is corrected. An item's number shifts as others are added.
             digest(each.name.encode()) if each.stamp else self._known[each.name].pixels
             for each in group
         ]
-        return int.from_bytes(digest(b"held-out share" + min(keys))[:6]) / 2**48
 
     def _grouped(self) -> list[list[Study]]:
         leaders = list(range(len(self._studies)))
