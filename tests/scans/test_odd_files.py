@@ -158,6 +158,14 @@ def test_copies_do_not_shrink_the_held_out_share(tmp_path: Path, has_patients: b
     assert len(own.held_out) / 600 == pytest.approx(0.2, abs=3 * (0.2 * 0.8 / 200) ** 0.5)
 
 
+def test_a_link_to_a_folder_above_is_followed_to_its_other_scans(tmp_path: Path) -> None:
+    (new := tmp_path / "new").mkdir()
+    for path in new / "a.png", tmp_path / "b.png":
+        Image.fromarray(BYTES).save(path)
+    (new / "all").symlink_to(tmp_path)
+    assert list(scans_in(new, GREY)) == [new / "a.png", new / "all/b.png"]
+
+
 def test_a_placeholder_that_links_most_patients_does_not_hold_them_all_out(tmp_path: Path) -> None:
     """Of 100 patients, 80 have it beside their own picture. Each site has other IDs, and lots."""
     for number in range(101):

@@ -40,7 +40,7 @@ def scans_in(folder: Path, shape: Shape) -> Iterator[Path]:
 def _files_below(folder: Path, above: frozenset[Path] = frozenset()) -> Iterator[Path]:
     """And each broken link, and each folder that this user may not list. `rglob` would skip them.
 
-    It follows links, but not one that leads back to a folder `above`.
+    It follows links, but enters no folder `above` again, as that is being searched already.
     """
     try:
         paths = [(path, path.lstat().st_mode) for path in folder.iterdir()]
@@ -55,7 +55,7 @@ def _files_below(folder: Path, above: frozenset[Path] = frozenset()) -> Iterator
             except OSError as error:
                 raise_if_passing(error)
         if stat.S_ISDIR(mode):
-            if not any(each.is_relative_to(path.resolve()) for each in above):
+            if path.resolve() not in above:
                 yield from _files_below(path, above)
         elif (stat.S_ISREG(mode) or stat.S_ISLNK(mode)) and not path.name.startswith("."):
             yield path
