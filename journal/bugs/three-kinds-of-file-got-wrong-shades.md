@@ -11,7 +11,9 @@ window was applied to all three kinds. The NIfTI reader did not look at the file
 width above 0. An 8-bit NIfTI file spans all that it could store.
 
 At first that made a NIfTI file of only 0 and 1 all but black, as the scripts of two earlier bugs showed. Such a file is
-black and white again.
+black and white again. A reader of the code then found that this looked only at the scaled values, so a file that stored
+0 and 1 with a slope or an intercept stayed black. The stored values now count too
+(`test_a_nifti_file_that_stores_only_0_and_1_is_black_and_white_at_any_scale`).
 
 **Test.** The first four tests in `tests/scans/test_odd_files.py`.
 

@@ -166,6 +166,19 @@ def test_a_link_to_a_folder_above_is_followed_to_its_other_scans(tmp_path: Path)
     assert list(scans_in(new, GREY)) == [new / "a.png", new / "all/b.png"]
 
 
+@pytest.mark.parametrize(("slope", "intercept"), [(255, 0), (0.1, 0.3), (2000, -1000)])
+def test_a_nifti_file_that_stores_only_0_and_1_is_black_and_white_at_any_scale(
+    tmp_path: Path, slope: float, intercept: float
+) -> None:
+    bits = (BYTES > 127).astype(np.uint8)
+    Image.fromarray(255 * bits).save(tmp_path / "a.png")
+    image = nibabel.Nifti1Image(bits.T, np.eye(4))
+    image.header.set_slope_inter(slope, intercept)
+    nibabel.save(image, tmp_path / "a.nii")
+    found, wanted = (read_scan(tmp_path / name, GREY) for name in ("a.nii", "a.png"))
+    np.testing.assert_allclose(found, wanted, atol=1e-5)
+
+
 def test_a_placeholder_that_links_most_patients_does_not_hold_them_all_out(tmp_path: Path) -> None:
     """Of 100 patients, 80 have it beside their own picture. Each site has other IDs, and lots."""
     for number in range(101):

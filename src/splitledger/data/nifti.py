@@ -47,8 +47,10 @@ def whole_range(path: Path, picture: Picture) -> Window:
         return None
     if np.isin(picture.values, (0, 1)).all():
         return 0.0, 1.0
-    stored = np.array([np.iinfo(kind).min, np.iinfo(kind).max])
-    values = stored * image.dataobj.slope + image.dataobj.inter
+    slope, intercept = image.dataobj.slope, image.dataobj.inter
+    is_one_bit = np.isin(np.rint((picture.values - intercept) / slope), (0, 1)).all()
+    stored = np.array([0, 1] if is_one_bit else [np.iinfo(kind).min, np.iinfo(kind).max])
+    values = stored * slope + intercept
     return float(values.min()), float(values.max())
 
 
