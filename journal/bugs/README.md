@@ -40,7 +40,6 @@ argument.
 
 | Where | What may happen |
 |---|---|
-| `retire`, `drain` | Between jobs, two commands from two copies of the alliance's folder may still leave all servers on one machine. A suspended command may hold the lock for ever. |
 | Absence | A hospital whose starting model is never rebuilt, or whose disk is full before its first message, may hold a job until it is retired by hand. |
 | `decline` | It may race with the automatic approval of a job that starts from the declined one. |
 | Slow hospitals | In 4 of 16 simulated runs with three servers of one step each, a slow hospital saved nothing for 23 s, because its trial turned it away. |

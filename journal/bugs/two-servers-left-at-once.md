@@ -11,4 +11,4 @@ the server. The lock is not held while a drain waits, as that may need another s
 
 **Test.** `tests/installation/test_operators_slips.py`: `test_two_servers_that_leave_at_once_do_not_leave_one_machine`.
 
-**Cost.** None. The lock does not reach a second copy of the alliance's folder.
+**Cost.** The lock did not reach a second copy of the alliance's folder, and [has been replaced](two-folders-dismissed-two-servers.md).

@@ -479,6 +479,9 @@ def test_a_job_is_listed_while_one_machine_holds_it_and_again_when_a_server_is_t
         assert "a second machine" in await listed_once_checked()
         for name in SERVERS[2:]:  # by operators who did not know of each other
             await node.hears(OPERATOR, Dismissed(node.first, name, has_left=False))
+        assert node.copy.staying == [*SERVERS] and not node.copy.can_spare(["trunk-1"])
+        for name in SERVERS[1:]:
+            await node.hears(OPERATOR, Dismissed(node.first, name, has_left=True))
         assert "a second machine" in await listed_once_checked()
 
 
@@ -604,6 +607,8 @@ def test_a_drain_waits_for_the_server_to_start_a_job_that_has_just_begun(
     @played
     async def _() -> None:
         node = lonely(SITE)
+        node.contacts.waiting |= dict.fromkeys(SERVERS, "")
+        node.contacts.compare_with_all = mock.AsyncMock(return_value=[*SERVERS])
         await leaving._hand_over(node.copy, node.contacts, "trunk-0", {}, lambda: None)
         until_drained.assert_awaited_once()
 
@@ -660,6 +665,7 @@ def test_a_drain_waits_for_a_running_job_that_the_server_is_not_in(
     async def _() -> None:
         node = lonely(SITE)
         node.contacts.waiting |= dict.fromkeys(SERVERS, "")
+        node.contacts.compare_with_all = mock.AsyncMock(return_value=[*SERVERS])
         monkeypatch.setattr(commands, "up_to_date", lambda _: contextlib.nullcontext(node.contacts))
         if meanwhile == "it was retired":
             await node.hears(OPERATOR, Dismissed(node.first, "trunk-2", has_left=True))
@@ -690,6 +696,7 @@ def test_a_drain_looks_at_the_running_job_again_after_the_closed_jobs_are_repair
     async def _() -> None:
         node = lonely(SITE)
         node.contacts.waiting |= dict.fromkeys(SERVERS, "")
+        node.contacts.compare_with_all = mock.AsyncMock(return_value=[*SERVERS])
         monkeypatch.setattr(commands, "up_to_date", lambda _: contextlib.nullcontext(node.contacts))
 
         async def is_overtaken(*_: object) -> None:

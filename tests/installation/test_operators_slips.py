@@ -93,6 +93,44 @@ def test_two_servers_that_leave_at_once_do_not_leave_one_machine(
         assert Copy(home.node_file(OPERATOR)).staying == [*SERVERS[2:]]
 
 
+@pytest.mark.parametrize("verb", ["retire", "drain"])
+def test_two_copies_of_the_folder_do_not_leave_one_machine(
+    alliance: RunFolder, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, verb: str
+) -> None:
+    """They share only the servers, and neither speaks until both have found that they may."""
+    homes = [RunFolder(shutil.copytree(alliance.root, tmp_path / name)) for name in "ab"]
+    copies, stored = [Copy(home.node_file(OPERATOR)) for home in homes], list[Notice]()
+    both, spoken = asyncio.Barrier(2), set[Contacts]()
+
+    async def compare_with_all(contacts: Contacts) -> list[str]:
+        await contacts._copy.take([*stored])
+        contacts.waiting |= dict.fromkeys(SERVERS, "")
+        return [*SERVERS]
+
+    async def say(contacts: Contacts, statement: Statement) -> list[str]:
+        stored.extend(filter(None, [await contacts._copy.say(statement)]))
+        if contacts not in spoken:
+            spoken.add(contacts)
+            await both.wait()
+        return [*SERVERS]
+
+    monkeypatch.setattr(leaving, "_order", mock.AsyncMock())
+    monkeypatch.setattr(Contacts, "compare_with_all", compare_with_all)
+    monkeypatch.setattr(Contacts, "say", say)
+
+    @played
+    async def _() -> None:
+        gone = Dismissed(copies[0].config.run, "trunk-3", has_left=True)
+        for copy in copies:
+            await copy.say(leaving.commands.authorities_of(copy).warrant(gone))
+        command, more = getattr(leaving, verb), (9, lambda: None) if verb == "drain" else ()
+        both_commands = (command(copy, f"trunk-{n}", *more) for n, copy in enumerate(copies))
+        for outcome in await asyncio.gather(*both_commands, return_exceptions=True):
+            assert isinstance(outcome, BadInputError) and "on one machine" in str(outcome)
+        for copy in copies:
+            assert copy.staying == [*SERVERS[:3]] and not copy.leaving
+
+
 @pytest.mark.parametrize("failure", ["its servers fail", NO_SITE])
 def test_an_older_kit_retries_the_first_job_for_a_hospital_that_was_admitted(
     lonely: Lonelies, alliance: RunFolder, tmp_path: Path, monkeypatch, failure: str

@@ -97,8 +97,19 @@ class Copy:
         return {name: at for name, at in enrolled.items() if name not in gone} or enrolled
 
     @property
+    def leaving(self) -> set[str]:
+        """None, while two commands that have crossed would leave all servers on one machine."""
+        return self.queue.leaving if self.can_spare(()) else set()
+
+    @property
     def staying(self) -> list[str]:
-        return [name for name in self.servers if name not in self.queue.leaving]
+        leaving = self.leaving
+        return [name for name in self.servers if name not in leaving]
+
+    def can_spare(self, servers: Collection[str]) -> bool:
+        """As well as all that have been told to leave."""
+        others, enrolled = self.servers.keys() - {*self.queue.leaving, *servers}, self.enrolled
+        return Machines.at(enrolled).survive_a_loss(others, among=enrolled)
 
     def survive_a_loss(self, holders: Collection[str]) -> bool:
         """Whether these are on two machines that stay, if the installation ever had two."""

@@ -8,10 +8,8 @@ that server, and every later job retires it.
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
-
-import filelock
 
 from splitledger.concurrency import now_s, race
 from splitledger.config.folder import OPERATOR, RunFolder
@@ -57,7 +55,7 @@ async def retire(copy: Copy, server: str) -> None:
             await _order(copy, contacts, from_the_job)
             log.warning("%s leaves only this job, as later jobs need a second machine.", server)
             return
-        _require_spared(copy, contacts, server)
+        _require_spared(copy, contacts.waiting, server)
         await _order(copy, contacts, from_the_job)
         await _dismiss(copy, contacts, server, has_left=True)
 
@@ -67,7 +65,7 @@ async def drain(copy: Copy, server: str, wait_s: float, has_begun: Callable[[], 
     commands.authorities_of(copy)
     async with commands.up_to_date(copy) as contacts:
         _require_known(copy, server)
-        _require_spared(copy, contacts, server)
+        _require_spared(copy, contacts.waiting, server)
         has_left = server in copy.queue.gone
         if not (has_left or server in contacts.waiting):
             raise orders.unanswered_drain(server)
@@ -81,16 +79,22 @@ async def drain(copy: Copy, server: str, wait_s: float, has_begun: Callable[[], 
             if has_left:
                 how = "has left, but not every job is known to be whole without it"
             raise FatalError(f"{server} {how}.{why} Run this command again.") from None
-        await commands.say(copy, contacts, Dismissed(copy.config.run, server, has_left=True))
+        await _dismiss(copy, contacts, server, has_left=True)
 
 
 async def _dismiss(copy: Copy, contacts: Contacts, server: str, has_left: bool) -> None:
-    """Between jobs no log puts two such commands in order, so they take turns here."""
-    with filelock.FileLock(copy.kit.queue / "dismissing"):
-        copy.read_again()
-        if server in copy.staying and not _can_spare(copy, server):
-            raise BadInputError(orders.on_one_machine(server))
-        await commands.say(copy, contacts, Dismissed(copy.config.run, server, has_left))
+    """Between jobs no log puts two such commands in order, so each speaks first and then looks.
+
+    If they would leave one machine, both have spoken to that machine. So one at least sees the
+    other, and goes no further. What it has said then counts for nothing: see `Copy.leaving`.
+    """
+    copy.read_again()
+    if server not in copy.queue.gone:
+        _require_spared(copy, contacts.waiting, server)
+        await commands.say(copy, contacts, Dismissed(copy.config.run, server, has_left=False))
+        _require_spared(copy, await contacts.compare_with_all(), server)
+    if has_left:
+        await commands.say(copy, contacts, Dismissed(copy.config.run, server, has_left=True))
 
 
 async def _hand_over(
@@ -211,13 +215,13 @@ def _require_known(copy: Copy, server: str) -> None:
 
 
 def _can_spare(copy: Copy, server: str) -> bool:
-    return copy.survive_a_loss([name for name in copy.staying if name != server])
+    return server in copy.queue.gone or copy.can_spare([server])
 
 
-def _require_spared(copy: Copy, contacts: Contacts, server: str) -> None:
+def _require_spared(copy: Copy, answering: Iterable[str], server: str) -> None:
     if not _can_spare(copy, server):
         raise BadInputError(orders.on_one_machine(server))
-    if not copy.survive_a_loss(contacts.waiting.keys() - {server}):
+    if not copy.survive_a_loss({*answering} - {server}):
         raise FatalError(
             f"Too few trunk servers other than {server} answer, so {server} is still needed. Start "
             "servers on two other machines, and run the command again."

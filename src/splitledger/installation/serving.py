@@ -407,7 +407,7 @@ class _Server(Party):
     def _keeping(self, job: Queued) -> Duty:
         """The job is checked again whenever a server tells of more log, or comes, or goes."""
         reached = job.reached.generation, job.reached.position
-        servers, leaving = sorted(self._copy.servers), sorted(self._copy.queue.leaving)
+        servers, leaving = sorted(self._copy.servers), sorted(self._copy.leaving)
         among = (*servers,), self._contacts.absent, (*leaving,)
         return Duty(job.run, job.attempt, True, reached, *among, job.closed_at)
 
