@@ -42,5 +42,4 @@ argument.
 |---|---|
 | Absence | A hospital whose starting model is never rebuilt, or whose disk is full before its first message, may hold a job until it is retired by hand. |
 | `decline` | It may race with the automatic approval of a job that starts from the declined one. |
-| Slow hospitals | In 4 of 16 simulated runs with three servers of one step each, a slow hospital saved nothing for 23 s, because its trial turned it away. |
 | `fit` | The calibration of its probabilities has not been checked since the bias of the logits began to learn faster. |
