@@ -23,7 +23,8 @@ _OVER = "finished", "failed"
 # All that a site may say of the queue, in the letters of `conduct.py`. J is a job's run ID.
 _SAYINGS = re.compile(
     r"\[(AskRevoked|AskQueue ([0-9a-f]{16})? N (True|False)|FetchCode J|Follow N N D|SiteNotice \["
-    r"(Answer J (approved|declined) D|SiteReport J N N (running|failing|done))\] C P)\]"
+    r"(Answer J (approved|declined) D|SiteReport J N N (running|failing|done)"
+    r"|Serving J (True|False) D)\] C P)\]"
 )
 
 

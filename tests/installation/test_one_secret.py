@@ -1,16 +1,20 @@
 """A hospital keeps one secret for all jobs, so `serve` begins none with a wrong one."""
 
+import contextlib
+from pathlib import Path
 from unittest import mock
 
 import pytest
 
+from splitledger.config.folder import RunFolder
+from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.store import Store
-from splitledger.installation import consent, duties, serving
+from splitledger.installation import commands, consent, duties, serving
 from splitledger.installation.children import Exit
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.duties import Duty
-from splitledger.protocol.notices import Began
+from splitledger.protocol.notices import Began, Notice, Serving
 from tests.installation.test_duties import SITE, Lonelies, Lonely, alliance, lonely, played
 
 __all__ = ["alliance", "lonely"]  # fixtures
@@ -54,14 +58,68 @@ def test_no_job_is_begun_with_a_secret_that_an_earlier_job_has_refused(
         assert await site._run_once(second) == Exit(0, "")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/a-later-job-begins-with-a-new-secret.md")
 def test_no_job_is_begun_with_a_secret_that_is_yet_to_be_refused(
     lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    """The first job ran under `start`, so the queue says nothing of the secret."""
     monkeypatch.setattr(duties, "run_command", mock.AsyncMock(return_value=refusal()))
 
     @played
     async def _() -> None:
-        site, _, second = await two_jobs(lonely(SITE))
+        site, first, second = await two_jobs(lonely(SITE))
+        assert "job first to show" in await site._prepare(second)
+        assert first in site._duties()
+        await site._run_once(first)
         with pytest.raises(BadInputError, match="different secret"):
             await site._prepare(second)
+
+
+async def what_it_says_once_it_has_joined(node: Lonely) -> list[Notice]:
+    node.copy.credentials.note_joined()
+    await serving._Site(node.copy, node.contacts, "text", None)._announce()
+    return [*node.copy.held.values()]
+
+
+@pytest.mark.parametrize("has_new_secret", [True, False])
+def test_the_queue_tells_a_hospital_on_a_new_machine_whether_it_has_its_own_secret(
+    lonely: Lonelies, alliance: RunFolder, tmp_path: Path, has_new_secret: bool
+) -> None:
+    @played
+    async def _() -> None:
+        new = Lonely(alliance, tmp_path / "new", SITE)
+        with new.contacts:
+            if has_new_secret:
+                new.copy.credentials.secret_file.write_text("ab" * 32)
+            await new.copy.take(await what_it_says_once_it_has_joined(lonely(SITE)))
+            site, _, second = await two_jobs(new)
+            third, policy = await new.hears_of_an_offer(), Policy(answer_automatically=True)
+
+            def outcome() -> contextlib.AbstractContextManager[object]:
+                refused = pytest.raises(BadInputError, match="different secret")
+                return refused if has_new_secret else contextlib.nullcontext()
+
+            with outcome():
+                assert not await site._prepare(second)
+            with outcome():
+                consent.automatic_answer(new.copy, third, policy)
+            with (
+                outcome(),
+                mock.patch.object(commands, "say", mock.AsyncMock()),
+                mock.patch.object(
+                    commands, "up_to_date", lambda _: contextlib.nullcontext(new.contacts)
+                ),
+            ):
+                await commands.approve(new.copy, third.name, None)
+
+
+def test_a_thiefs_claim_of_another_secret_stops_no_hospital_that_has_joined_a_job(
+    lonely: Lonelies,
+) -> None:
+    @played
+    async def _() -> None:
+        site, _, second = await two_jobs(node := lonely(SITE))
+        await node.hears(SITE, node.copy.sealed(Serving(node.first, has_joined=False)))
+        await node.hears(SITE, Serving(node.first, has_joined=True, seal=b"\xff" * 16))
+        assert node.copy.had_another_secret
+        node.copy.credentials.note_joined()
+        assert not await site._prepare(second)

@@ -95,6 +95,8 @@ class HospitalPorts:
     require_unchanged: Callable[[int], None] = lambda batch: None
     # Is called before it shares a score that counts towards the best epoch.
     note_judged: Callable[[], bytes] = lambda: b""  # returns the held-out studies' digest
+    # Is called whenever it finds that the log has taken its secret.
+    note_joined: Callable[[], None] = lambda: None
 
 
 class Hospital:
@@ -166,6 +168,8 @@ class Hospital:
         if self.state.terms:  # the feed tells of them only once, and the machine may have changed
             self.state.terms.require(self._terms)
         self._store.require_own_state()
+        if self.state.incarnation:
+            self._ports.note_joined()
         self._require_own_count(self.state.studies)
         await self._history.resume(self.state.next_step(self._name))  # even if it has finished
         await race(self._train_or_report(), self._history.keep_writing(), self._mirror.run())
@@ -245,6 +249,7 @@ class Hospital:
                 "has not signed that. Tell the operator that a server may be lying."
             )
         self._store.require_own_key(joined.key)
+        self._ports.note_joined()
         self._require_own_count(joined.studies)
         self.state.key, self.state.studies = joined.key, joined.studies
         # A checkpoint from before its first `Join` may have been made with another count.

@@ -163,6 +163,7 @@ async def _take_part(
                 network, records, parts, history, metrics, egress, passes, updates, waits, chance
             )
             ports = replace(ports, accept_studies=accept_studies, mirror=mirror_of(config))
+            ports = replace(ports, note_joined=credentials.note_joined)
             if fingerprint:
                 ports = replace(ports, require_unchanged=fingerprint.require_unchanged)
                 ports = replace(ports, note_judged=note_judged)

@@ -30,10 +30,12 @@ from splitledger.errors import BadInputError
 from splitledger.identity.certificates import PEM, Certificate, subject
 from splitledger.protocol.entries import Voucher
 from splitledger.protocol.signatures import Signer
+from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import files_in, make_folder, sync_folder, write_durably
 
 CORE_ROLES = ("trunk", "ledger")  # those that the core authority signs
 SECRET_BYTES = 32
+_JOINED = "joined"
 RENEW = (
     "To renew it, run `splitledger certificate request KIT --used-kit`, and install what the "
     "operator signs"
@@ -152,6 +154,16 @@ class Credentials:
         if len(secret) < SECRET_BYTES:  # what it keys could then be guessed
             raise BadInputError(f"{path} is empty or truncated. Restore the hospital's secret.")
         return secret
+
+    def note_joined(self) -> None:
+        """A job's log has taken this secret. If the note fails, the next start tries again."""
+        with contextlib.suppress(OSError):
+            if not self.has_joined():
+                write_private(self.enrolment / _JOINED, private_digest(self.secret(), b"joined"))
+
+    def has_joined(self) -> bool:
+        note = self.enrolment / _JOINED
+        return note.exists() and note.read_bytes() == private_digest(self.secret(), b"joined")
 
     def voucher(self, run: str) -> Voucher:
         """By which a hospital's certificate speaks for the key that signs its entries."""

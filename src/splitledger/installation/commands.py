@@ -197,6 +197,8 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
                 raise BadInputError(
                     f"Job {name} has the code digest {job.plan.code}, not {digest}. Review it."
                 )
+            if not job.is_over:  # or its own log checks the secret
+                consent.require_one_secret(copy)
             consent.require_acceptable(copy, job, policy := policy_of(copy))
             if doubt := consent.doubt_about_total(contacts, policy):
                 raise FatalError(f"{doubt} Run the command again when more servers answer.")

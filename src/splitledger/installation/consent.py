@@ -39,6 +39,23 @@ def require_acceptable(copy: Copy, job: Queued, policy: Policy) -> None:
         )
 
 
+def require_one_secret(copy: Copy) -> None:
+    """With two, the jobs' ε would add up, and no one file could rebuild both models.
+
+    A thief can claim another secret, so that counts only until a job has taken the present one.
+    """
+    if copy.had_another_secret and not copy.has_joined:
+        raise other_secret("an earlier job")
+
+
+def other_secret(job: str) -> BadInputError:
+    return BadInputError(
+        f"This hospital joined {job} with a different secret, so it begins no other job with this "
+        "one. Restore the file `secret` in its credentials folder, and start again. If it is lost "
+        "for good, ask the operator for a kit under a new name."
+    )
+
+
 def has_withdrawn_late(job: Queued, site: str) -> bool:
     return job.has_final_snapshot and site in job.hospitals and site in job.declined
 
@@ -87,6 +104,7 @@ def automatic_answer(copy: Copy, job: Queued, policy: Policy) -> tuple[Answer, s
     """
     if not (policy.answer_automatically and job.plan):
         return None
+    require_one_secret(copy)
     try:
         require_acceptable(copy, job, policy)
     except BadInputError as error:

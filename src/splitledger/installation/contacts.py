@@ -50,6 +50,7 @@ from splitledger.protocol.notices import (
     Offer,
     Plan,
     Removed,
+    Serving,
     SiteNotice,
     SiteReport,
     Statement,
@@ -274,7 +275,7 @@ def may_hand_on(caller: str, author: str) -> bool:
 
 def _outgoing(opening: Opening) -> AskQueue | AskRevoked | FetchCode | SiteNotice:
     if isinstance(opening, Notice):
-        assert isinstance(opening.statement, Answer | SiteReport)
+        assert isinstance(opening.statement, Answer | SiteReport | Serving)
         return SiteNotice(opening.statement, opening.certificate, opening.proof)
     assert not isinstance(opening, StoreCode | CompareBackup)
     return opening

@@ -14,6 +14,7 @@ from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from splitledger.concurrency import Signal
 from splitledger.config.folder import RunFolder
@@ -37,6 +38,7 @@ from splitledger.protocol.notices import (
     Notice,
     Offer,
     Removed,
+    Serving,
     Statement,
     key_of,
     rank_of,
@@ -70,6 +72,7 @@ class Copy:
         self.unsealed: set[str] = set()  # runs that somebody has approved in this site's name
         self.set_aside: dict[str, Offer] = {}  # by run. The queue lacks these jobs.
         self._recalled: set[str] = set()  # runs that a command has named, though they are set aside
+        self.had_another_secret = False  # as a holder of a certificate in its name has said
         self._numbers: dict[Slot, int] = {}
         self._files: set[str] = set()  # that have been looked at
         self._unwritten: list[Notice] = []  # removals, by which a full disk gets room again
@@ -197,6 +200,23 @@ class Copy:
         answered = job.plan.digest if job.plan else job.run
         return private_digest(self.credentials.secret(), encode(("answer", answered, says)))
 
+    def sealed(self, serving: Serving) -> Serving:
+        content = encode(replace(serving, seal=b""))
+        return replace(serving, seal=private_digest(self.credentials.secret(), content))
+
+    @property
+    def servings(self) -> list[Serving]:
+        """What the holders of this hospital's secret have said, with any certificate."""
+        own = (
+            notice.statement for slot, notice in self.held.items() if slot[1] == self.config.name
+        )
+        return [each for each in own if isinstance(each, Serving)]
+
+    @property
+    def has_joined(self) -> bool:
+        """Whether some job is known to have taken this hospital with the secret that it has now."""
+        return any(each.has_joined for each in self.servings) or self.credentials.has_joined()
+
     async def say(
         self, statement: Statement, is_due: Callable[[], bool] = lambda: True
     ) -> Notice | None:
@@ -292,6 +312,12 @@ class Copy:
                 log.warning("ignores an answer in its name to %s, which it never gave", job.name)
                 self.unsealed |= {job.run} if statement.says == "approved" else set()
             return is_sealed
+        if job and isinstance(statement, Serving) and author == self.config.name:
+            is_sealed = statement == self.sealed(statement)
+            self.had_another_secret |= statement.has_joined and not is_sealed
+            return is_sealed
+        if isinstance(statement, Serving):
+            return statement.run == self.config.run
         if job and isinstance(statement, LeftOut):
             # This node's file may be older than a hospital's admission to the first job.
             return statement.site in job.job.hospitals if job.plan else is_hospital(statement.site)

@@ -43,7 +43,7 @@ from splitledger.installation.folders import (
 )
 from splitledger.installation.steward import check_the_end, keep_jobs_going, tell_how_far
 from splitledger.installation.wishes import Wishes
-from splitledger.protocol.notices import MOST_WORDS, Enrolled, ServerReport, SiteReport
+from splitledger.protocol.notices import MOST_WORDS, Enrolled, ServerReport, Serving, SiteReport
 from splitledger.protocol.queue import Queued
 from splitledger.storage.files import exclusive, write_durably
 from splitledger.storage.log_end import LogEnd
@@ -103,19 +103,29 @@ class _Site(Party):
         self._last_errors[duty.run] = end.error
         return end
 
-    def _require_one_secret(self, job: Queued) -> None:
-        """With two, the jobs' ε would add up, and no one file could rebuild both models."""
+    def _check_secret(self, job: Queued) -> str:
+        """Returns what it waits for. The queue knows nothing of a job that ran under `start`."""
+        if not job.plan or lay_out(self._copy, job).history_path.exists():
+            return ""
+        consent.require_one_secret(self._copy)
         first = next(filter(self._takes_part_in, self._copy.queue.closed), job)
-        is_wrong = self._last_errors.get(first.run, "").startswith(_OTHER_SECRET)
-        if is_wrong and first is not job and not lay_out(self._copy, job).history_path.exists():
-            raise BadInputError(
-                f"This hospital joined job {first.name} with a different secret, so it begins no "
-                "other job with this one. Restore the file `secret` in its credentials folder, and "
-                "start again. If it is lost for good, ask the operator for a kit under a new name."
-            )
+        if first is job or self._copy.has_joined:
+            return ""
+        if self._last_errors.get(first.run, "").startswith(_OTHER_SECRET):
+            raise consent.other_secret(f"job {first.name}")
+        if first.run in self._last_errors or not first.has_final_snapshot:
+            return ""
+        self._lacking.setdefault(first.run, REFILL_TURN_S)
+        return f"job {first.name} to show whether this hospital has its own secret"
+
+    async def _announce(self) -> None:
+        copy = self._copy
+        if copy.has_joined and not any(each.has_joined for each in copy.servings):
+            await self._contacts.say(copy.sealed(Serving(copy.config.run, has_joined=True)))
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
-        return [*super()._chores(), self._answer, self._note_addresses, self._check_mirrors]
+        own = self._announce, self._answer, self._note_addresses, self._check_mirrors
+        return [*super()._chores(), *own]
 
     async def _note_addresses(self) -> None:
         """The site's commands look for a closed job's servers in that job's node file."""
@@ -189,7 +199,8 @@ class _Site(Party):
                 "this site's firewall, or have the operator start or retire those servers"
             )
         if not job.is_over:
-            self._require_one_secret(job)
+            if awaited := self._check_secret(job):
+                return awaited
             consent.require_within_total(self._copy, job, policy_of(self._copy))
         return await super()._prepare(duty)
 

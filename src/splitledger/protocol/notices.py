@@ -142,6 +142,14 @@ class SiteReport(Tagged, frozen=True):
     says: Literal["running", "failing", "done"]
 
 
+class Serving(Tagged, frozen=True):
+    """What a site's `serve` tells any later copy of the site. `run` is the first job's."""
+
+    run: RunId
+    has_joined: bool  # some job, with the secret that made the seal
+    seal: Digest = b""  # of all the rest, keyed by the site's secret
+
+
 # What a trunk server says.
 
 
@@ -207,6 +215,7 @@ Statement = (
     | Dismissed
     | Answer
     | SiteReport
+    | Serving
     | Enrolled
     | Grown
     | Began
@@ -218,7 +227,7 @@ Statement = (
 
 _MAY_SAY: dict[str, tuple[type[Statement], ...]] = {
     "operator": (Offer, LeftOut, Cancelled, Removed, Dismissed),
-    "hospital": (Answer, SiteReport),
+    "hospital": (Answer, SiteReport, Serving),
     "trunk": (Enrolled, Grown, Began, ServerReport, Reached, Ended, Denied),
 }
 
@@ -232,7 +241,7 @@ class Notice(Tagged, frozen=True):
 class SiteNotice(Tagged, frozen=True):
     """A `Notice` in the form that a hospital's boundary lets out."""
 
-    statement: Answer | SiteReport
+    statement: Answer | SiteReport | Serving
     certificate: Certificate
     proof: Proof
 
@@ -298,7 +307,8 @@ Key = tuple[str, str, str]  # the run, the kind of statement, and whom it is abo
 
 
 def key_of(statement: Statement, author: str) -> Key:
-    about = author if isinstance(statement, Answer | SiteReport | ServerReport | Enrolled) else ""
+    is_own = isinstance(statement, Answer | SiteReport | Serving | ServerReport | Enrolled)
+    about = author if is_own else ""
     about = author if isinstance(statement, Removed) and statement.is_final else about
     about = statement.server if isinstance(statement, Dismissed) else about
     about = statement.site if isinstance(statement, LeftOut) else about
@@ -324,6 +334,8 @@ def rank_of(statement: Statement) -> tuple[tuple[int, ...], bytes]:
             rank = statement.generation, statement.position
         case Denied():
             rank = (statement.turn,)
+        case Serving():
+            rank = (statement.has_joined,)
         case Dismissed():
             rank = (statement.has_left,)
         case Grown():
