@@ -1,20 +1,22 @@
-# Open: an older copy of a hospital that was only cut off stops the newer copy in the next job
+# An older copy of a hospital that was only cut off stopped the newer copy in the next job
 
 **How it showed.** A tester of the fix for [replaced hospitals](a-replaced-hospital-came-back.md) found it. A hospital's
 machine was cut off, and a copy of its kit took over. The job ended, and the newer copy trained in the next one. When the
 old machine's link came back, the newer copy stopped, and the older one went on. No saved step was seen to be lost.
 
-**Cause.** Only a process that has joined can find that it is replaced. The old `serve` hears from the queue that the job
-is over, and ends that process before it has read the other copy's `Joined`. Its next process joins the next job last.
+**Cause.** Only a process that had joined could find that it was replaced, and only in its own job's feed. The old `serve`
+ended that process as the job was over, and its next process joined the next job last.
 
-**Fix.** There is none yet. A `serve` that ends a process which had joined could first read that job's feed to its end,
-and stop if another process has joined since. Until then, stop the old machine's `serve` before its link comes back. If
-the wrong copy has stopped, stop the other, delete `jobs/.queue/replaced` in the right one's kit, and start that again.
+**Fix.** The queue now orders the copies. Each `serve` draws a random number as it starts, and its notice `Serving` names
+that number and those of the copies before it. A `serve` that finds itself named as replaced stops. The notice is sealed with
+the secret, so neither a server nor a thief can make one. Each `Join` also carries its copy's turn. So if the older copy's
+process joins before its `serve` has heard, the newer copy joins again.
 
-**Test.** `tests/installation/test_duties.py`: `test_an_older_copy_that_was_cut_off_joins_no_later_job`, which is expected
-to fail.
+**Test.** `tests/installation/test_two_copies.py`.
 
-**Cost.** The hospital is away from when the old machine is switched off until a person deletes the note.
+**Cost.** Each start of a hospital's `serve` replaces one notice at every node. The older copy stops as soon as the newer
+starts, and no longer trains while that one reads its scans. The copy whose `serve` is first heard of last counts as the newer.
+So an old machine that restarts still takes over, and so does one that was cut off through more than 32 starts of the new one.
 
-**Tried and failed.** No fix has been tried. We thought of stopping a `serve` that hears its own site's `done` while its
-process still trains. That would also stop a lone hospital for good if it had been restored from an image of its disk.
+**Tried and failed.** We did not have `serve` read the old job's feed to its end, as that misses a copy that was cut off
+between two jobs. Stopping a `serve` that hears its own site's `done` would stop a lone hospital that was restored from an image.

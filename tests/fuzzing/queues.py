@@ -146,7 +146,7 @@ def _examples(run: str, count: int) -> Iterator[tuple[str, Statement]]:
     yield "operator", said.Dismissed(run, "trunk-0", has_left=True)
     yield "hospital", said.Answer(run, "declined", bytes(16))
     yield "hospital", said.SiteReport(run, 1, count, "done")
-    yield "hospital", said.Serving(run, has_joined=True, seal=bytes(16))
+    yield "hospital", said.Serving(run, number, bytes(16), (bytes(16),), True, bytes(16))
     yield "trunk", said.Enrolled(run, "host-0:1")
     yield "trunk", said.Removed(run, count, is_final=True)
     yield "trunk", said.Denied(run, count, (bytes(16),))

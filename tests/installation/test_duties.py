@@ -29,7 +29,7 @@ from splitledger.hospital.state import HospitalState
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
-from splitledger.installation import commands, consent, duties, leaving, serving, steward
+from splitledger.installation import commands, duties, leaving, serving, steward
 from splitledger.installation.children import Exit
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
@@ -161,10 +161,10 @@ def test_a_finished_job_is_started_again_while_its_mirror_lacks_anything(
 SIGNER = Signer(b"secret", "run")
 
 
-def fenced_by(next_nonce: Callable[[bytes], bytes]) -> Exit:
+def fenced_by(next_nonce: Callable[[bytes], bytes], salt: bytes = bytes(16)) -> Exit:
     """How a process ends that has joined, and hears of a `Join` whose nonce follows its own."""
     state = HospitalState(Batches(2), [], b"")
-    hospital = mock.Mock(_has_joined=False, _salt=bytes(16), state=state)
+    hospital = mock.Mock(_has_joined=False, _salt=salt, state=state)
     hospital._store.signer, hospital._job.steps_of.return_value = SIGNER, 2
     nonce = SIGNER.nonce_after(0, b"", hospital._salt)
     Hospital._note_joined(hospital, Joined(SITE, 1, nonce, SIGNER.key, 64))
@@ -216,37 +216,6 @@ def test_a_hospital_that_another_copy_has_replaced_stops_until_a_person_says_oth
         (node.copy.kit.queue / "replaced").unlink()
         with pytest.raises(FatalError, match="started again"):
             await serving._Site(node.copy, node.contacts, "text", None).run()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its process is ended too soon.")
-def test_an_older_copy_that_was_cut_off_joins_no_later_job(
-    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    fenced = fenced_by(lambda own: SIGNER.nonce_after(1, own, b"s" * 16))
-    monkeypatch.setattr(Contacts, "has_heard_all", True)
-
-    @played
-    async def _() -> None:
-        node, has_joined, has_feed = lonely(SITE), asyncio.Event(), asyncio.Event()
-
-        async def process(duty: duties.Duty) -> Exit:
-            assert duty.run == node.first, "It throws the newer copy out of the next job."
-            has_joined.set()
-            await has_feed.wait()
-            return fenced
-
-        site = serving._Site(node.copy, node.contacts, "text", None)
-        monkeypatch.setattr(site, "_until_prepared", mock.AsyncMock())
-        monkeypatch.setattr(site, "_run_process", process)
-        await site._see_to_duties()
-        await has_joined.wait()
-        await node.hears_that_first_has_finished()  # as the queue's news come before the feed's
-        job = await node.hears_that_a_job_has_begun()
-        await node.copy.say(consent.answer(node.copy, job, "approved"))
-        await site._see_to_duties()
-        has_feed.set()
-        with pytest.raises(FatalError, match="has taken over"):
-            await asyncio.gather(*site._children.values())
 
 
 def test_the_last_job_to_finish_is_listed_and_repaired_as_a_closed_job(lonely: Lonelies) -> None:

@@ -118,8 +118,8 @@ def test_a_thiefs_claim_of_another_secret_stops_no_hospital_that_has_joined_a_jo
     @played
     async def _() -> None:
         site, _, second = await two_jobs(node := lonely(SITE))
-        await node.hears(SITE, node.copy.sealed(Serving(node.first, has_joined=False)))
-        await node.hears(SITE, Serving(node.first, has_joined=True, seal=b"\xff" * 16))
+        await node.hears(SITE, node.copy.sealed(Serving(node.first, 1, bytes(16), (), False)))
+        await node.hears(SITE, Serving(node.first, 2, bytes(16), (), True, bytes(16)))
         assert node.copy.had_another_secret
         node.copy.credentials.note_joined()
         assert not await site._prepare(second)

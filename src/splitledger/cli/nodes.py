@@ -68,7 +68,7 @@ def hospital(
     # These are for `serve`, which knows how a job stands, and shows it that the hospital is there.
     ended: Annotated[bool, typer.Option("--ended", hidden=True)] = False,
     unfinished: Annotated[bool, typer.Option("--unfinished", hidden=True)] = False,
-    served: Annotated[bool, typer.Option("--served", hidden=True)] = False,
+    served: Annotated[int | None, typer.Option("--served", hidden=True)] = None,
 ) -> None:
     """Run a hospital, until it has trained on all its studies and stored its final snapshot."""
     with _started("hospital", kit, form) as config:

@@ -75,6 +75,8 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
+_TURN_BYTES = 3
+
 
 @dataclass(frozen=True)
 class HospitalPorts:
@@ -97,6 +99,7 @@ class HospitalPorts:
     note_judged: Callable[[], bytes] = lambda: b""  # returns the held-out studies' digest
     # Is called whenever it finds that the log has taken its secret.
     note_joined: Callable[[], None] = lambda: None
+    turn: int = 0  # of its `serve` among the hospital's copies, if it has one
 
 
 class Hospital:
@@ -114,7 +117,8 @@ class Hospital:
     ) -> None:
         self._name, self._run, self._job, self._terms = name, run, job, terms
         self._model, self._voucher, self._ports = model, voucher, ports
-        self._salt = ports.chance.randbytes(16)  # tells its own `Join` from another process's
+        # This tells its own `Join` from another process's, and says which copy is the newer.
+        self._salt = ports.turn.to_bytes(_TURN_BYTES) + ports.chance.randbytes(16)[_TURN_BYTES:]
         self._changed = changed = Signal()
         self._tasks = asyncio.TaskGroup()
         self._unheard: collections.deque[Item] = collections.deque()  # of the latest news
@@ -242,6 +246,10 @@ class Hospital:
             self._store.signer.nonce_after, self.state.incarnation, self.state.nonce
         )
         if self._has_joined and joined.nonce == nonce_with(joined.nonce):
+            if bytes(_TURN_BYTES) < joined.nonce[:_TURN_BYTES] < self._salt[:_TURN_BYTES]:
+                raise FencedError(
+                    "An older copy of this hospital has joined, and is about to stop."
+                )
             raise FencedError("Another process has joined as this hospital, so this one stops.")
         if self._has_joined:  # in other words, by which `serve` knows to start it again
             raise FencedError(

@@ -63,11 +63,14 @@ async def run_hospital(
     config: NodeConfig,
     metrics_file: Path | None = None,
     has_ended: bool = False,
-    is_served: bool = False,
+    turn: int | None = None,
 ) -> None:
-    """Once its job `has_ended`, it has only to keep its model, for which it may need no study."""
+    """Once its job `has_ended`, it has only to keep its model, for which it may need no study.
+
+    `turn` is that of the `serve` which has started it, among the hospital's copies.
+    """
     try:
-        await _take_part(config, metrics_file, has_ended, is_served)
+        await _take_part(config, metrics_file, has_ended, turn)
     except BadInputError as error:
         if is_passing(error) or not (config.mirror or has_ended):
             raise
@@ -81,7 +84,7 @@ async def run_hospital(
 
 
 async def _take_part(
-    config: NodeConfig, metrics_file: Path | None, has_ended: bool, is_served: bool
+    config: NodeConfig, metrics_file: Path | None, has_ended: bool, turn: int | None
 ) -> None:
     job = config.own_job()
     policy = config.policy or Policy()
@@ -98,6 +101,7 @@ async def _take_part(
         )
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     secret, voucher = credentials.secret(), credentials.voucher(config.run)
+    is_served = turn is not None
     if (has_ended or is_served) and (trained := as_trained(job, credentials.folder)) != job:
         log.warning("this job keeps the `scans.window` that it began with, and not the node file's")
         job = trained
@@ -163,7 +167,7 @@ async def _take_part(
                 network, records, parts, history, metrics, egress, passes, updates, waits, chance
             )
             ports = replace(ports, accept_studies=accept_studies, mirror=mirror_of(config))
-            ports = replace(ports, note_joined=credentials.note_joined)
+            ports = replace(ports, note_joined=credentials.note_joined, turn=turn or 0)
             if fingerprint:
                 ports = replace(ports, require_unchanged=fingerprint.require_unchanged)
                 ports = replace(ports, note_judged=note_judged)

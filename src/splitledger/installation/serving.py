@@ -43,7 +43,15 @@ from splitledger.installation.folders import (
 )
 from splitledger.installation.steward import check_the_end, keep_jobs_going, tell_how_far
 from splitledger.installation.wishes import Wishes
-from splitledger.protocol.notices import MOST_WORDS, Enrolled, ServerReport, Serving, SiteReport
+from splitledger.protocol.notices import (
+    MOST_REPLACED,
+    MOST_WORDS,
+    Enrolled,
+    ServerReport,
+    Serving,
+    SiteReport,
+    rank_of,
+)
 from splitledger.protocol.queue import Queued
 from splitledger.storage.files import exclusive, write_durably
 from splitledger.storage.log_end import LogEnd
@@ -82,6 +90,7 @@ class _Site(Party):
         self._has_caught_up = False
         self._replaced_note = copy.kit.queue / "replaced"
         self._last_errors: dict[str, str] = {}  # of each job's last process
+        self._process, self._serving_turn = secrets.token_bytes(16), 0
 
     async def run(self, *beside: Work) -> None:
         if self._replaced_note.exists():
@@ -94,12 +103,37 @@ class _Site(Party):
             f"is the right one, stop the other, delete {self._replaced_note}, and start again."
         )
 
-    async def _run_once(self, duty: Duty) -> Exit:
+    def _stop_for_good(self) -> NoReturn:
         """A copy that is replaced stays away, as it would throw out the other by joining again."""
+        with contextlib.suppress(OSError):
+            write_durably(self._replaced_note, b"")
+        raise self._replaced()
+
+    def _stop_if_replaced(self) -> None:
+        if any(self._process in each.replaces for each in self._copy.servings):
+            self._stop_for_good()
+
+    async def _announce(self) -> None:
+        """It takes over from the copy that spoke last, unless some copy has taken over from it.
+
+        Each names only copies whose notices outrank its own, so no two name each other.
+        """
+        self._stop_if_replaced()
+        copy = self._copy
+        own = Serving(copy.config.run, 1, self._process, (), copy.has_joined)
+        if last := max(copy.servings, key=rank_of, default=None):
+            own = replace(own, turn=last.turn, replaces=last.replaces)
+            if last.process != self._process:
+                replaces = (last.process, *last.replaces)[:MOST_REPLACED]
+                own = replace(own, turn=last.turn + 1, replaces=replaces)
+        self._serving_turn = own.turn
+        if (own := copy.sealed(own)) != last:
+            await self._contacts.say(own)
+
+    async def _run_once(self, duty: Duty) -> Exit:
+        self._stop_if_replaced()
         if (end := await super()._run_once(duty)).error.startswith(_REPLACED):
-            with contextlib.suppress(OSError):
-                write_durably(self._replaced_note, b"")
-            raise self._replaced()
+            self._stop_for_good()
         self._last_errors[duty.run] = end.error
         return end
 
@@ -117,11 +151,6 @@ class _Site(Party):
             return ""
         self._lacking.setdefault(first.run, REFILL_TURN_S)
         return f"job {first.name} to show whether this hospital has its own secret"
-
-    async def _announce(self) -> None:
-        copy = self._copy
-        if copy.has_joined and not any(each.has_joined for each in copy.servings):
-            await self._contacts.say(copy.sealed(Serving(copy.config.run, has_joined=True)))
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         own = self._announce, self._answer, self._note_addresses, self._check_mirrors
@@ -233,7 +262,8 @@ class _Site(Party):
             return ["--unfinished"]
         if self._job(duty).is_over:
             return ["--ended"]
-        return ["--served", *(["--metrics-file", self._metrics_file] if self._metrics_file else [])]
+        metrics = ["--metrics-file", self._metrics_file] if self._metrics_file else []
+        return ["--served", self._serving_turn, *metrics]
 
     async def _report(self, duty: Duty, error: str) -> None:
         """The error itself may name a study, and stays here."""

@@ -28,6 +28,7 @@ from splitledger.protocol.steps import Blob, Digest, Number
 # Commands take a run ID in place of a name, so no name may look like one.
 JOB_NAME = r"^(?![0-9a-f]{8,12}\Z)[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z"
 MOST_WORDS = 500  # characters
+MOST_REPLACED = 32  # so a hospital's copy that is cut off is remembered for this many starts
 
 RunId = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{8,12}\Z", max_length=12)]
 ServerName = Annotated[str, msgspec.Meta(pattern=r"^trunk-[0-9]{1,3}\Z")]
@@ -143,9 +144,15 @@ class SiteReport(Tagged, frozen=True):
 
 
 class Serving(Tagged, frozen=True):
-    """What a site's `serve` tells any later copy of the site. `run` is the first job's."""
+    """What a site's `serve` tells any other copy of the site. `run` is the first job's.
+
+    A process stops only for a notice that names it, so no server can keep an old one for that.
+    """
 
     run: RunId
+    turn: Number  # after every other that it has heard of
+    process: Digest  # drawn at random when it starts
+    replaces: Annotated[tuple[Digest, ...], msgspec.Meta(max_length=MOST_REPLACED)]  # latest first
     has_joined: bool  # some job, with the secret that made the seal
     seal: Digest = b""  # of all the rest, keyed by the site's secret
 
@@ -335,7 +342,7 @@ def rank_of(statement: Statement) -> tuple[tuple[int, ...], bytes]:
         case Denied():
             rank = (statement.turn,)
         case Serving():
-            rank = (statement.has_joined,)
+            rank = statement.turn, statement.has_joined
         case Dismissed():
             rank = (statement.has_left,)
         case Grown():

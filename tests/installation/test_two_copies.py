@@ -1,0 +1,116 @@
+"""Of two copies of one hospital under `serve`, the newer goes on and the older stops."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from splitledger.config.folder import RunFolder
+from splitledger.errors import FatalError
+from splitledger.installation import consent, duties, serving
+from splitledger.installation.children import Exit
+from splitledger.protocol.notices import Serving
+from tests.installation.test_duties import SIGNER, SITE, Lonely, alliance, fenced_by, played
+
+__all__ = ["alliance"]  # a fixture
+
+Twins = tuple[Lonely, Lonely]
+
+
+@pytest.fixture
+def twins(alliance: RunFolder, tmp_path: Path) -> Iterator[Twins]:
+    old, new = (Lonely(alliance, tmp_path / machine, SITE) for machine in ("old", "new"))
+    with old.contacts, new.contacts:
+        yield old, new
+
+
+async def started(node: Lonely) -> serving._Site:
+    site = serving._Site(node.copy, node.contacts, "text", None)
+    assert site._announce in site._chores()
+    await site._announce()
+    return site
+
+
+async def tell(hearer: Lonely, teller: Lonely) -> None:
+    await hearer.copy.take([*teller.copy.held.values()])
+
+
+@pytest.mark.parametrize("starts", [1, 5])
+@pytest.mark.parametrize("was_training", [True, False])
+def test_an_older_copy_that_was_cut_off_joins_no_later_job(
+    twins: Twins, monkeypatch: pytest.MonkeyPatch, was_training: bool, starts: int
+) -> None:
+    @played
+    async def _() -> None:
+        (old, new), has_joined = twins, asyncio.Event()
+
+        async def process(duty: duties.Duty) -> Exit:
+            assert duty.run == old.first, "It throws the newer copy out of the next job."
+            has_joined.set()
+            return await asyncio.Future()
+
+        older = await started(old)
+        monkeypatch.setattr(older, "_until_prepared", mock.AsyncMock())
+        monkeypatch.setattr(older, "_run_process", process)
+        if was_training:
+            await older._see_to_duties()
+            await has_joined.wait()
+        await tell(new, old)
+        for _ in range(starts):
+            newer = await started(new)
+        old.copy.credentials.note_joined()  # so it speaks again, while nobody can hear it
+        await older._announce()
+        await new.hears_that_first_has_finished()
+        job = await new.hears_that_a_job_has_begun()
+        await new.copy.say(consent.answer(new.copy, job, "approved"))
+        await tell(new, old)
+        await tell(old, new)
+        await newer._announce()
+        await older._see_to_duties()
+        with pytest.raises(FatalError, match="has taken over"):
+            await asyncio.gather(*older._children.values())
+        with pytest.raises(FatalError, match="has taken over"):
+            await older._announce()
+        assert older._replaced_note.exists() and not newer._replaced_note.exists()
+        assert older._serving_turn < newer._serving_turn
+
+
+def test_one_of_two_copies_that_start_together_goes_on(twins: Twins) -> None:
+    @played
+    async def _() -> None:
+        sites = [await started(node) for node in twins]
+        for _ in range(3):
+            await tell(*twins)
+            await tell(*reversed(twins))
+            for site in sites:
+                with contextlib.suppress(FatalError):
+                    await site._announce()
+        assert sum(site._replaced_note.exists() for site in sites) == 1
+
+
+def test_neither_a_notice_that_was_held_back_nor_a_thiefs_stops_the_only_copy(twins: Twins) -> None:
+    @played
+    async def _() -> None:
+        old, restored = twins
+        for _ in range(3):
+            await started(old)
+        site = await started(restored)
+        await tell(restored, old)
+        await restored.hears(
+            SITE, Serving(old.first, 9, bytes(16), (site._process,), True, bytes(16))
+        )
+        await site._announce()
+        assert site._arguments(duties.Duty(old.first, 0)) == ["--served", 4]
+
+
+@pytest.mark.parametrize(("others", "stops"), [(1, False), (2, True), (3, True), (0, True)])
+def test_a_copy_joins_again_if_an_older_one_joins_before_it_hears_that_it_is_replaced(
+    others: int, stops: bool
+) -> None:
+    """A process under `start` has the turn 0."""
+    own, other = (turn.to_bytes(3) + b"s" * 13 for turn in (2, others))
+    end = fenced_by(lambda nonce: SIGNER.nonce_after(1, nonce, other), own)
+    assert end.error.startswith(serving._REPLACED) == stops
