@@ -7,8 +7,8 @@ hospital that rebuilds on a new machine first reads all its scans, and a hospita
 
 **Fix.** Meanwhile a child process asks the servers for news, as `serve` does. Its messages are in the egress record.
 
-A tester of this fix found that a hospital whose reading kept failing was then never retired. So after a reading that
-has raised an error, the next one shows nothing. A reading that is killed leaves no such note.
+A tester of this fix found that a hospital whose reading kept failing was then never retired. That has
+[a file of its own](readings-that-never-finished.md).
 
 **Test.** `tests/scans/test_slow_scans.py`.
 

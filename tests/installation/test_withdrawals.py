@@ -9,6 +9,7 @@ import pytest
 
 from splitledger.concurrency import stop
 from splitledger.config.folder import RunFolder
+from splitledger.hospital import showing
 from splitledger.installation import consent, duties, serving
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
@@ -106,3 +107,22 @@ def test_a_site_shows_the_job_that_it_is_there_until_its_process_can(
         asyncio.run(copy.say(SiteReport(copy.config.run, 0, 0, "failing")))
     sent = asyncio.run(sent_while_it_starts(copy, channel))
     assert sent == ([] if it in ("has sent", "fails") else [Follow] * len(copy.servers))
+
+
+def test_a_site_whose_serve_is_killed_in_each_reading_stops_showing_itself(
+    alliance: RunFolder, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, channel: mock.AsyncMock
+) -> None:
+    async def run_command(*_: object) -> None:
+        await asyncio.Future()
+
+    def is_shown() -> bool:
+        channel.send.reset_mock()
+        return bool(asyncio.run(sent_while_it_starts(copy, channel)))
+
+    copy = Site(alliance, tmp_path).copy
+    monkeypatch.setattr(Contacts, "has_heard_all", True)
+    monkeypatch.setattr(duties, "run_command", run_command)
+    monkeypatch.setattr(
+        showing, "time", mock.Mock(monotonic=lambda: asyncio.get_running_loop().time()), False
+    )
+    assert [is_shown() for _ in range(4)] == [True, True, True, False]

@@ -13,8 +13,8 @@ from msgspec.structs import replace
 from splitledger.concurrency import Waits
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.node import NodeConfig
-from splitledger.hospital import process
-from splitledger.hospital.egress import EgressFile
+from splitledger.hospital import process, showing
+from splitledger.hospital.egress import EgressFile, anchor_path
 from splitledger.transport.network import TlsNetwork
 from tests.alliance.kits import Kits
 from tests.scans.sites import make_scans
@@ -50,11 +50,40 @@ def test_a_hospital_shows_the_job_that_it_is_there_while_it_reads_its_scans(
     EgressFile(record, kits.credentials(NAME).secret(), Waits()).close()  # it is free again
     assert "broken off" not in record.read_text()
 
-    # Its reading has failed, and one that keeps failing must be retired in the end.
+    # One error may pass, so it shows itself in the next reading too.
+    record.rename(record.with_name("earlier"))
+    anchor_path(record).unlink()
+    with pytest.raises(EOFError):
+        asyncio.run(process.run_hospital(config))
+
+    # But one that keeps failing must be retired in the end.
     def fail_again(*_: object) -> None:
-        assert set(psutil.Process().children()) <= before
+        time.sleep(0.15)
         raise EOFError
 
+    for _ in range(showing.MOST_UNFINISHED):
+        with mock.patch.object(showing, "time", mock.Mock(monotonic=iter([0, 100]).__next__)):
+            showing.Readings(config).may_show()
+    sent = record.read_text()
     monkeypatch.setattr(process, "open_held", fail_again)
     with pytest.raises(EOFError):
         asyncio.run(process.run_hospital(config))
+    assert record.read_text() == sent
+
+
+def test_a_hospital_that_is_killed_in_each_reading_falls_silent_until_one_gets_further(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    config = mock.Mock(credentials=tmp_path)
+
+    def shown_in(minutes: int) -> list[int]:
+        """Each reading just breaks off."""
+        clock = mock.Mock(monotonic=mock.Mock(side_effect=range(0, 60 * minutes + 1, 60)))
+        monkeypatch.setattr(showing, "time", clock)
+        readings = showing.Readings(config)
+        return [minute for minute in range(1, minutes + 1) if readings.may_show()]
+
+    assert [shown_in(2) for _ in range(5)] == [[1, 2]] * 3 + [[]] * 2
+    assert shown_in(6) == [5, 6]
+    showing.Readings.forget(config)
+    assert shown_in(2) == [1, 2]

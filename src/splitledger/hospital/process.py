@@ -28,7 +28,7 @@ from splitledger.hospital.keeping import keep_model, mirror_of, records_of
 from splitledger.hospital.metrics import MetricsFiles
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.hospital.refusals import UntrainableError
-from splitledger.hospital.showing import showing_itself
+from splitledger.hospital.showing import Readings, showing_itself
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.approval import require_approved
@@ -137,6 +137,10 @@ async def _take_part(
             fingerprint.accept(saved)
         note_sides()
 
+    def note_joined() -> None:
+        credentials.note_joined()
+        Readings.forget(config)
+
     def note_sides() -> None:
         if job.data.is_real:
             sides.note(credentials.folder, msgspec.structs.replace(divided, judged=judged))
@@ -167,7 +171,7 @@ async def _take_part(
                 network, records, parts, history, metrics, egress, passes, updates, waits, chance
             )
             ports = replace(ports, accept_studies=accept_studies, mirror=mirror_of(config))
-            ports = replace(ports, note_joined=credentials.note_joined, turn=turn or 0)
+            ports = replace(ports, note_joined=note_joined, turn=turn or 0)
             if fingerprint:
                 ports = replace(ports, require_unchanged=fingerprint.require_unchanged)
                 ports = replace(ports, note_judged=note_judged)

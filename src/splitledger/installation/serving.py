@@ -28,6 +28,7 @@ from splitledger.config.timing import (
     SHOWN_APART_S,
 )
 from splitledger.errors import BadInputError, FatalError
+from splitledger.hospital.showing import Readings
 from splitledger.installation import code, consent
 from splitledger.installation.children import Exit, run_command
 from splitledger.installation.contacts import Contacts
@@ -238,13 +239,15 @@ class _Site(Party):
 
     async def _run_process(self, duty: Duty) -> Exit:
         """It reads its studies before it sends anything. One that keeps failing may be retired."""
-        record = lay_out(self._copy, self._job(duty)).egress_path
+        config = lay_out(self._copy, self._job(duty))
+        record, readings = config.egress_path, Readings(config)
 
         def sent_bytes() -> int:
             return record.stat().st_size if record.exists() else 0
 
         def is_starting() -> bool:
-            return sent_bytes() == before and not self._job(duty).site_is(self._name, "failing")
+            is_failing = self._job(duty).site_is(self._name, "failing")
+            return sent_bytes() == before and not is_failing and readings.may_show()
 
         before = sent_bytes()
         return await race(super()._run_process(duty), self._keep_showing_itself(duty, is_starting))

@@ -1,0 +1,19 @@
+# One failed reading of its scans could get a hospital retired, and readings that were killed never did
+
+**How it showed.** A reader of the code found both. Under `start`, one passing error silenced the whole of the next reading,
+so a healthy hospital was retired if that outlasted `retire_after_s`. A hospital that was killed in every reading, as for
+lack of memory, held its job for ever. So did one whose `serve` was killed with it.
+
+**Cause.** The note of a failed reading was written only for an exception, and had no count and no duration.
+
+**Fix.** Before a hospital shows itself during a reading, it notes how long that reading has lasted. The note goes once the
+hospital has joined. After three unfinished readings, it shows itself only when a reading has lasted twice as long as the
+longest of them. An error that comes before it has shown itself does not count. `start` and `serve` share this rule.
+
+**Test.** `tests/scans/test_slow_scans.py`, and in `tests/installation/test_withdrawals.py`,
+`test_a_site_whose_serve_is_killed_in_each_reading_stops_showing_itself`.
+
+**Cost.** A hospital that keeps failing is retired three readings later. A mended hospital can still be retired after three
+unfinished readings in a row, if the time since the last and its silence add up to `retire_after_s`.
+
+**Tried and failed.** Nothing.
