@@ -41,5 +41,4 @@ argument.
 | Where | What may happen |
 |---|---|
 | Absence | A hospital whose starting model is never rebuilt, or whose disk is full before its first message, may hold a job until it is retired by hand. |
-| `decline` | It may race with the automatic approval of a job that starts from the declined one. |
 | `fit` | The calibration of its probabilities has not been checked since the bias of the logits began to learn faster. |

@@ -21,7 +21,7 @@ from splitledger.installation import children, commands, consent, duties, servin
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.duties import Duty
-from splitledger.protocol.notices import Answer, Began, Inheritance, Offer, Removed
+from splitledger.protocol.notices import Answer, Began, Inheritance, Offer, Plan, Removed
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.steps import Blob
 from splitledger.storage.files import make_folder
@@ -284,6 +284,44 @@ def test_a_site_declines_no_job_that_its_model_of_another_needs(
         assert [site._keeping(job).is_unfinished for job in site._kept()] == [
             True
         ]  # it only copies
+
+
+@pytest.mark.parametrize("first_is", ["the command", "the command, unfinished", "the policy"])
+def test_nor_does_the_policy_approve_such_a_job_while_the_command_declines(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, first_is: str
+) -> None:
+    policy = Policy(model_code=("stand-in",), answer_automatically=True)
+    monkeypatch.setattr(serving, "policy_of", lambda _: policy)
+    monkeypatch.setattr(Contacts, "with_each", mock.AsyncMock(return_value=[*SERVERS]))
+
+    @played
+    async def _() -> None:
+        node = lonely(SITE)
+        await node.hears_that_first_has_finished()
+        start = Inheritance(node.first, 0, Blob("state", "1", bytes(16)), {SITE: bytes(16)})
+        plan = Plan(node.first, "heir", "studies = [64]", "stand-in", {}, {}, start)
+        await node.hears(OPERATOR, Offer(plan.run, 1, plan))
+        site, commands_own = (
+            serving._Site(node.copy, node.contacts, "text", None),
+            Copy(node.copy.node_file),
+        )
+        if first_is == "the policy":
+            await site._answer()
+            with pytest.raises(BadInputError, match="Decline job heir first"):
+                await commands.decline(commands_own, "first")
+            return
+        if first_is == "the command":
+            await commands.decline(commands_own, "first")
+        else:
+            with commands._in_touch(commands_own):
+                await site._answer()
+                await commands_own.say(
+                    consent.answer(node.copy, node.copy.queue.jobs[0], "declined")
+                )
+        for _ in range(2):
+            await site._answer()
+        heir = node.copy.queue.by_run[plan.run]
+        assert (heir.approved, heir.declined) == (set(), {SITE})
 
 
 @pytest.mark.xfail(strict=True, reason="Nothing on this disk shows that it is old.")

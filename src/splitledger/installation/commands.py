@@ -7,8 +7,6 @@ import tempfile
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
-import filelock
-
 from splitledger.concurrency import now_s
 from splitledger.config.folder import node_file_in
 from splitledger.config.node import role_of
@@ -60,7 +58,7 @@ def authorities_of(copy: Copy) -> Authorities:
 def _in_touch(copy: Copy) -> Iterator[Contacts]:
     """A site's commands take turns, as they share one record of what they send."""
     is_site = role_of(copy.config.name) == "hospital"
-    turn = filelock.FileLock(copy.kit.queue / "answering") if is_site else contextlib.nullcontext()
+    turn = consent.turn_to_answer(copy) if is_site else contextlib.nullcontext()
     with turn, Contacts(copy, copy.config.answers_egress_path) as contacts:
         yield contacts
 

@@ -6,9 +6,12 @@ that decode the scans alike use the same noise, and together cost only their lar
 """
 
 import collections
+import contextlib
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Literal
+
+import filelock
 
 from splitledger.config.job import Job
 from splitledger.config.names import plain
@@ -26,6 +29,14 @@ ALL_LABELS = "all labels"  # of a job that names no findings
 
 def answer(copy: Copy, job: Queued, says: Literal["approved", "declined"]) -> Answer:
     return Answer(job.run, says, copy.seal(job, says))
+
+
+@contextlib.contextmanager
+def turn_to_answer(copy: Copy, waits: bool = True) -> Iterator[None]:
+    """One answer bears on another, so the site's commands and its `serve` take turns."""
+    with filelock.FileLock(copy.kit.queue / "answering", timeout=-1 if waits else 0):
+        copy.read_again()
+        yield
 
 
 def require_acceptable(copy: Copy, job: Queued, policy: Policy) -> None:

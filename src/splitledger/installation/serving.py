@@ -47,6 +47,7 @@ from splitledger.installation.wishes import Wishes
 from splitledger.protocol.notices import (
     MOST_REPLACED,
     MOST_WORDS,
+    Answer,
     Enrolled,
     ServerReport,
     Serving,
@@ -344,6 +345,14 @@ class _Site(Party):
                 if site == self._name and not self._contacts.network.trust.is_revoked:
                     await self._contacts.say(answer)
 
+    async def _answer_in_turn(self, job: Queued, answer: Answer, why: str) -> None:
+        """If a command is under way, or has just answered, the policy decides afresh later."""
+        known = self._copy.count
+        with contextlib.suppress(TimeoutError), consent.turn_to_answer(self._copy, waits=False):
+            if self._copy.count == known:
+                log.info("has %s job %s by its policy: %s", answer.says, job.name, why)
+                await self._contacts.say(answer)
+
     async def _answer(self) -> None:
         """One job at a time, as each answer bears on the privacy that is left for the next."""
         await self._copy.until_taken()
@@ -361,8 +370,7 @@ class _Site(Party):
                 if doubt := consent.doubt_about_total(self._contacts, policy):
                     words = f"job {job.name} cannot be approved yet. {doubt}"
                 elif found := consent.automatic_answer(self._copy, job, policy):
-                    log.info("has %s job %s by its policy: %s", found[0].says, job.name, found[1])
-                    await self._contacts.say(found[0])
+                    await self._answer_in_turn(job, *found)
                     return
             except BadInputError as error:
                 words = str(error)
