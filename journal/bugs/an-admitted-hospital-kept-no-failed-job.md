@@ -8,7 +8,7 @@ written again. The hospital then lost its state disk, and could not rebuild its 
 kept only the jobs whose end named it.
 
 **Fix.** An admitted hospital that has neither declined nor been left out keeps an unfinished job, whomever the notice
-names. `jobs` may still leave that hospital out of the failed job's count of sites.
+names. `jobs` [miscounted such a job's sites](jobs-left-out-an-admitted-hospital.md) for the same reason.
 
 **Test.** `tests/installation/test_unfinished_jobs.py`:
 `test_an_admitted_site_keeps_a_failed_job_whose_end_names_only_founders`.

@@ -151,12 +151,18 @@ def test_the_first_job_counts_unless_it_ended_before_the_site_came(
 ) -> None:
     site = Site(alliance, tmp_path, name)
     if known is not None:
-        site.hears("trunk-0", Ended(site.copy.config.run, 0, "", (), known=known))
+        site.hears("trunk-0", Ended(site.copy.config.run, 0, "", (), 9 * bool(known), known))
     if has_history:
         (history := site.copy.config.history_path).parent.mkdir(exist_ok=True)
         history.touch()
     spent = consent.spent(site.copy, consent.approved_jobs(site.copy))
     assert spent == ({"all labels": 1} if counts else {})
+
+
+def test_a_failed_first_job_counts_although_its_log_lacks_the_site(alliance, tmp_path) -> None:
+    site = Site(alliance, tmp_path, LATECOMER)
+    site.hears("trunk-0", Ended(site.copy.config.run, 0, "broken", (), known=(FOUNDER,)))
+    assert consent.spent(site.copy, consent.approved_jobs(site.copy)) == {"all labels": 1}
 
 
 @pytest.mark.parametrize(

@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 
 from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.console.terminal import jobs as shown
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
 from splitledger.installation import copy as copies
@@ -128,6 +129,24 @@ def test_a_server_without_the_log_does_not_fail_the_first_job_for_its_founders_e
         await node.hears(SITE, SiteReport(node.first, 0, 0, "failing"))
         assert await watched(node, None, None, training(SITE, ADMITTED)) == (None, [])
         assert SITE in (await watched(node, training(SITE)))[0].failure
+
+
+@pytest.mark.parametrize(
+    ("log_has", "retired", "count"),
+    [((), [], 2), ((SITE, ADMITTED), [], 2), ((SITE, ADMITTED), [ADMITTED], 1), ((SITE,), [], 1)],
+)
+def test_jobs_counts_an_admitted_hospital_of_a_job_that_a_server_without_the_log_has_failed(
+    lonely: Lonelies, log_has: tuple[str, ...], retired: list[str], count: int
+) -> None:
+    @played
+    async def _() -> None:
+        node, status = lonely("trunk-0"), training(*log_has)
+        status.retired = retired
+        ended = steward._ended(node.copy.queue.jobs[0], status if log_has else None, "broken")
+        job = await node.hears("trunk-0", ended)
+        job.job = job.job.grown({ADMITTED: 64})  # as the operator's node file has it
+        assert f"{count} of 2 sites" in next(shown.listed(node.copy, {}))
+        assert len(shown.as_json(node.copy, job, {})["hospitals"]) == count
 
 
 def test_a_flood_of_names_to_leave_out_is_cut_off(

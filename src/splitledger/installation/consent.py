@@ -152,7 +152,9 @@ def approved_jobs(copy: Copy) -> list[Queued]:
     name = copy.config.name
 
     def was_in(job: Queued) -> bool:
-        if name in job.job.founding or not (job.ended and job.ended.known):
+        if name in job.job.founding or not (
+            job.ended and job.has_final_snapshot and job.ended.known
+        ):
             return name in job.job.hospitals
         return name in job.ended.known or copy.config.history_path.exists()
 

@@ -257,7 +257,7 @@ def _ended(job: Queued, status: Status | None, failure: str, end: int = 0) -> En
     """`end` is where a log with a final snapshot may be closed."""
     sites = _unretired(status) if status else job.job.hospitals
     hospitals = tuple(site for site in sites if end or not job.stays_away(site))
-    known = tuple(status.saved_by_hospital if status and end else ())
+    known = tuple(status.saved_by_hospital if status else ())
     return Ended(job.run, job.attempt, failure[:MOST_WORDS], hospitals, end, known)
 
 

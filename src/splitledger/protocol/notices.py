@@ -203,7 +203,7 @@ class Ended(Tagged, frozen=True):
     failure: Words  # empty if the job has finished
     hospitals: tuple[str, ...]
     final_position: Number = 0  # with a final snapshot: two machines have the log so far
-    known: tuple[str, ...] = ()  # with a final snapshot: every site in its log, retired or not
+    known: tuple[str, ...] = ()  # every site in its log, retired or not, if the server has read it
 
 
 class Denied(Tagged, frozen=True):

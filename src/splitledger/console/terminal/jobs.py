@@ -17,7 +17,7 @@ def as_json(copy: Copy, job: Queued, saved: dict[str, int]) -> dict[str, Any]:
     return {
         "name": job.name,
         "state": copy.queue.state_of(job),
-        "hospitals": job.hospitals,
+        "hospitals": _sites(job),
         "saved_steps": _steps(job, saved),
         "may_have_saved_more": _may_have_more(job, saved),
         "run": job.run,
@@ -39,7 +39,7 @@ def listed(copy: Copy, saved: dict[str, int]) -> Iterator[str]:
     width = max(len(job.name) for job in jobs)
     for job in jobs:
         state, steps = copy.queue.state_of(job), _counted(job, saved)
-        sites = f"{len(job.hospitals)} of {len(job.job.hospitals)} sites"
+        sites = f"{len(_sites(job))} of {len(job.job.hospitals)} sites"
         yield f"{job.name:<{width}}  {state:<8}  {steps:>9} steps saved  {sites}"
         yield from (f"{'':<{width}}  {remark}" for remark in _remarks(job))
     if copy.set_aside:
@@ -82,6 +82,14 @@ def spending(copy: Copy, jobs: list[Queued]) -> Iterator[str]:
         else:
             names = [name for name, its in each.items() if its]
             yield f"{finding}: epsilon {epsilon:g} in total, spent by {_named(names)}"
+
+
+def _sites(job: Queued) -> list[str]:
+    """A server that fails a job without having read its log may know only the founders."""
+    is_unsure = job.ended and not (job.ended.known or job.has_final_snapshot)
+    later = (site for site in job.job.hospitals if site not in job.job.founding)
+    admitted = [site for site in later if is_unsure and job.takes_part(site)]
+    return list(dict.fromkeys([*job.hospitals, *admitted]))
 
 
 def _steps(job: Queued, saved: dict[str, int]) -> int:
