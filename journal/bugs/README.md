@@ -40,5 +40,4 @@ argument.
 
 | Where | What may happen |
 |---|---|
-| Absence | A hospital whose starting model is never rebuilt, or whose disk is full before its first message, may hold a job until it is retired by hand. |
 | `fit` | The calibration of its probabilities has not been checked since the bias of the logits began to learn faster. |
