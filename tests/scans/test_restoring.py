@@ -150,5 +150,5 @@ def test_a_served_job_goes_on_after_the_window_was_set_for_a_later_job(
         shutil.rmtree(folder)
     written = kit.node_file(NAME).read_text()
     kit.node_file(NAME).write_text(written.replace("[scans]", "[scans]\nwindow = [50, 200]"))
-    assert "keeps the `scans.window`" in splitledger("hospital", kit.root, "--served").stderr
+    assert "keeps the `scans.window`" in splitledger("hospital", kit.root, "--served", "1").stderr
     assert has_its_model(kit, finished)
