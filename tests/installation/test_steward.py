@@ -110,6 +110,20 @@ def test_so_does_a_job_whose_last_hospital_is_retired(lonely: Lonelies, monkeypa
         assert (ended.failure, ended.final_position) == (NO_SITE * (ADMITTED in retired), 9)
 
 
+def test_that_job_stays_failed_when_its_end_is_checked(lonely: Lonelies, monkeypatch) -> None:
+    status = training(SITE, closed=True, finished=True, cancelled=False, position=9)
+    status.retired, status.durable = [SITE], 9
+    monkeypatch.setattr(steward.Operator, "inspect", mock.AsyncMock(return_value=status))
+
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        job = node.copy.job(node.first)
+        job.doubted_ends = [Ended(node.first, 0, NO_SITE, (), final_position=9)]
+        await steward.check_the_end(node.copy, node.contacts, job, is_whole=True)
+        assert node.copy.job(node.first).failure == NO_SITE
+
+
 def test_an_admitted_hospital_can_be_left_out(lonely: Lonelies) -> None:
     @played
     async def _() -> None:

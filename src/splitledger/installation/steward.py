@@ -64,7 +64,7 @@ async def check_the_end(copy: Copy, contacts: Contacts, job: Queued, is_whole: b
     claimed = max(each.final_position for each in job.doubted_ends)  # was on two machines
     if status.finished and (is_whole or status.position >= claimed):
         end = min(claimed or status.position, status.position)
-        await contacts.say(_ended(job, status, CANCELLED if status.cancelled else "", end))
+        await contacts.say(_ended(job, status, _failure_in(status), end))
     elif is_whole and job.unchecked_ends:
         await contacts.say(job.denial)
     return True
@@ -167,8 +167,7 @@ class _Watch:
                 await self._give_orders(job, status)
             if status and status.finished:
                 if end := await self._end_of_log(job, status):
-                    why = NO_SITE if status.retired and not _unretired(status) else ""
-                    return _ended(job, status, CANCELLED if status.cancelled else why, end)
+                    return _ended(job, status, _failure_in(status), end)
             elif is_in_job and (failure := self._failure(job, status)):
                 return _ended(job, self.last, CANCELLED if job.is_cancelled else failure)
             if job.is_cancelled and self._has_held("cancelled", 2 * STOPPING_S):
@@ -259,6 +258,13 @@ def _ended(job: Queued, status: Status | None, failure: str, end: int = 0) -> En
     hospitals = tuple(site for site in sites if end or not job.stays_away(site))
     known = tuple(status.saved_by_hospital if status else ())
     return Ended(job.run, job.attempt, failure[:MOST_WORDS], hospitals, end, known)
+
+
+def _failure_in(status: Status) -> str:
+    """Of a log that has a final snapshot."""
+    if status.cancelled:
+        return CANCELLED
+    return NO_SITE if status.retired and not _unretired(status) else ""
 
 
 def _unretired(status: Status) -> list[str]:
