@@ -7,8 +7,14 @@ from pathlib import Path
 import pytest
 import safetensors.torch
 import torch
+from msgspec.structs import replace
 
-from splitledger.results.fit import last_trunk
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import Start
+from splitledger.config.scans import Scans
+from splitledger.data.sides import Sides
+from splitledger.learning.tensors import decode
+from splitledger.results.fit import fit, last_trunk
 from tests.clusters import splitledger, write_job
 from tests.learning.test_cutting import table_for
 from tests.learning.whole_models import model_of
@@ -58,3 +64,15 @@ def test_it_takes_a_folder_of_scans_and_the_trunk_of_a_run(home, tmp_path) -> No
     assert "give the file that they send you as `--trunk`" in said
     said = splitledger("fit", *given, "--trunk", labels, status=2).stderr
     assert "ours.csv is not a trunk of this job's network" in said
+
+
+def test_it_trains_the_parts_that_the_job_had_from_its_start_and_froze(home) -> None:
+    job = RunFolder(home / "run").job()
+    frozen = replace(job.training, bottom_learning_rate=0, head_learning_rate=0)
+    job = replace(job, training=frozen, start=Start(run=str(home / "run")))
+    scans, trunk = Scans(dataset="opacities:studies", path=str(home)), last_trunk(home / "run")
+    models = (fit(job, scans, trunk, Sides(), epochs, lambda _: None)[0] for epochs in (1, 2))
+    shorter, longer = (decode(model.own_part) for model in models)
+    for layer in "conv_0", "final_conv":
+        [name, *_] = (name for name in shorter if layer in name and name.endswith("weight"))
+        assert not shorter[name].equal(longer[name])

@@ -89,6 +89,16 @@ def test_the_mask_of_an_oblique_volume_is_written_onto_it(tmp_path: Path) -> Non
         np.testing.assert_array_equal(written.dataobj, truth)
 
 
+def test_a_mask_of_floats_may_be_saved_with_its_scans_header(tmp_path: Path) -> None:
+    truth = np.random.default_rng(0).integers(0, 3, (4, 4, 4))
+    nibabel.save(scan := nibabel.Nifti1Image(truth.astype(np.int16), np.eye(4)), tmp_path / "a.nii")
+    mask = nibabel.Nifti1Image(truth.astype(float), scan.affine, scan.header)
+    nibabel.save(mask, tmp_path / "mask.nii")
+    paths = tmp_path / "a.nii", tmp_path / "mask.nii"
+    both = images.read_with_mask(*paths, (1, 4, 4, 4), None, lambda values: values)
+    assert set(both[1].flat) == {0, 1, 2}
+
+
 CONVERTING = """
 from torch import nn
 from splitledger import Segmentation, SplitNetwork

@@ -16,11 +16,14 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
 from splitledger.config.scans import Scans
+from splitledger.crashes import in_child
 from splitledger.data.sources import datasets
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning.network import own_files
+from splitledger.learning.network.building import listing_files
 from splitledger.learning.network.user_code import load_function
 from splitledger.protocol.entries import Begin
+from splitledger.results import export
 from splitledger.results.export import export_warning
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger, write_job
@@ -158,6 +161,17 @@ def test_a_run_outlasts_a_change_to_its_code_and_a_move_of_the_project(tmp_path:
     assert "has already finished" in splitledger("run", run / "job.toml", "--dir", run).stdout
 
 
+def test_a_module_that_only_the_loss_imports_goes_with_the_network(tmp_path: Path) -> None:
+    write_code(tmp_path)
+    loss = "def loss(*given):\n    import late_losses\n    return late_losses.loss(*given)\n"
+    (tmp_path / "late.py").write_text(
+        CHEST.replace("input_shape=", "loss=loss, input_shape=") + loss
+    )
+    (tmp_path / "late_losses.py").write_text("def loss(logits, labels): return logits.sum()")
+    job = Job(studies=(64,), network=NetworkChoice(build="late:build", path=str(tmp_path)))
+    assert "late_losses.py" in in_child(listing_files, job).network.files
+
+
 def test_a_run_uses_its_own_copy_though_the_project_is_on_the_path(tmp_path: Path) -> None:
     for place in "copy", "original":
         (tmp_path / place).mkdir()
@@ -200,6 +214,13 @@ def test_a_program_that_would_give_other_scores_counts_as_none(spoilt: str | Non
     options = {"spoilt": spoilt}
     choice = NetworkChoice(build="tests.learning.networks:build", options=options)
     assert bool(export_warning(Job(studies=(64,), network=choice))) == bool(spoilt)
+
+
+def test_rounding_in_a_large_unit_does_not_stop_an_export() -> None:
+    scans = torch.full((1, 1), 3000.0)
+    export._require_alike(lambda each: each + 0.001, lambda each: each, scans)
+    with pytest.raises(AssertionError, match="other scores"):
+        export._require_alike(lambda each: each + 0.1, lambda each: each, scans)
 
 
 def test_a_hospital_imports_the_libraries_beside_a_network_that_pip_has_installed(

@@ -7,13 +7,17 @@ from unittest import mock
 import numpy as np
 import pytest
 import torch
+from PIL import Image
 from torch.utils.data import random_split
 
+from splitledger import Findings
 from splitledger.cli.calls import _plain
 from splitledger.config.scans import Scans
 from splitledger.data import sources
 from splitledger.errors import BadInputError
-from splitledger.results.predict import in_dataset
+from splitledger.learning.hospital import HeldOut
+from splitledger.results.evaluation.site import Evaluated
+from splitledger.results.predict import in_dataset, write_mask
 from tests.clusters import splitledger, write_job
 from tests.installation.served import NETWORK, OWN_NETWORK
 from tests.scans import sites
@@ -66,3 +70,15 @@ def test_predict_finds_a_dataset_in_the_working_folder(tmp_path: Path, monkeypat
     monkeypatch.chdir(tmp_path)
     model = mock.Mock(**{"config.scans": None, "network.input_shape": (1, 8, 8)})
     assert len(in_dataset("newcomers:studies", model)) == 40
+
+
+def test_the_mask_of_an_item_has_the_items_size(tmp_path: Path) -> None:
+    item, chances = sources.Item([torch.zeros(1, 12, 10)], 0, (1, 8, 8)), np.ones((2, 8, 8), "f")
+    assert Image.open(write_mask(tmp_path, "item 0", item, chances, item.shape)).size == (10, 12)
+
+
+def test_a_finding_that_is_called_group_leaves_the_patients_groups() -> None:
+    model = mock.Mock(findings=["group"], **{"network.task": Findings()})
+    who, held_out = mock.Mock(group=7), HeldOut(np.float32([[0.5]]), np.float32([[1]]), 0)
+    [row] = Evaluated(model, [who], held_out, mock.Mock()).predictions()
+    assert (row["group"], row["predicted_group"]) == (7, 0.5)

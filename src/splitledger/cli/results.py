@@ -132,7 +132,7 @@ def predict(
                         continue
                     row: list[object] = [name, *scoring.cells(model, found)]
                     if masks:
-                        row.append(scoring.write_mask(masks, name, not is_dataset, found, shape))
+                        row.append(scoring.write_mask(masks, name, new[name], found, shape))
                     table.writerow(row)
             _say(f"Scored {len(new) - unread:,} of {len(new):,} scans, using {_described(model)}.")
             return unread

@@ -82,6 +82,10 @@ def read_with_mask(
     picture = _read(path, shape, window)
     if nifti.is_nifti(mask_path):
         mask = nifti.read(mask_path, may_turn=picture.affine is not None)
+        # nibabel scales floats into a header's integers, so that 1 comes back as 1.00002.
+        whole = np.rint(mask.values) + 0 if mask.values.dtype.kind == "f" else mask.values
+        if whole is not mask.values and np.abs(whole - mask.values).max() < 0.01:
+            mask = mask._replace(values=whole)
     else:
         mask = flat.read_mask(mask_path)
     mask = _turned_onto(mask, picture, mask_path)
@@ -90,10 +94,10 @@ def read_with_mask(
     return np.concatenate([_scan_of(picture, shape), classes])
 
 
-def write_mask(stem: Path, chances: Floats, source: Path | None, shape: Shape) -> Path:
+def write_mask(stem: Path, chances: Floats, source: Path | Floats, shape: Shape) -> Path:
     """The likeliest class at each of the pixels of `source`, as PNG if flat and else as NIfTI."""
     chances = chances.reshape(len(chances), *(1, *shape[1:])[-3:])
-    picture = _read(source, shape, None) if source else Picture.of(chances)
+    picture = _read(source, shape, None) if isinstance(source, Path) else Picture.of(source)
     best, mask = np.full(picture.size, -np.inf, np.float32), np.zeros(picture.size, np.uint16)
     for number, chance in enumerate(chances):  # one by one, as each may be the size of a whole CT
         [chance] = resized(chance[None], picture.size)
@@ -103,7 +107,7 @@ def write_mask(stem: Path, chances: Floats, source: Path | None, shape: Shape) -
     if len(shape) == 3:
         Image.fromarray(narrow[0]).save(path)
     else:
-        nifti.write(path, narrow, picture.affine, source or stem)
+        nifti.write(path, narrow, picture.affine, source if isinstance(source, Path) else stem)
     return path
 
 

@@ -6,6 +6,7 @@ A mask is as large as a scan, so it is decoded and cached with its scan, as one 
 import functools
 import logging
 from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -252,6 +253,21 @@ class _AtHome:
 
 def scan_of(dataset: Any, index: int, shape: Shape) -> Floats:
     return pictures.resized(_with_four_axes(dataset[index], "image", shape), shape[1:])
+
+
+@dataclass(frozen=True)
+class Item:
+    """A new scan in a `Dataset`. Calling it reads that scan at the network's size."""
+
+    dataset: Any
+    number: int
+    shape: Shape
+
+    def __call__(self) -> Floats:
+        return scan_of(self.dataset, self.number, self.shape)
+
+    def at_its_own_size(self) -> Floats:
+        return _with_four_axes(self.dataset[self.number], "image", self.shape)
 
 
 def _decoded(dataset: Any, index: int, wanted: Wanted) -> Floats:

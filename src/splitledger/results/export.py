@@ -148,7 +148,9 @@ def _require_alike(copy: nn.Module, original: nn.Module, scans: Tensor) -> None:
             return model(scans.clone(memory_format=torch.contiguous_format))
 
     words = f"the copy gives other scores for a batch of {len(scans)}"
-    torch.testing.assert_close(scored(copy), scored(original), atol=1e-4, rtol=0, msg=words)
+    wanted = scored(original)
+    allowed = max(1e-4, 1e-5 * float(wanted.abs().max()))  # a regression's unit may be any
+    torch.testing.assert_close(scored(copy), wanted, atol=allowed, rtol=0, msg=words)
 
 
 def _require_same_logits(copy: nn.Sequential, original: nn.Sequential, scans: Tensor) -> None:

@@ -97,6 +97,10 @@ def fit(
     tell: Callable[[str], None],
 ) -> tuple[OwnModel, bytes, Scores]:
     """Returns the model, its trunk and its held-out scores. `tell` is told how far it has come."""
+    training = job.training
+    if job.start:  # a rate of 0 kept the earlier run's weights, which this hospital has not got
+        bottom, head = training.bottom_learning_rate or None, training.head_learning_rate or None
+        training = replace(training, bottom_learning_rate=bottom, head_learning_rate=head)
     alone = Job(
         studies=(_ANY_STUDIES,),
         seed=job.seed,
@@ -106,7 +110,7 @@ def fit(
         data=Data(findings=findings_of(job, job.hospitals[0])),
         scans=scans,
         privacy=Privacy(common_start=job.privacy.common_start),
-        training=replace(job.training, round_steps=1, staleness_steps=None),
+        training=replace(training, round_steps=1, staleness_steps=None),
     )
     unused = (f"hospital-{number}" for number in itertools.count(len(job.studies)))
     name = next(name for name in unused if name not in job.planned)  # which was not in the run

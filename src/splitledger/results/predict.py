@@ -60,7 +60,7 @@ def in_dataset(function: str, model: TrainedModel) -> NewScans:
     own, shape = model.config.scans, model.network.input_shape
     scans = Scans(dataset=function, path=(own and own.path) or str(Path.cwd()))
     return {
-        f"{kind} {index}": functools.partial(sources.scan_of, dataset, index, shape)
+        f"{kind} {index}": sources.Item(dataset, index, shape)
         for kind, _, dataset in sources.datasets(scans, model.config.name, function)
         for index in range(len(dataset))
     }
@@ -90,13 +90,13 @@ def cells(model: TrainedModel, prediction: Floats) -> list[str]:
     return [cell if isinstance(cell, str) else repr(float(cell)) for cell in row.values()]
 
 
-def write_mask(folder: Path, name: str, is_file: bool, chances: Floats, shape: Shape) -> Path:
+def write_mask(folder: Path, name: str, scan: Decode, chances: Floats, shape: Shape) -> Path:
     """Named after the scan's whole path, since many scans have the same last part."""
     stem = folder / re.sub(r"[^\w-]+", "_", name).strip("_")[-150:]
     stem = stem.with_name(f"{stem.name}-{digest(name.encode()).hex()[:8]}")
     try:
         with tempfile.TemporaryDirectory(DRAFT, ".", make_folder(folder)) as place:
-            source = Path(name) if is_file else None
+            source = scan.at_its_own_size() if isinstance(scan, sources.Item) else Path(name)
             draft = images.write_mask(Path(place, stem.name), chances, source, shape)
             copy_whole(draft, path := folder / draft.name)
         return path

@@ -308,8 +308,15 @@ def network_of(job: Job, findings: int | None = None) -> BuiltNetwork:
 
 
 def listing_files(job: Job) -> Job:
-    """With all that a build of its network reads in `network.files`."""
-    network_of(job)
+    """With all that its network reads in `network.files`, as it is built or as it trains."""
+    with watched(job.network):
+        network = network_of(job)
+        with contextlib.suppress(Exception):  # `check_network` says what is wrong
+            values = network.made_up_scans(2)
+            for part in network.parts:
+                skips = network.made_up_skips(part, 2)
+                values = part.train(part.initial, values, skips=skips).output
+            network.loss(values, torch.zeros(2, *network.label_shape))
     return replace(job, network=with_files(job.network))
 
 

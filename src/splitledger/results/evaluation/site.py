@@ -36,8 +36,10 @@ class Evaluated:
         task, (predictions, labels, _) = self.model.network.task, self.held_out
         for who, prediction, label in zip(self.identities, predictions, labels, strict=True):
             cells = task.held_out_row(prediction, label, self.model.findings)
-            known = {name: "" if cell != cell else cell for name, cell in cells.items()}
-            yield {"file": who.name, "patient": who.patient, "group": who.group, **known}
+            row: dict[str, object] = {"file": who.name, "patient": who.patient, "group": who.group}
+            for name, cell in cells.items():
+                row[f"predicted_{name}" if name in row else name] = "" if cell != cell else cell
+            yield row
 
 
 async def evaluate(model: TrainedModel, specificities: Sequence[float]) -> Evaluated:
