@@ -175,7 +175,7 @@ class RunFolder:
     def lone_node(self) -> NodeConfig | None:
         """Whose kit this is, unless it holds the things of several nodes."""
         files = self.node_files()
-        return load_node(files[0]) if len(files) == 1 else None
+        return load_kit(files[0]) if len(files) == 1 else None
 
     def as_placed(self) -> "RunFolder":
         """A hospital may keep its things outside its kit, where its node file says."""

@@ -67,8 +67,9 @@ def lay_out(copy: Copy, job: Queued) -> NodeConfig:
     signed = SignedGeneration(own.core_authority, own.generation, job.label)
     if signed.take(job.reached.signed_generation):
         write_private(own.generation, signed.content)
-    if job.plan is None:
-        return copy.config
+    if job.plan is None:  # all the servers that a site's own file names may have left
+        later = copy.servers if role_of(name) == "hospital" else {}
+        return replace(copy.config, servers=copy.config.servers | later)
     may_run = role_of(name) != "hospital" or job.is_approved_by(name)
     # The policy comes first, as a command would run the code of a job file that lay there alone.
     _write(folder.node_file(name), as_toml(_node_file(copy, job, job.plan, folder)))

@@ -160,7 +160,7 @@ class _Site(Party):
 
     async def _note_addresses(self) -> None:
         """The site's commands look for a closed job's servers in that job's node file."""
-        closed = list(filter(self._takes_part_in, self._copy.queue.closed))
+        closed = [job for job in self._copy.queue.closed if job.is_approved_by(self._name)]
         if (known := ([job.run for job in closed], self._copy.servers)) != self._laid_out:
             for job in closed:
                 lay_out(self._copy, job)

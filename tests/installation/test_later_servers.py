@@ -1,0 +1,36 @@
+"""A hospital's commands find the servers that were enrolled after its kit was made."""
+
+import re
+
+import pytest
+
+from splitledger.config.folder import RunFolder
+from splitledger.installation import serving
+from splitledger.installation.folders import folder_of, lay_out
+from splitledger.protocol.notices import Answer, Began, Ended, Enrolled
+from tests.installation.test_duties import SITE, Lonelies, alliance, lonely, played
+
+__all__ = ["alliance", "lonely"]  # fixtures
+
+
+@pytest.mark.parametrize("which", ["first", "declined"])
+def test_a_closed_job_is_checked_at_the_later_servers(lonely: Lonelies, which: str) -> None:
+    @played
+    async def _() -> None:
+        node = lonely(SITE)
+        copy, job = node.copy, node.copy.job(node.first)
+        del copy.config.servers["trunk-2"]
+        copy.node_file.write_text(re.sub(r"trunk-2 = .*", "", copy.node_file.read_text()))
+        await node.hears_that_first_has_finished()
+        if which == "declined":
+            job = await node.hears_of_an_offer()
+            for says in "approved", "declined":
+                await copy.say(Answer(job.run, says, copy.seal(job, says)))
+            await node.hears("trunk-0", Began(job.run, job.attempt, 1))
+            await node.hears("trunk-0", Ended(job.run, job.attempt, "", (SITE,), 9))
+            lay_out(copy, copy.job(job.run))
+        await node.hears("trunk-2", Enrolled(node.first, "later:7000"))
+        await serving._Site(copy, node.contacts, "text", None)._note_addresses()
+
+        assert RunFolder(folder_of(copy, job).root).lone_node().servers["trunk-2"] == "later:7000"
+        assert "trunk-2" in lay_out(copy, copy.job(job.run)).servers
