@@ -114,7 +114,8 @@ def test_seeds_that_keep_their_best_epoch_and_stop_early_keep_the_promises() -> 
 
 
 def test_seeds_whose_trunk_has_running_statistics_keep_the_promises() -> None:
-    results = list(map(simulate, [*STATISTICS_SEEDS[:40], 130_000_358]))  # which once failed
+    once_failed = 130_000_358, 133_500_153
+    results = list(map(simulate, [*STATISTICS_SEEDS[:40], *once_failed]))
     assert {result.seed: result.failure for result in results if result.failure} == {}
 
 

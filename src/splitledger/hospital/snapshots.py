@@ -73,10 +73,17 @@ class OwnParts:
                 return False
             return first in state.versions or first not in state.unmeasured
 
+        def holds_up() -> str:
+            """Until its training is over, that goes on meanwhile."""
+            is_last = state.final_snapshot is not None and state.unmeasured
+            return "a trunk server to measure the statistics for its snapshots" if is_last else ""
+
         while True:
             await self._changed.until(lambda: can_file() or self._awaits_the_trunk())
             if can_file():
-                await self._file(state.unfiled[0])
+                with self._waits.on(holds_up):
+                    while can_file():
+                        await self._file(state.unfiled[0])
             else:
                 with self._waits.on("the trunk servers to store their part of the final snapshot"):
                     await self._changed.until(lambda: can_file() or not self._awaits_the_trunk())
