@@ -19,12 +19,17 @@ from splitledger.errors import FatalError
 from splitledger.identity import authorities, revocations
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials
+from splitledger.installation.copy import Copy
+from splitledger.installation.folders import lay_out
 from splitledger.operations.operator import Operator
 from splitledger.protocol.entries import Drain, Order, Pause, Prune, Retire, Stop, StopWaiting
-from splitledger.protocol.messages import Done, Message, Propose, Revoked
+from splitledger.protocol.messages import Done, Message, Propose, Revoked, Store
+from splitledger.protocol.notices import Plan
 from splitledger.protocol.ports import Channel, LinkError
+from splitledger.protocol.queue import Queued
 from splitledger.protocol.release import QUEUE
 from splitledger.protocol.roster import Place, Roster
+from splitledger.protocol.steps import Blob, StepId
 from splitledger.transport.door import Door
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up, watch
@@ -44,6 +49,7 @@ class Alliance:
         subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}"
         self.servers = {name: f"{subnet}.{n + 1}:7443" for n, name in enumerate(SERVERS)}
         self.orders: list[str] = []
+        self.serials: list[bytes] = []  # of those who gave them
 
     def revoke(self, *informed: str) -> Revoked:
         self.authorities.revoke(THIEF, self.authorities.issued(THIEF))
@@ -55,6 +61,7 @@ class Alliance:
     async def running(self, server: str) -> AsyncIterator[Door]:
         async def note(channel: Channel, _: Message) -> None:
             self.orders.append(channel.peer)
+            self.serials.append(channel.peer_serial)
             await channel.send(Done())
 
         with contextlib.closing(Door(self.own[server], self.servers, self.servers[server])) as door:
@@ -91,6 +98,24 @@ def test_a_server_that_missed_a_revocation_takes_no_order_from_the_thief(tmp_pat
 
     asyncio.run(play())
     assert set(alliance.orders) == {"operator"}
+
+
+def test_no_gradient_of_a_revoked_caller_is_stored_for_a_server_that_missed_that(
+    tmp_path: Path,
+) -> None:
+    (alliance := Alliance(tmp_path)).revoke("trunk-0")
+
+    def store_for(caller: str) -> Store:
+        serial = alliance.authorities.issued(caller)[0].serial.to_bytes(20)
+        return Store(Blob.gradient(StepId("hospital-0", 1, 0), bytes(16)), serial)
+
+    async def play() -> None:
+        async with alliance.running("trunk-0"):
+            assert not await alliance.takes("trunk-1", store_for(THIEF))
+            assert await alliance.takes("trunk-1", store_for("operator"))
+
+    asyncio.run(play())
+    assert alliance.serials == [alliance.authorities.issued("trunk-1")[0].serial.to_bytes(20)]
 
 
 def test_a_lone_server_takes_orders_once_it_has_had_the_members_lists(tmp_path: Path) -> None:
@@ -176,6 +201,17 @@ def test_the_kits_from_which_machines_are_replaced_get_the_revocation(tmp_path: 
     with Kits(tmp_path, "studies = [64]", "trunk_servers = 2") as kits:
         kits.provision("--trial")
         splitledger("certificate", "revoke", kits.root, "hospital-0", status=1)  # no server runs
+    spare = Credentials(RunFolder(kits.root).kit("trunk-0").credentials("trunk-0"))
+    assert spare.edge_revoked.read_bytes() == Authorities(kits.root / "authorities").revoked().edge
+
+
+def test_so_do_they_if_the_command_names_a_later_jobs_folder(tmp_path: Path) -> None:
+    with Kits(tmp_path, "studies = [64]", "trunk_servers = 2") as kits:
+        kits.provision("--trial")
+    copy = Copy(RunFolder(kits.root).node_file("operator"))
+    plan = Plan(copy.config.run, "second", "studies = [64]", "stand-in", {}, copy.config.servers)
+    lay_out(copy, Queued(plan.run, plan.job, plan))
+    splitledger("certificate", "revoke", kits.root / "jobs/second", "hospital-0", status=1)
     spare = Credentials(RunFolder(kits.root).kit("trunk-0").credentials("trunk-0"))
     assert spare.edge_revoked.read_bytes() == Authorities(kits.root / "authorities").revoked().edge
 

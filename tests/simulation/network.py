@@ -59,7 +59,7 @@ class End:
 
     def __init__(self, wires: Wires, process: Process, peer: str, patience_s: float) -> None:
         self.process = process
-        self.peer = peer
+        self.peer, self.peer_serial = peer, peer.encode()
         self.payload_bytes_sent = 0
         self.payload_bytes_received = 0
         self.opening: Message | None = None

@@ -12,10 +12,11 @@ from splitledger.hospital.boundary import Exchange
 from splitledger.hospital.link import Link
 from splitledger.hospital.scoring import Scorer
 from splitledger.protocol.entries import Add, Drain, Retire, encode
-from splitledger.protocol.messages import FetchLog, Grant, Log, Recompute
+from splitledger.protocol.messages import FetchLog, Grant, Log, Recompute, Store
 from splitledger.protocol.ports import DeclinedError, LinkError
 from splitledger.protocol.steps import StepId
 from splitledger.trunk.passes.proposals import Proposals
+from splitledger.trunk.replicas.placement import Replicas
 from tests.simulation.machines import Alliance
 from tests.simulation.network import FakeNetwork
 from tests.simulation.shape import Shape
@@ -119,6 +120,21 @@ def training_at_length(servers: int, in_flight: int = 4) -> Iterator[Alliance]:
         yield alliance
     finally:
         alliance.end()
+
+
+def test_a_new_gradient_names_the_certificate_of_its_hospital(monkeypatch) -> None:
+    """So that a server which knows it to be revoked stores no replica."""
+    answer, serials = Replicas.answer, set()
+
+    def noting(self, channel, message):
+        if isinstance(message, Store) and message.blob.kind == "gradient":
+            serials.add(message.serial)
+        return answer(self, channel, message)
+
+    monkeypatch.setattr(Replicas, "answer", noting)
+    with training_at_length(servers=3) as alliance:
+        alliance.world.run(lambda: bool(alliance.oracle.replay.steps))
+    assert serials == {b"hospital-1"}
 
 
 def test_false_votes_are_charged_to_the_hospitals_share(monkeypatch) -> None:

@@ -162,7 +162,7 @@ def revoke(
 ) -> None:
     """For the operator: revoke a node's certificates and close its connections."""
     from splitledger.identity.credentials import Credentials
-    from splitledger.installation import commands
+    from splitledger.installation import commands, leaving
     from splitledger.operations.operator import Operator
     from splitledger.operations.orders import is_at_rest
     from splitledger.protocol.machines import Machines
@@ -179,8 +179,9 @@ def revoke(
             heard = await operator.revoke(authorities.revoked())
             return heard, await operator.in_the_run(filter(heard.__getitem__, heard))
 
-    folder = RunFolder(root)
-    authorities = _authorities(folder, node)
+    authorities = _authorities(RunFolder(root), node)
+    folder = leaving.kit_of(RunFolder(root))  # a later job may have only some of the servers
+    root = folder.root
     if node == folder.node(OPERATOR).name and not keep_newest:
         raise BadInputError(
             f"That would lock {root} out of the run. Renew its certificate first, and then add "

@@ -149,6 +149,9 @@ class Revocations:
     def include(self, certificate: Certificate) -> bool:
         return certificate.serial in self.core.serials or certificate.serial in self.edge.serials
 
+    def has(self, hospitals_serial: bytes) -> bool:
+        return int.from_bytes(hospitals_serial) in self.edge.serials
+
     async def take(self, lists: Revoked) -> None:
         offered = (self.core, lists.core), (self.edge, lists.edge), (self._signed, lists.generation)
         for own, content in offered:

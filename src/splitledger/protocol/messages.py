@@ -296,6 +296,9 @@ class Store(Tagged, frozen=True):
     """+ Asks a server to store a blob. It answers `Done` once the blob is durable."""
 
     blob: Blob
+    # Of a new gradient: the serial number of the hospital's certificate. The sender may have missed
+    # its revocation, but then a server on any other machine has it.
+    serial: bytes = b""
 
 
 class Fetch(Tagged, frozen=True):

@@ -81,6 +81,10 @@ class Channel(Protocol):
         """The name in the peer's certificate."""
 
     @property
+    def peer_serial(self) -> bytes:
+        """That certificate's serial number."""
+
+    @property
     def payload_bytes_sent(self) -> int: ...
 
     @property

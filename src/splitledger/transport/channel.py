@@ -51,7 +51,7 @@ class TlsChannel:
     """`protocol.ports.Channel`. It gives up on a peer that has been silent for `patience_s`."""
 
     def __init__(self, connection: TlsSocket, patience_s: float) -> None:
-        self.peer = ""  # its name, once the handshake is over
+        self.peer, self.peer_serial = "", b""  # once the handshake is over
         self.patience_s = patience_s
         self.most_message_bytes = MAX_MESSAGE_BYTES
         self.payload_bytes_sent = 0
@@ -85,6 +85,7 @@ class TlsChannel:
         except OSError as error:
             raise LinkError(str(error)) from None
         self.peer, self._heard_s = certificate.name, self._loop.time()
+        self.peer_serial = certificate.serial.to_bytes(20)  # the most that X.509 allows
         return certificate
 
     def _go_on_shaking_hands(self) -> Certificate | None:

@@ -42,6 +42,7 @@ from splitledger.protocol.messages import (
     OtherRelease,
     Propose,
     Revoked,
+    Store,
     SwapRevoked,
 )
 from splitledger.protocol.notices import Notice, SiteNotice
@@ -311,6 +312,8 @@ class TlsNetwork:
                         continue
                     if self._takes_orders and _is_order(channel.peer, opening):
                         await self._require_unrevoked(channel, opening)
+                    if isinstance(opening, Store) and self.trust.revocations.has(opening.serial):
+                        raise DeclinedError("forbidden")
                     await handler(channel, opening)
                 except DeclinedError as declined:
                     await channel.send(Failure(declined.reason))

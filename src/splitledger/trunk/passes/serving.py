@@ -176,7 +176,7 @@ class Passes:
         said = ActivationGradient(served.version, blob.digest)
         _, shard = await both(
             granted.send_last(said, activation_gradient),
-            self._keep_while_in_touch(blob, gradient),
+            self._keep_while_in_touch(blob, gradient, granted.channel.peer_serial),
         )
         return _Kept(served.version, served.steps, blob, trunk_pass.gradient_norm, shard)
 
@@ -321,7 +321,9 @@ class Passes:
         if not await self._log.until(has_read_enough, ANSWER_S):
             raise DeclinedError("not-ready")
 
-    async def _keep_while_in_touch(self, blob: Blob, gradient: bytes) -> tuple[str, ...]:
+    async def _keep_while_in_touch(
+        self, blob: Blob, gradient: bytes, serial: bytes
+    ) -> tuple[str, ...]:
         """A server that is cut off would otherwise offer a replica to every other in turn."""
 
         async def watch() -> NoReturn:
@@ -329,7 +331,7 @@ class Passes:
                 await asyncio.sleep(KEEPALIVE_S)
                 self._require_in_touch()
 
-        return await race(self._replicas.keep_gradient(blob, gradient), watch())
+        return await race(self._replicas.keep_gradient(blob, gradient, serial), watch())
 
     def _require_in_touch(self) -> None:
         """Declines if this server is cut off, so that the hospital tries another server."""

@@ -68,12 +68,12 @@ class Replicas:
     def __post_init__(self) -> None:
         self.placing: list[Blob] = []  # one may be on a disk that is then lost, and on no other yet
 
-    async def keep_gradient(self, blob: Blob, data: bytes) -> tuple[str, ...]:
+    async def keep_gradient(self, blob: Blob, data: bytes, serial: bytes = b"") -> tuple[str, ...]:
         """Returns its shard: as a rule `first_of_shard`, this server and the next in the ring."""
         peers = self._peers
         first = first_of_shard(peers.name, peers.ready, peers.coordinator, peers.machines)
         keepers = sorted(peers.keepers(peers.name), key=lambda server: server != first)
-        return await self._keep(blob, data, keepers)
+        return await self._keep(blob, data, keepers, serial=serial)
 
     async def keep_for_good(self, blob: Blob, data: bytes) -> None:
         """Stores a version's sum or state where `repair.py` will look for it."""
@@ -161,7 +161,12 @@ class Replicas:
             raise DeclinedError("not-durable")
 
     async def _keep(
-        self, blob: Blob, data: bytes, ring: list[str], already: Sequence[str] = ()
+        self,
+        blob: Blob,
+        data: bytes,
+        ring: list[str],
+        already: Sequence[str] = (),
+        serial: bytes = b"",
     ) -> tuple[str, ...]:
         """Stores on the first servers of `ring` that will have it, and returns their names.
 
@@ -169,7 +174,7 @@ class Replicas:
         An overdue write still counts if it ends, but is waited for only if it is needed.
         """
         peers, machines = self._peers, self._peers.machines
-        tried, holders = list(already), list(already)
+        tried, holders, request = list(already), list(already), Store(blob, serial)
         writes: dict[asyncio.Task[bool], str] = {}
         overdue: set[str] = set()
         self.placing.append(blob)
@@ -178,7 +183,7 @@ class Replicas:
                 on_time = [server for server in writes.values() if server not in overdue]
                 if server := self._next_to_try(ring, tried, holders + on_time, overdue):
                     tried.append(server)
-                    writes[asyncio.create_task(self._store_on(server, blob, data))] = server
+                    writes[asyncio.create_task(self._store_on(server, request, data))] = server
                     continue
                 is_safe = machines.are_enough(holders, FEWEST_REPLICAS, ring)
                 if not writes or (is_safe and not on_time):
@@ -244,12 +249,12 @@ class Replicas:
             return None
         return bytes(payload) if digest(payload) == blob.digest else None
 
-    async def _store_on(self, server: str, blob: Blob, data: bytes) -> bool:
+    async def _store_on(self, server: str, request: Store, data: bytes) -> bool:
         if server == self._peers.name:
-            return await self._store_here(blob, data)
+            return await self._store_here(request.blob, data)
         try:
             async with self._network.dial(server) as channel:
-                await channel.send(Store(blob), data)
+                await channel.send(request, data)
                 await channel.receive(Done)
         except LinkError as error:
             self._peers.suspect(server, f"it has not stored a replica ({error})")
