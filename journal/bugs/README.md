@@ -40,4 +40,3 @@ argument.
 
 | Where | What may happen |
 |---|---|
-| `fit` | The calibration of its probabilities has not been checked since the bias of the logits began to learn faster. |

@@ -18,6 +18,7 @@ Each of these came from reading the code. Those that turned out to be real have 
 | The ledger's ports may accept less than the pages say of TLS. | We dialled both ports of a real member. They refuse TLS 1.1, a hospital's certificate and no certificate. With a server's certificate they take TLS 1.2 and 1.3, as the pages say. |
 | A damaged revocation list from a server may end a node. | We set each byte of a list to each value, and none raised an error. |
 | The slower trunk and the faster bias may cost ordinary jobs their accuracy. | We trained a small network on PneumoniaMNIST in one process, with and without both, on three seeds: at one hospital, and at eight that finish together, small ones first, large ones first, or one late. The mean AUROC changed by between −0.004 and +0.005. The loss on the test X-rays, of which fewer show pneumonia than in training, rose by up to 0.035. |
+| The faster bias may spoil the calibration of `fit`. | We fitted 64, 320 and 1,280 X-rays of PneumoniaMNIST to trunks with BatchNorm and with GroupNorm, with and without it, on three seeds. The two smaller sizes were also tried with a prevalence of 20% in place of 74%. With 320 or more, it raised no held-out loss by more than 0.001, and there were 0.79 to 1.09 times as many positives as predicted, against 0.69 to 1.09 without it. With 64 X-rays, the default of five epochs is only ten steps, and that ratio was as low as 0.27 with it and 0.25 without. Much of that is because the bottom's running statistics have not yet settled, as in plain PyTorch. With BatchNorm and 25 epochs it was 0.78 to 0.98, so the page now says to raise `--epochs`. |
 | Counting rounds in the budget may refuse the project's own jobs. | We ran the check on the job files in `examples/`, `deploy/`, the README and the pages, and on the large networks of the benchmarks. None was refused. |
 | Rebuilds from many versions at once may outgrow the budget. | 40 hospitals asked a real server for passes on over 30 versions of a trunk of 9 MiB, with Adam. The server grew by 763 MiB with a budget of 768 MiB, which allows 960 MiB. |
 | Listing the calls at every size of batch refuses published models. | We ran it on DenseNet, ResNet, SE-ResNet, EfficientNet, ViT, UNETR, SwinUNETR, SegResNet and three U-Nets of MONAI, each opened to three depths. None was refused. DynUNet with deep supervision was refused at one depth, at which a recording refuses it too. |
