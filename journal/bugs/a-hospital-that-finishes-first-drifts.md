@@ -36,7 +36,7 @@ finished before two of 2,000 began, and all had the same kind of patients. The f
 seed, and from 0.072 to 0.442 on another. With a hospital of 32 X-rays, it raised the large hospitals' from 0.031 to 0.050. That case is more
 ordinary than the one that the fix mended, so we undid it. Centring of 0.96 recovered only a part.
 
-**Tried and failed.** Each figure is from one seed.
+**Tried and failed.** Each figure in this list is from one seed.
 
 - *Training the finished heads again on the final trunk* cures it, and the bias alone is enough: 0.69 became 0.24. But a batch would be trained twice,
   and a hospital's weights would have more updates than it has saved steps.
@@ -48,6 +48,38 @@ ordinary than the one that the fix mended, so we undid it. Centring of 0.96 reco
 - *Full centring from the start* raised the losses of all. With `head_learning_rate` set, full centring raised the others' loss from 0.27 to 0.41.
   With SGD it left 2.2.
 
-**Left to try.** Each pass could also run the trunk as it was when the first hospital finished, and pull the batch's mean features back to those that
-it gives. A trial of that gave 0.30 with Adam and 0.32 with SGD. It needs no hospital to wait or to train twice. It is not built, because every version
-would carry two copies of the weights, for which the servers' memory budget would have to be measured again, and every pass would go forward twice.
+*Pulling the batch's mean features back* to those of the trunk as it was when the first hospital finished failed too. We tried it in one process, with
+BatchNorm and GroupNorm, and with Muon, Adam and SGD. That made 28 settings on made-up scans, and 66 on PneumoniaMNIST, where each step was one round
+stale. We fixed the criterion first. A fix had to keep every loss under 1.25 times that at the hospital's own end in the cases above. And in no ordinary
+setting might it raise a hospital's loss by more than both 0.01 and the standard deviation between seeds. We chose the strength of the pull on one
+seed, from 0.01 to 1, and judged the chosen 0.03 on three others. With SGD, 0.1 already spoilt the X-rays' losses, and 1 diverged.
+
+The table gives the mean held-out loss of the hospital that finished first. It is with BatchNorm and Muon, unless the row says otherwise.
+
+| Case | At its own end | At the job's end | With the pull | With its bias fitted again |
+|---|---|---|---|---|
+| Made-up scans. It finishes before the others begin, with Adam. | 0.36 | 1.60 | 0.37 | 0.30 |
+| The same with SGD | 0.41 | 4.79 | 0.43 | 0.37 |
+| The same in a regression | 0.051 | 0.519 | 0.045 | 0.035 |
+| The same in a regression, with GroupNorm | 0.044 | 0.150 | 0.068 | 0.031 |
+| Made-up scans. It has a quarter of the others' studies, and trains as fast. | 0.36 | 0.60 | 0.32 | 0.31 |
+| It has 320 X-rays, and finishes before two hospitals of 2,000 begin. | 0.50 | 0.28 | 0.36 | 0.28 |
+| The same with GroupNorm and SGD | 0.34 | 0.18 | 0.29 | 0.17 |
+| The same with 640 X-rays | 0.35 | 0.23 | 0.29 | 0.20 |
+| It has 32 X-rays, and all begin together, with GroupNorm and SGD. | 0.76 | 0.46 | 0.64 | 0.36 |
+| It has 32 X-rays, and all begin together, with SGD. | 0.60 | 0.86 | 1.16 | 0.69 |
+
+The pull cured nine of the ten made-up settings that drifted, and harmed none in which hospitals finished a few steps apart. But it harmed a hospital in 19
+of the 66 settings on X-rays, and sometimes a large one. A small hospital ends with a poor head, and usually gains from the trunk's later learning. The
+pull holds its mean logit where it was, and so takes much of that gain away. Each variant failed on X-rays too:
+
+- *Pulling towards one stored vector of mean features,* which needs no second copy of the weights, harmed 12 of the 66.
+- *Shifting a finished hospital's logits back to their mean at its own end,* which leaves training alone, cured all ten, and harmed 13 of the 66.
+- *Pulling only if that hospital has trained 100 steps* still pulls in the case of 640 X-rays. With 320 X-rays and 200 steps, 0.19 became 0.24.
+- *Warming each head up by its own progress,* beside the pull, spared the hospital of 320, but raised a large one's loss from 0.108 to 0.121.
+
+**Left to try.** The table's last column fits one number for each finding: the shift of the logits that gives the least loss on the hospital's last 32
+training batches, on the final trunk. It cured all ten settings. It harmed two on X-rays, both with 32 studies, and neither once the bottom ran in `eval`
+mode for it. It is the first attempt in the list above, which we turned down because a batch would be trained twice. But the shift might be kept apart from
+the weights, and be measured and filed with each snapshot, as the trunk's running statistics are. That is not built. It would learn from the labels outside
+any saved step, so label protection and replay would have to cover it. And an exported head would no longer be exactly the snapshot's, which is promised.

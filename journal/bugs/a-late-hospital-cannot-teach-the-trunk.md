@@ -38,4 +38,7 @@ hospital whose patients differ. There, the others' loss is about 0.27, and their
 | Let the whole of a late head learn up to 76 times faster. | 0.73 to 0.92 | With GroupNorm, the others' loss rose to as much as 0.44. |
 | Give it the whole rate, and [hold the mean features](a-hospital-that-finishes-first-drifts.md) where they were. | over 0.99 | With BatchNorm this did little harm, but with GroupNorm the others' error rose to as much as 25. |
 
-The last of these might be made to work for trunks with BatchNorm alone. It has the cost that the other bug's file names.
+We then tried the last of these for trunks with BatchNorm alone, on PneumoniaMNIST, in one process and on three seeds. It
+harmed a hospital in all five settings, by the criterion in the other bug's file. When one of three equal hospitals came
+last, another's mean held-out loss rose from 0.12 to 0.15. When a hospital of 320 X-rays finished first, its own rose from
+0.28 to 0.37. So we did not build it.
