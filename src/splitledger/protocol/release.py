@@ -7,7 +7,7 @@ All of an alliance's jobs use the same certificates and ports. So a connection's
 """
 
 VERSION = "0.2.0"
-PROTOCOL = 13  # raised with every change to a message, an entry, or the rules that decide one
+PROTOCOL = 14  # raised with every change to a message, an entry, or the rules that decide one
 RELEASE = f"splitledger {VERSION} (protocol {PROTOCOL})"
 QUEUE = "queue"  # in place of a job, on the connections that tell which jobs there are
 
