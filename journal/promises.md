@@ -202,3 +202,23 @@ The scenarios that broke O7 and X3 on 7ee005d are not in the checker, and were n
 
 An author of the fixes ran all 23 scenarios but `partitions`. Of 78 rows, 76 held, and **R3 and P10 were broken** in
 `prune`, as before. All 24 kinds of forged record were caught.
+
+## 0d0fd6a, seeds 701 to 717
+
+With seed 701, someone who wrote none of the code ran all 23 scenarios but `partitions`, with 22,936 saved steps and 128
+faults. Of 78 rows, 76 held, and **R3 and P10 were broken** in `prune`, as before. All 24 kinds of forged record were
+caught. With seed 710, nothing was broken in `partitions`. No saved step was lost, and no weight was wrong.
+
+Scenarios that are not in the checker **broke X3, L5, L7, O7 and L1.** C10, C11, O8, P3, P5, P9, Q10, Q11, V2, V3, V4
+and X7 held in such scenarios. S12, R7, L8, B7, B8, B9, X4, X5, X6 and V5 were not checked.
+
+| Row | What happened |
+|---|---|
+| X3 | [A server that had been down saved a revoked hospital's steps.](bugs/a-returning-server-trained-the-revoked.md) It is fixed. |
+| L5 | [With a full disk, the file `waiting` was empty.](bugs/waiting-was-empty-on-a-full-disk.md) It is fixed. |
+| O7 | [An older copy stopped the newer one in the next job.](bugs/an-older-copy-wins-the-next-job.md) It is fixed. |
+| L7 | [Two absent hospitals of three were not retired.](bugs/an-absent-majority-is-not-retired.md) It is open. |
+| L1 | [With a lone server of one step,](bugs/a-lone-server-is-kept-idle.md) two hospitals saved 264 and 0 steps in 60 s. It is open. |
+
+Those scenarios also showed two limits of the judge. It wrongly flags N1, N2 and N5 for a hospital that is admitted
+after a snapshot, and Q5 for one that is retired from a later job. No scenario of the checker does either.

@@ -401,7 +401,8 @@ class Rig:
         found = {}
         for name in self.nodes:
             with contextlib.suppress(OSError):
-                found[name] = (self.state(name, job) / "waiting").read_text().strip()[:200]
+                words = (self.state(name, job) / "waiting").read_text(errors="replace")
+                found[name] = words.strip()[:200]  # which a fault may have damaged
         return found
 
     # Commands.

@@ -72,6 +72,16 @@ def test_nobody_is_retired_on_the_word_of_a_hospital_beside_the_servers(
             assert "`splitledger retire DIR hospital-1`" in coordinator_of(alliance).says()
 
 
+@pytest.mark.xfail(strict=True, reason="The servers cannot tell this from the case above.")
+def test_absent_hospitals_are_retired_though_they_are_the_majority() -> None:
+    with running(3_200_000, 3_200_000, 3_200_000) as alliance:
+        for absent in alliance.hospitals[1:]:
+            absent.is_gone = True
+            absent.go_down(power=True)
+        run_for(alliance, 2.5 * RETIRE_AFTER_S)
+        assert len(alliance.oracle.replay.retired) == 2
+
+
 def test_nobody_is_retired_while_the_servers_take_no_new_connections() -> None:
     """One hospital's connection has outlived the servers' certificates."""
     with running(640, 32, absent=1) as alliance:
