@@ -27,6 +27,9 @@ log = logging.getLogger(__name__)
 # On a saturated machine, heartbeats and decisions must not queue for a processor behind passes.
 PASS_NICENESS = 10
 _PR_SET_PDEATHSIG = 1
+_SPARE_BYTES = 1 << 14
+
+_spare_room: dict[Path, int] = {}  # descriptors, by the file that each keeps room for
 
 # On a worker's thread: an event that is set once nobody wants the result of its work.
 given_up = contextvars.ContextVar[threading.Event | None]("given_up", default=None)
@@ -131,25 +134,38 @@ async def _outlive_damage(
 
 
 async def _publish(waits: Waits, path: Path) -> None:
-    said = ""
-    say_waiting(path, said)
+    said, is_written = "", say_waiting(path, "")
     try:
         while True:
             await asyncio.sleep(LOOK_S)
             if (saying := waits.describe()) != said:
-                said = saying
+                said, is_written = saying, False
                 log.info(f"waiting for {said}" if said else "no longer waiting")
-                await asyncio.to_thread(say_waiting, path, said)
+            is_written = is_written or await asyncio.to_thread(say_waiting, path, said)
     finally:
         say_waiting(path, "")
 
 
-def say_waiting(path: Path, words: str) -> None:
-    with contextlib.suppress(OSError):  # a full disk must not end the wait
+def say_waiting(path: Path, words: str) -> bool:
+    """Returns False if the disk refuses, which must not end the wait.
+
+    While the node waits for nothing, a file without a name keeps room for these words.
+    """
+    try:
         if words:
+            if path in _spare_room:
+                os.ftruncate(_spare_room[path], 0)
             path.write_text(f"{words}\n")
         else:
             path.unlink(missing_ok=True)
+    except OSError:
+        return False
+    if not words:
+        with contextlib.suppress(OSError):
+            if path not in _spare_room:
+                _spare_room[path] = os.open(path.parent, os.O_TMPFILE | os.O_WRONLY, 0o600)
+            os.posix_fallocate(_spare_room[path], 0, _SPARE_BYTES)
+    return True
 
 
 def dying_with_us() -> Callable[[], None]:

@@ -1,0 +1,30 @@
+"""A node says what it waits for, also if that is room on its disk."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+PROGRAM = """
+import contextlib, pathlib, sys
+from splitledger.process import say_waiting
+
+waiting = pathlib.Path(sys.argv[1], "waiting")
+for _ in range(2):
+    say_waiting(waiting, "")
+    with contextlib.suppress(OSError), waiting.with_name("filler").open("ab", buffering=0) as file:
+        while True:
+            file.write(bytes(1024))
+    say_waiting(waiting, "free space on its disk")
+    print(waiting.read_text(), end="")
+"""
+
+
+def test_a_full_disk_has_room_for_the_words(tmp_path: Path) -> None:
+    mounting = 'mount -t tmpfs -o size=128k small "$0" && exec "$@"'
+    on_a_small_disk = "env", "unshare", "-rm", "sh", "-c", mounting, tmp_path
+    if subprocess.run([*on_a_small_disk, "true"], capture_output=True).returncode:
+        pytest.skip("This user may not mount a file system.")
+    command = *on_a_small_disk, sys.executable, "-c", PROGRAM, tmp_path
+    assert subprocess.check_output(command, text=True) == "free space on its disk\n" * 2
