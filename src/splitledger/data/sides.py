@@ -89,9 +89,13 @@ def read(path: Path) -> Sides | None:
         stored = path.read_bytes()
     except FileNotFoundError:
         return None
-    if digest(content := stored[_DIGEST_BYTES:]) != stored[:_DIGEST_BYTES]:
+    require_whole(path, stored)
+    return msgspec.msgpack.decode(stored[_DIGEST_BYTES:], type=Sides)
+
+
+def require_whole(path: Path, stored: bytes) -> None:
+    if digest(stored[_DIGEST_BYTES:]) != stored[:_DIGEST_BYTES]:
         raise lost(path)
-    return msgspec.msgpack.decode(content, type=Sides)
 
 
 def lost(path: Path) -> BadInputError:

@@ -5,7 +5,7 @@
 * Steps that keep failing: `refusals.py` says why, and `overruns.py` deals with a short lease.
 * All that leaves: `boundary.py` checks it, and `egress.py` records it.
 * What it knows: `state.py`, which `store.py` keeps on disk and `rebuilding.py` computes again.
-  `mirror.py` keeps a second copy, and tells the servers what they may prune.
+  `mirror.py` keeps a second copy, also of `papers.py`, and tells the servers what they may prune.
 * Beside steps: `home.py` fetches news and proposes entries; `snapshots.py`; `scoring.py`.
   `showing.py` tells the servers that it is there while it reads its scans.
 * For its own people: `history.py` says what happened, which `history_file.py` takes through a loss

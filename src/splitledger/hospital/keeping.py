@@ -16,6 +16,7 @@ from splitledger.concurrency import Signal, Waits
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
 from splitledger.hospital.mirror import Mirror
+from splitledger.hospital.papers import PaperFiles
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.store import TABLES, Store, worth_taking_back
 from splitledger.identity.credentials import Credentials
@@ -54,7 +55,7 @@ def mirror_of(config: NodeConfig) -> MirrorFolder | None:
 
 async def keep_model(config: NodeConfig) -> bool:
     """Mends the state folder and the mirror from each other. Returns whether the model is whole."""
-    return await _mend(config, Mirror.finish)
+    return await _mend(config, Mirror.finish, PaperFiles(Path(config.credentials)))
 
 
 async def keep_unfinished(config: NodeConfig) -> None:
@@ -67,10 +68,12 @@ async def keep_unfinished(config: NodeConfig) -> None:
                 "copy of this job's weights. Repair the mirror."
             )
 
-    await _mend(config, copy)
+    await _mend(config, copy, PaperFiles(Path(config.credentials), _doubts_start=True))
 
 
-async def _mend(config: NodeConfig, copy: Callable[[Mirror], Awaitable[None]]) -> bool:
+async def _mend(
+    config: NodeConfig, copy: Callable[[Mirror], Awaitable[None]], papers: PaperFiles
+) -> bool:
     # The node file's `[scans]` may be for a later job, and no study is read here.
     name, run, job = config.name, config.run, replace(config, scans=None).own_job()
     secret, is_whole = Credentials(Path(config.credentials)).secret(), False
@@ -83,7 +86,7 @@ async def _mend(config: NodeConfig, copy: Callable[[Mirror], Awaitable[None]]) -
             store.require_own_state()
             files, state = PartFiles(Path(config.state), waits), store.state
             rest = store, no_server, Signal(), waits
-            await copy(Mirror(name, run, job, mirror_of(config), records, files, *rest))
+            await copy(Mirror(name, run, job, mirror_of(config), records, files, *rest, papers))
             parts = OwnParts(name, files, *rest, _measuring=no_server)
             restored = [await parts.restore(snapshot) for snapshot in state.parts]
             is_whole = state.final_version is not None and not state.unfiled and all(restored)

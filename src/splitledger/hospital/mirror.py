@@ -2,7 +2,8 @@
 
 Every few seconds the last checkpoint, and the one at each snapshot, are copied from the state disk
 to the mirror. A hospital that starts with less on its state disk than its mirror has copies them
-back, and starts again from there. Training never waits for the mirror.
+back, and starts again from there. Training never waits for the mirror. The job's papers go both
+ways too, so that it can be restored without the job that it starts from.
 
 Each copy is sealed with the hospital's secret, so one that is damaged or another's is passed over.
 A checkpoint's name says how many facts it has heard, and it is deleted only once a later one is
@@ -33,7 +34,7 @@ from splitledger.hospital.home import HomeServer
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Waive, encode
-from splitledger.protocol.ports import MirrorFiles, Parts, Records, Row
+from splitledger.protocol.ports import MirrorFiles, Papers, Parts, Records, Row
 
 log = logging.getLogger(__name__)
 
@@ -60,6 +61,7 @@ class Mirror:
     _home: HomeServer
     _changed: Signal
     _waits: Waits
+    _papers: Papers | None = None
 
     def __post_init__(self) -> None:
         self.has_joined = False  # from then on, only a process that is fenced can be behind
@@ -69,6 +71,7 @@ class Mirror:
         self._unreadable = ""  # the file of which a read has last failed
         self._answers = 0  # that the share has given
         self._written: set[str] = set()  # by this process, and so known to be durable
+        self._stamps: dict[str, int] = {}  # of the papers, when they were written
         self._seals = Seals(self._run, self._hospital, self._store.digest)
         self._turns = itertools.count()
         self._copying = asyncio.Lock()
@@ -214,6 +217,13 @@ class Mirror:
                 errors.append(error)
                 return None
 
+        if papers := self._papers:
+            for name in papers.wanted():
+                if name in names and (data := await read(name)):
+                    try:
+                        papers.take_back(name, data)
+                    except OSError as error:
+                        errors.append(error)
         state = _decode(own) if own else None
         for heard, name in _numbered(_CHECKPOINT, names):
             if heard > (state.heard if state else 0) and (data := await read(name)):
@@ -247,6 +257,7 @@ class Mirror:
         for name in newest, *self._in_turn(state):
             if name in written and not await self._read(files, name):
                 written.clear()  # what harmed one may have harmed others
+        await self._copy_papers(files, written)
         unreadable = set[int]()
         for snapshot, digest in state.parts.items():
             name, instead = f"snapshot-{snapshot}", f"part-{snapshot}"
@@ -272,15 +283,25 @@ class Mirror:
             if heard < state.heard:
                 await files.remove(name)
 
+    async def _copy_papers(self, files: MirrorFiles, written: set[str]) -> None:
+        if papers := self._papers:
+            for name, stamp in papers.stamps().items():
+                is_due = name not in written or self._stamps[name] != stamp
+                if is_due and (data := papers.read(name)):
+                    await self._write(files, name, data)
+                    self._stamps[name] = stamp
+                    written.add(name)
+
     async def _whole_part(self, snapshot: int, digest: bytes) -> bytes | None:
         part = await self._parts.read(snapshot)
         return part if part and self._store.digest(part) == digest else None
 
     def _in_turn(self, state: HospitalState) -> list[str]:
-        """One snapshot is read back with each copy, as it is written only once and may rot."""
-        snapshots = sorted(state.parts)
-        due = snapshots[next(self._turns) % max(1, len(snapshots)) :][:1]
-        return [f"{kind}-{snapshot}" for snapshot in due for kind in ("snapshot", "part")]
+        """One snapshot and one paper are read back with each copy, as they may rot."""
+        snapshots, papers, turn = sorted(state.parts), sorted(self._stamps), next(self._turns)
+        due = snapshots[turn % max(1, len(snapshots)) :][:1]
+        names = [f"{kind}-{snapshot}" for snapshot in due for kind in ("snapshot", "part")]
+        return names + papers[turn % max(1, len(papers)) :][:1]
 
     async def _write(self, files: MirrorFiles, name: str, data: bytes) -> None:
         await files.write(name, self._seals.on(name, data) + data)
@@ -316,8 +337,11 @@ class Seals:
         return None
 
 
-async def has_finished_job(files: MirrorFiles, seals: Seals) -> bool:
-    """Whether a mirror has the last checkpoint and every part. Raises if it cannot be reached."""
+async def has_finished_job(files: MirrorFiles, seals: Seals, papers: Papers | None = None) -> bool:
+    """Whether a mirror has the last checkpoint, every part, and the same papers as the hospital.
+
+    Raises if it cannot be reached.
+    """
     names = await files.names()
 
     async def read(name: str) -> bytes | None:
@@ -325,6 +349,10 @@ async def has_finished_job(files: MirrorFiles, seals: Seals) -> bool:
             return await seals.read(files, name) if name in names else None
         return None
 
+    if papers:
+        for name in {*papers.stamps(), *papers.wanted()}:
+            if await read(name) != papers.read(name):
+                return False
     for _, name in _numbered(_CHECKPOINT, names):
         state = _decode(data) if (data := await read(name)) else None
         if state and state.final_version is not None and not state.unfiled:

@@ -65,6 +65,7 @@ from splitledger.protocol.ports import (
     MetricsLog,
     MirrorFiles,
     Network,
+    Papers,
     Parts,
     Records,
     Workers,
@@ -93,6 +94,7 @@ class HospitalPorts:
     # Is told which batches are saved, once that is certain and before a step is submitted.
     accept_studies: Callable[[Batches], None] = lambda saved: None
     mirror: MirrorFiles | None = None
+    papers: Papers | None = None
     # Raises if this batch has a study that has changed, and that is not accepted yet.
     require_unchanged: Callable[[int], None] = lambda batch: None
     # Is called before it shares a score that counts towards the best epoch.
@@ -149,9 +151,8 @@ class Hospital:
         self._refusals = Refusals(changed, waits, self._overruns)
         measuring = functools.partial(Measurement, model, workers, boundary)
         self._parts = OwnParts(name, ports.parts, store, home, changed, waits, measuring)
-        self._mirror = Mirror(
-            name, run, job, ports.mirror, ports.records, ports.parts, store, home, changed, waits
-        )
+        disks = ports.mirror, ports.records, ports.parts
+        self._mirror = Mirror(name, run, job, *disks, store, home, changed, waits, ports.papers)
         self._scorer = Scorer(
             name,
             job,

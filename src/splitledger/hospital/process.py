@@ -27,6 +27,7 @@ from splitledger.hospital.history_file import HistoryWriter
 from splitledger.hospital.keeping import keep_model, mirror_of, records_of
 from splitledger.hospital.metrics import MetricsFiles
 from splitledger.hospital.node import Hospital, HospitalPorts
+from splitledger.hospital.papers import PaperFiles
 from splitledger.hospital.refusals import UntrainableError
 from splitledger.hospital.showing import Readings, showing_itself
 from splitledger.identity.credentials import Credentials
@@ -172,6 +173,7 @@ async def _take_part(
             )
             ports = replace(ports, accept_studies=accept_studies, mirror=mirror_of(config))
             ports = replace(ports, note_joined=note_joined, turn=turn or 0)
+            ports = replace(ports, papers=PaperFiles(credentials.folder))
             if fingerprint:
                 ports = replace(ports, require_unchanged=fingerprint.require_unchanged)
                 ports = replace(ports, note_judged=note_judged)

@@ -363,10 +363,11 @@ class Party(Node):
         if not await self._contacts.fetch_code(plan, folder):
             return f"a trunk server that has the code of job {job.name}"
         await asyncio.to_thread(code.require_as_offered, plan, folder)
-        return await self._inherit(job.name, plan.start, heir) if plan.start else ""
+        return await self._inherit(duty, plan.start, heir) if plan.start else ""
 
-    async def _inherit(self, name: str, start: Inheritance, heir: Credentials) -> str:
+    async def _inherit(self, duty: Duty, start: Inheritance, heir: Credentials) -> str:
         """A hospital whose studies have changed can keep its model, but not remake its record."""
+        name = self._job(duty).name
         was_refilled = start.run in self._wanted_again and start.run not in self._lacking
         self._wanted_again.discard(start.run)
         if await inherit(self._copy, start, heir):

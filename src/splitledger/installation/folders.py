@@ -98,13 +98,15 @@ def policy_of(copy: Copy) -> Policy:
 
 async def is_mirrored(copy: Copy, job: Queued) -> bool:
     """Whether a hospital's mirror has all of a finished job. Raises if it cannot be reached."""
+    from splitledger.hospital.papers import PaperFiles  # which a trunk server must not import
+
     config, own = lay_out(copy, job), copy.credentials
     if not config.mirror:
         return True
     disk = MirrorDisk(Path(config.state), own.mirror_note)
     files = MirrorFolder(Path(config.mirror), config.run, config.name, disk)
     seals = Seals(config.run, config.name, functools.partial(private_digest, own.secret()))
-    return await has_finished_job(files, seals)
+    return await has_finished_job(files, seals, PaperFiles(Path(config.credentials)))
 
 
 def _own_node_file(copy: Copy) -> NodeConfig:
@@ -183,12 +185,28 @@ def _write(path: Path, content: bytes) -> None:
 
 async def inherit(copy: Copy, start: Inheritance, heir: Credentials) -> bool:
     """Gives a job the node's part of the snapshot. Returns False if that cannot be had just now."""
+    if role_of(name := copy.config.name) != "hospital":
+        return await _inherit_part(copy, start, heir)
+    from splitledger.data import sides  # which a trunk server must not import
+
+    if not (
+        record := await _inherited_sides(copy, start, path := sides.inherited_path(heir.folder))
+    ):
+        return False
+    if name in start.parts and not await _inherit_part(copy, start, heir):  # or it begins afresh
+        return False
+    await asyncio.to_thread(_keep, path, record)  # only now, as its mirror may have a fuller one
+    return True
+
+
+def _keep(path: Path, content: bytes) -> None:
+    if not path.exists() or path.read_bytes() != content:
+        write_private(path, content)
+
+
+async def _inherit_part(copy: Copy, start: Inheritance, heir: Credentials) -> bool:
     name, earlier = copy.config.name, copy.queue.by_run.get(start.run)
     is_hospital = role_of(name) == "hospital"
-    if is_hospital and not await _inherit_sides(copy, start, heir):
-        return False
-    if is_hospital and name not in start.parts:
-        return True  # it starts from its secret
 
     def read(path: Path) -> bytes | None:
         with contextlib.suppress(FileNotFoundError):
@@ -213,29 +231,28 @@ async def inherit(copy: Copy, start: Inheritance, heir: Credentials) -> bool:
     return bool(part)
 
 
-async def _inherit_sides(copy: Copy, start: Inheritance, heir: Credentials) -> bool:
+async def _inherited_sides(copy: Copy, start: Inheritance, path: Path) -> bytes | None:
     """The record of all that the hospital has trained these weights on, in however many jobs."""
     from splitledger.data import sides  # which a trunk server must not import
 
-    name, path = copy.config.name, sides.inherited_path(heir.folder)
+    name = copy.config.name
     with contextlib.suppress(BadInputError):  # a damaged one is made again
-        if await asyncio.to_thread(sides.read, path):
-            return True
+        if record := await asyncio.to_thread(sides.read, path):
+            return record.encoded()
     records, link = list[sides.Sides](), cast(Inheritance | None, start)
     while link:
         if not (earlier := copy.queue.by_run.get(link.run)):
-            return False
+            return None
         own = (
             folder_of(copy, earlier).credentials(name) if earlier.plan else copy.credentials.folder
         )
         past = await asyncio.to_thread(sides.past_in, own)
         if earlier.job.data.is_real and name in link.parts and past.own == sides.Sides():
-            return False  # it is written again when that job is rebuilt
+            return None  # it is written again when that job is rebuilt
         records += past
         is_all = past.inherited != sides.Sides()
         link = None if is_all or not earlier.plan else earlier.plan.start
-    await asyncio.to_thread(write_private, path, sides.joined(records).encoded())
-    return True
+    return sides.joined(records).encoded()
 
 
 async def fetch_trunk(config: NodeConfig, start: Inheritance) -> bytes | None:

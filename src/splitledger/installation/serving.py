@@ -29,6 +29,7 @@ from splitledger.config.timing import (
 )
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.showing import Readings
+from splitledger.identity.credentials import Credentials
 from splitledger.installation import code, consent
 from splitledger.installation.children import Exit, run_command
 from splitledger.installation.contacts import Contacts
@@ -37,6 +38,7 @@ from splitledger.installation.desk import Desk
 from splitledger.installation.duties import Duty, LostStartError, Member, Party, Work
 from splitledger.installation.folders import (
     folder_of,
+    inherit,
     is_mirrored,
     lay_out,
     note_servers,
@@ -49,6 +51,7 @@ from splitledger.protocol.notices import (
     MOST_WORDS,
     Answer,
     Enrolled,
+    Inheritance,
     ServerReport,
     Serving,
     SiteReport,
@@ -89,6 +92,7 @@ class _Site(Party):
         self._metrics_file = metrics_file
         self._laid_out: object = None
         self._mirror_due_s: dict[str, float] = {}  # by run: when it is next checked
+        self._consulted_s: dict[str, float] = {}  # and when it was last asked for the job's start
         self._has_caught_up = False
         self._replaced_note = copy.kit.queue / "replaced"
         self._last_errors: dict[str, str] = {}  # of each job's last process
@@ -234,6 +238,14 @@ class _Site(Party):
                 return awaited
             consent.require_within_total(self._copy, job, policy_of(self._copy))
         return await super()._prepare(duty)
+
+    async def _inherit(self, duty: Duty, start: Inheritance, heir: Credentials) -> str:
+        """The job's own mirror comes before the earlier job, which may be beyond rebuilding."""
+        is_due = now_s() > self._consulted_s.get(duty.run, -math.inf) + FAILING_APART_S
+        if self._copy.config.mirror and is_due and not await inherit(self._copy, start, heir):
+            await self._run_process(duty._replace(is_unfinished=True))
+            self._consulted_s[duty.run] = now_s()
+        return await super()._inherit(duty, start, heir)
 
     async def _until_prepared(self, duty: Duty) -> None:
         await race(super()._until_prepared(duty), self._keep_showing_itself(duty, lambda: True))

@@ -206,6 +206,22 @@ class MirrorFiles(Protocol):
     async def remove(self, name: str) -> None: ...
 
 
+class Papers(Protocol):
+    """A hospital's starting weights and records of studies, for its mirror to copy."""
+
+    def stamps(self) -> dict[str, int]:
+        """Of each that is there, by name. Its stamp changes whenever it is written."""
+
+    def wanted(self) -> list[str]:
+        """Those for which the mirror's copy is the better one."""
+
+    def read(self, name: str) -> bytes | None:
+        """None if it is missing or damaged."""
+
+    def take_back(self, name: str, data: bytes) -> None:
+        """Durable on return. It does nothing if that one is no longer wanted."""
+
+
 class Workers(Protocol):
     async def run(self, function: Callable[[*Args], R], *args: *Args) -> R:
         """Computes off the event loop. Cancelled, it returns only once its memory is free."""

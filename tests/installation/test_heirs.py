@@ -1,0 +1,102 @@
+"""A hospital that has lost its disk gets back a job that starts from another."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from splitledger.concurrency import Waits
+from splitledger.config.folder import OPERATOR
+from splitledger.data import sides
+from splitledger.hospital.keeping import keep_model, records_of
+from splitledger.hospital.state import HospitalState
+from splitledger.identity.credentials import Credentials
+from splitledger.installation import consent, serving
+from splitledger.installation.duties import Duty
+from splitledger.installation.folders import folder_of, is_mirrored, lay_out
+from splitledger.protocol.accounts import Batches
+from splitledger.protocol.entries import encode
+from splitledger.protocol.notices import Began, Ended, Inheritance, Offer, Plan
+from splitledger.protocol.queue import Queued
+from splitledger.protocol.steps import Blob, private_digest
+from splitledger.storage.files import make_folder
+from tests.installation.test_duties import SITE, Lonely, alliance, lonely, played
+from tests.installation.test_unfinished_jobs import node
+
+__all__ = ["alliance", "lonely", "node"]  # fixtures
+
+PAPERS = {
+    "start.safetensors": b"part",
+    "start.sides": sides.Sides(frozenset([("name", b"earlier")])).encoded(),
+    "studies.sides": sides.Sides(frozenset([("name", b"own")])).encoded(),
+}
+
+
+async def heir_of(node: Lonely, run: str, has_finished: bool = True) -> Queued:
+    parts = {SITE: private_digest(node.copy.credentials.secret(), b"part")}
+    start = Inheritance(run, 0, Blob("state", "1", bytes(16)), parts)
+    attempt = node.copy.queue.next_attempt
+    servers = {"trunk-0": node.copy.config.servers["trunk-0"]}
+    text = "studies = [64]\ntrunk_servers = 1"
+    plan = Plan(node.first, f"heir-{attempt}", text, "stand-in", {}, servers, start)
+    heir = await node.hears(OPERATOR, Offer(plan.run, attempt, plan))
+    await node.copy.say(consent.answer(node.copy, heir, "approved"))
+    heir = await node.hears("trunk-0", Began(heir.run, attempt, node.copy.queue.next_place))
+    if has_finished:
+        heir = await node.hears("trunk-0", Ended(heir.run, attempt, "", (SITE,), final_position=9))
+    return heir
+
+
+async def mirrored_heir(node: Lonely) -> tuple[Queued, Path]:
+    """Of a job that the site was retired from. Also returns its folder of credentials."""
+    await node.hears("trunk-0", Ended(node.first, 0, "", (), final_position=9))
+    config = lay_out(node.copy, heir := await heir_of(node, node.first))
+    credentials = Path(config.credentials)
+    make_folder(Path(config.state))
+    for name, data in PAPERS.items():
+        (credentials / name).write_bytes(data)
+    parts = {0: private_digest(node.copy.credentials.secret(), b"model")}
+    state = HospitalState(Batches(2), [b"model"], b"", heard=9, parts=parts, final_snapshot=0)
+    state.versions[0] = 1
+    async with records_of(config, Waits()) as records:
+        await records.write([("checkpoint", 0, encode(state)), ("snapshots", 0, encode(state))])
+    assert await keep_model(config) and await is_mirrored(node.copy, heir)
+    return heir, credentials
+
+
+async def inherits(site: serving._Site, job: Queued) -> str:
+    assert job.plan and job.plan.start
+    heir = Credentials(Path(lay_out(site._copy, job).credentials))
+    return await site._inherit(Duty(job.run, job.attempt, job.is_over), job.plan.start, heir)
+
+
+def site_of(node: Lonely) -> serving._Site:
+    return serving._Site(node.copy, node.contacts, "text", None)
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_a_jobs_own_mirror_has_all_that_it_starts_from(node: Lonely, is_damaged: bool) -> None:
+    @played
+    async def _() -> None:
+        heir, credentials = await mirrored_heir(node)
+        if is_damaged:
+            for name in PAPERS:
+                (credentials / name).write_bytes(b"rotten")
+        else:
+            shutil.rmtree(folder_of(node.copy, heir).root)
+        site = site_of(node)
+        assert await inherits(site, heir) == "" and not site._lacking
+        assert {name: (credentials / name).read_bytes() for name in PAPERS} == PAPERS
+
+
+@pytest.mark.parametrize("name", PAPERS)
+def test_a_paper_that_either_disk_has_lost_is_noticed_and_copied(node: Lonely, name: str) -> None:
+    @played
+    async def _() -> None:
+        heir, credentials = await mirrored_heir(node)
+        for folder in Path(node.copy.config.mirror, f"{heir.run}.{SITE}"), credentials:
+            (folder / name).unlink(missing_ok=True)
+            assert not await is_mirrored(node.copy, heir)
+            assert await keep_model(lay_out(node.copy, heir))
+            assert await is_mirrored(node.copy, heir)
+        assert (credentials / name).read_bytes() == PAPERS[name]
