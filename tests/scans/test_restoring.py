@@ -98,6 +98,21 @@ def test_a_finished_model_comes_back_from_its_mirror_after_a_study_has_changed(
     splitledger("hospital", kit.root, "--ended", status=2)
 
 
+def test_a_finished_model_comes_back_from_its_mirror_with_more_studies_and_no_record_of_them(
+    kit: RunFolder, finished: Path
+) -> None:
+    for record in kit.credentials(NAME).glob("studies.*"):
+        record.unlink()
+    make_scans(kit.root / "later", "--hospitals", 1, "--studies", 128)
+    kit.node_file(NAME).write_text(
+        kit.node_file(NAME).read_text().replace("../scans/", "../later/scans/")
+    )
+    splitledger("hospital", kit.root, "--ended")
+    assert has_its_model(kit, finished)
+    own, true = (sides.past_in(each.credentials(NAME)) for each in (kit, RunFolder(finished)))
+    assert own == true
+
+
 @pytest.mark.parametrize("kept", ["nodes", "history"])
 def test_a_request_does_not_replace_a_lost_secret(
     finished: Path, tmp_path: Path, kept: str

@@ -79,6 +79,10 @@ T = TypeVar("T")
 _TURN_BYTES = 3
 
 
+class OtherStudiesError(FatalError):
+    """The log shows that the hospital's studies are not those that it has trained on."""
+
+
 @dataclass(frozen=True)
 class HospitalPorts:
     network: Network
@@ -292,7 +296,7 @@ class Hospital:
     def _require_own_count(self, logged: int) -> None:
         """With a different count, a batch's number would stand for different studies."""
         if logged not in (0, own := self._job.studies_of(self._name)):
-            raise FatalError(recount_problem(own, logged))
+            raise OtherStudiesError(recount_problem(own, logged))
 
     def _note_terms(self, logged: Begin) -> None:
         logged.require(self._terms)
@@ -500,7 +504,7 @@ class Hospital:
             raise
         if self._store.digest(gradient) != save.private_digest:
             self._ports.require_unchanged(save.step.batch)  # whose error names the study
-            raise FatalError(
+            raise OtherStudiesError(
                 f"Step {save.step.id.text(self._run)} (batch {save.step.batch}) now gives a "
                 "different result than when it was saved. Restore this hospital's studies and its "
                 "secret."

@@ -26,7 +26,7 @@ from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.history_file import HistoryWriter
 from splitledger.hospital.keeping import keep_model, mirror_of, records_of
 from splitledger.hospital.metrics import MetricsFiles
-from splitledger.hospital.node import Hospital, HospitalPorts
+from splitledger.hospital.node import Hospital, HospitalPorts, OtherStudiesError
 from splitledger.hospital.papers import PaperFiles
 from splitledger.hospital.refusals import UntrainableError
 from splitledger.hospital.showing import Readings, showing_itself
@@ -72,7 +72,7 @@ async def run_hospital(
     """
     try:
         await _take_part(config, metrics_file, has_ended, turn)
-    except BadInputError as error:
+    except (BadInputError, OtherStudiesError) as error:
         if is_passing(error) or not (config.mirror or has_ended):
             raise
         if not await keep_model(config):

@@ -1,0 +1,17 @@
+# A finished model stayed in its mirror if the hospital had added studies, and lost its whole disk
+
+**How it showed.** A tester of the core found it, as a twin of [a changed study](a-changed-study-kept-a-model-in-its-mirror.md).
+A hospital added 40 studies for its next job, and then lost `nodes/` and `jobs/`. `serve` said that the finished job had
+186 studies and the hospital 222, and never restored the model.
+
+**Cause.** The hospital fell back on copying only after a `BadInputError`. With the fingerprint gone, it was the log that
+showed the studies to differ, and that is a `FatalError`.
+
+**Fix.** Another count and another result of a saved step are an `OtherStudiesError`, after which it copies too.
+
+**Test.** `tests/scans/test_restoring.py`:
+`test_a_finished_model_comes_back_from_its_mirror_with_more_studies_and_no_record_of_them`.
+
+**Cost.** With a mirror that hangs, those two errors come up to 64 s later.
+
+**Tried and failed.** Nothing.
