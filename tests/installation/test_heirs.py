@@ -1,11 +1,13 @@
 """A hospital that has lost its disk gets back a job that starts from another."""
 
+import asyncio
 import shutil
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import Waits
+from splitledger.concurrency import Waits, race
 from splitledger.config.folder import OPERATOR
 from splitledger.data import sides
 from splitledger.hospital.keeping import keep_model, records_of
@@ -20,7 +22,7 @@ from splitledger.protocol.notices import Began, Ended, Inheritance, Offer, Plan
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.steps import Blob, private_digest
 from splitledger.storage.files import make_folder
-from tests.installation.test_duties import SITE, Lonely, alliance, lonely, played
+from tests.installation.test_duties import SITE, Lonelies, Lonely, alliance, lonely, played
 from tests.installation.test_unfinished_jobs import node
 
 __all__ = ["alliance", "lonely", "node"]  # fixtures
@@ -100,3 +102,44 @@ def test_a_paper_that_either_disk_has_lost_is_noticed_and_copied(node: Lonely, n
             assert await keep_model(lay_out(node.copy, heir))
             assert await is_mirrored(node.copy, heir)
         assert (credentials / name).read_bytes() == PAPERS[name]
+
+
+@pytest.mark.parametrize("has_finished", [False, True])
+def test_a_chain_of_jobs_is_rebuilt_from_its_beginning(
+    lonely: Lonelies, has_finished: bool
+) -> None:
+    @played
+    async def _() -> None:
+        await (node := lonely(SITE)).hears_that_first_has_finished()
+        second = await heir_of(node, node.first)
+        third = await heir_of(node, second.run, has_finished)
+        site = site_of(node)
+        site._lacking = {third.run: 30.0} if has_finished else {}
+        for job, needed in (third, second.run), (second, node.first):
+            assert await inherits(site, job)
+            assert [each.run for each in site._to_refill()] == [needed]
+        await site._note_whole(Duty(node.first, 0))
+        assert [each.run for each in site._to_refill()] == [second.run]
+
+
+def test_a_closed_job_whose_start_is_lost_says_so_and_makes_way(
+    lonely: Lonelies, caplog: pytest.LogCaptureFixture
+) -> None:
+    @played
+    async def _() -> None:
+        await (node := lonely(SITE)).hears_that_first_has_finished()
+        heir, site = await heir_of(node, node.first), site_of(node)
+        site._lacking[heir.run] = 30.0
+        assert await inherits(site, heir)
+        await site._note_whole(Duty(node.first, 0))  # but it has not got the part
+
+        async def prepare(duty: Duty) -> str:
+            return await inherits(site, heir)
+
+        async def until_decided() -> None:
+            while not (site._is_failing(heir.run) or node.first in site._lacking):
+                await asyncio.sleep(0.01)
+
+        with mock.patch.object(site, "_prepare", prepare):
+            await race(site._do(Duty(heir.run, heir.attempt, is_closed=True)), until_decided())
+        assert "cannot recreate it" in caplog.text and not site._to_refill()

@@ -45,6 +45,7 @@ Work = Coroutine[Any, Any, None]
 
 _ERRORS, _SIGNALS = 2, 10  # so many ends of that kind in a row are a failure
 _RETIRED = "This server has been retired", "This hospital has been retired"
+_LOST_START = "This node has lost its part of the snapshot"
 
 
 class LostStartError(BadInputError):
@@ -212,7 +213,9 @@ class Node:
                 await self._finish(duty, is_retired=status != 0)
                 return
             errors, signals = errors + (status > 0), signals + (status < 0)
-            if is_failing := errors >= _ERRORS or signals >= _SIGNALS:
+            # A second try would give its turn to the earlier job again, and so forget the first.
+            is_lost = duty.is_closed and error.startswith(_LOST_START)
+            if is_failing := is_lost or errors >= _ERRORS or signals >= _SIGNALS:
                 log.warning("job %s fails here: %s", self._job(duty).name, error)
                 await self._report(duty, error)
                 if duty.is_closed or self._job(duty).is_over:
@@ -291,7 +294,7 @@ class Party(Node):
     def __init__(self, copy: Copy, contacts: Contacts, log_format: str) -> None:
         super().__init__(copy, contacts, log_format)
         self._lacking: dict[str, float] = {}  # by run: how long its next turn at refilling is
-        self._wanted_again: set[str] = set()  # those that are refilled for a job to start from
+        self._awaiting: set[str] = set()  # the runs for which the job of their start is refilled
         self._turn = "", -math.inf  # whose it is, and until when
         self._with_code: set[str] = set()  # the runs whose code was here at the last look
         self._with_false_code: set[str] = set()  # and those whose code is not worth fetching again
@@ -368,8 +371,8 @@ class Party(Node):
     async def _inherit(self, duty: Duty, start: Inheritance, heir: Credentials) -> str:
         """A hospital whose studies have changed can keep its model, but not remake its record."""
         name = self._job(duty).name
-        was_refilled = start.run in self._wanted_again and start.run not in self._lacking
-        self._wanted_again.discard(start.run)
+        was_refilled = duty.run in self._awaiting and start.run not in self._lacking
+        self._awaiting.discard(duty.run)
         if await inherit(self._copy, start, heir):
             return ""
         is_hospital = self._role == "hospital"
@@ -377,11 +380,11 @@ class Party(Node):
             record = " or its record of the studies that trained those weights," * is_hospital
             rest = "credentials, studies, " * is_hospital
             raise LostStartError(
-                f"This node has lost its part of the snapshot that job {name} starts from,{record} "
+                f"{_LOST_START} that job {name} starts from,{record} "
                 f"and cannot recreate it. Restore the earlier job's {rest}state folder or mirror, "
                 "or have the operator leave this node out."
             )
-        self._wanted_again.add(start.run)
+        self._awaiting.add(duty.run)
         self._lacking.setdefault(start.run, REFILL_TURN_S)
         return f"its part of the snapshot that job {name} starts from"
 
@@ -422,13 +425,19 @@ class Party(Node):
         lacking = {job.run: job for job in sound if job.run in self._lacking}
         running = self._copy.queue.running
         if running and running.plan and running.plan.start and running.plan.start.run in lacking:
-            return [lacking[running.plan.start.run]]
+            return [self._first_needed(lacking[running.plan.start.run], lacking)]
         run, until_s = self._turn
         if lacking and (run not in lacking or now_s() > until_s):
             run = min(lacking, key=self._lacking.__getitem__)
             self._turn = run, now_s() + self._lacking[run]
             self._lacking[run] *= 2
-        return [lacking[run]] if lacking else []
+        return [self._first_needed(lacking[run], lacking)] if lacking else []
+
+    def _first_needed(self, job: Queued, lacking: dict[str, Queued]) -> Queued:
+        """A hospital's job that waits for the one that it starts from gives that one its turn."""
+        run = job.plan.start.run if job.plan and job.plan.start else ""
+        waits = self._role == "hospital" and job.run in self._awaiting and run in lacking
+        return self._first_needed(lacking[run], lacking) if waits else job
 
     async def _note_whole(self, duty: Duty) -> None:
         """With the duty, since an old disk has a true note of a time when less was asked."""
