@@ -21,7 +21,7 @@ from splitledger.protocol.entries import encode
 from splitledger.protocol.notices import Began, Ended, Inheritance, Offer, Plan
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.steps import Blob, private_digest
-from splitledger.storage.files import make_folder
+from splitledger.storage.files import make_folder, part_path
 from tests.installation.test_duties import SITE, Lonelies, Lonely, alliance, lonely, played
 from tests.installation.test_unfinished_jobs import node
 
@@ -143,3 +143,23 @@ def test_a_closed_job_whose_start_is_lost_says_so_and_makes_way(
         with mock.patch.object(site, "_prepare", prepare):
             await race(site._do(Duty(heir.run, heir.attempt, is_closed=True)), until_decided())
         assert "cannot recreate it" in caplog.text and not site._to_refill()
+
+
+def test_a_start_that_the_site_cannot_rebuild_outlasts_its_disk(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        node = lonely(SITE)
+        await node.hears("trunk-0", Ended(node.first, 0, "", (), final_position=9))  # without it
+        heir = await heir_of(node, node.first)
+        make_folder((part := part_path(node.state, 0)).parent)
+        part.write_bytes(b"part")
+        (record := sides.own_path(node.copy.credentials.folder)).write_bytes(PAPERS["start.sides"])
+        assert await inherits(site_of(node), heir) == ""
+        record.unlink()
+        for folder in node.state, folder_of(node.copy, heir).root:
+            shutil.rmtree(folder)
+        assert await inherits(site_of(node), heir) == ""
+        for name in "start.safetensors", "start.sides":
+            assert (folder_of(node.copy, heir).credentials(SITE) / name).read_bytes() == PAPERS[
+                name
+            ]

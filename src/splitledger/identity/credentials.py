@@ -140,6 +140,10 @@ class Credentials:
     def start(self) -> Path:
         return self.folder / STARTING_WEIGHTS
 
+    def spare(self, path: Path) -> Path:
+        """A copy of a file that a later job starts from. It outlasts that job's whole folder."""
+        return self.enrolment / f"{self.job}.{path.name}"
+
     def starting_weights(self) -> bytes | None:
         """The node's part of the snapshot that the run started from, if it has one."""
         return self.start.read_bytes() if self.start.exists() else None

@@ -189,13 +189,15 @@ async def inherit(copy: Copy, start: Inheritance, heir: Credentials) -> bool:
         return await _inherit_part(copy, start, heir)
     from splitledger.data import sides  # which a trunk server must not import
 
-    if not (
-        record := await _inherited_sides(copy, start, path := sides.inherited_path(heir.folder))
-    ):
+    path = sides.inherited_path(heir.folder)
+    if not (record := await _inherited_sides(copy, start, path, heir.spare(path))):
         return False
     if name in start.parts and not await _inherit_part(copy, start, heir):  # or it begins afresh
         return False
     await asyncio.to_thread(_keep, path, record)  # only now, as its mirror may have a fuller one
+    with contextlib.suppress(OSError):
+        for own in filter(Path.exists, [path, heir.start]):
+            await asyncio.to_thread(_keep, heir.spare(own), own.read_bytes())
     return True
 
 
@@ -220,25 +222,26 @@ async def _inherit_part(copy: Copy, start: Inheritance, heir: Credentials) -> bo
 
     if await asyncio.to_thread(read, heir.start):
         return True
-    if earlier is None:
-        return False
-    config = lay_out(copy, earlier)
-    part = await asyncio.to_thread(read, part_path(Path(config.state), start.snapshot))
-    if part is None and not is_hospital:
-        part = await fetch_trunk(replace(config, servers=copy.servers), start)
+    part = await asyncio.to_thread(read, heir.spare(heir.start))
+    if part is None and earlier:
+        config = lay_out(copy, earlier)
+        part = await asyncio.to_thread(read, part_path(Path(config.state), start.snapshot))
+        if part is None and not is_hospital:
+            part = await fetch_trunk(replace(config, servers=copy.servers), start)
     if part:
         await asyncio.to_thread(write_private, heir.start, part)
     return bool(part)
 
 
-async def _inherited_sides(copy: Copy, start: Inheritance, path: Path) -> bytes | None:
+async def _inherited_sides(copy: Copy, start: Inheritance, *kept: Path) -> bytes | None:
     """The record of all that the hospital has trained these weights on, in however many jobs."""
     from splitledger.data import sides  # which a trunk server must not import
 
     name = copy.config.name
-    with contextlib.suppress(BadInputError):  # a damaged one is made again
-        if record := await asyncio.to_thread(sides.read, path):
-            return record.encoded()
+    for path in kept:
+        with contextlib.suppress(BadInputError):  # a damaged one is made again
+            if record := await asyncio.to_thread(sides.read, path):
+                return record.encoded()
     records, link = list[sides.Sides](), cast(Inheritance | None, start)
     while link:
         if not (earlier := copy.queue.by_run.get(link.run)):
