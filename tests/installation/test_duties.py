@@ -502,6 +502,24 @@ def test_a_server_notices_that_a_closed_jobs_log_is_deleted(lonely: Lonelies, lo
         assert not server._is_whole(duty)
 
 
+@pytest.mark.parametrize("harm", ["truncated", "restored"])
+def test_a_server_notices_that_a_closed_jobs_log_is_cut_or_old(lonely: Lonelies, harm: str) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        server = node.as_server()
+        await node.hears_that_first_has_finished()
+        (records := node.state / "records.sqlite").write_bytes(b"log")
+        await server._note_whole(duty := server._keeping(node.copy.queue.jobs[0]))
+        await server._notice_a_new_disk(duty)
+        assert server._is_whole(duty)
+        records.write_bytes(b"" if harm == "truncated" else b"old")
+        if harm == "restored":  # with the note that it had then
+            os.utime(node.state / "whole", (1, 1))
+        await server._notice_a_new_disk(duty)
+        assert not server._is_whole(duty)
+
+
 def test_a_server_checks_and_counts_the_code_of_a_job_that_waits(lonely: Lonelies) -> None:
     @played
     async def _() -> None:

@@ -407,9 +407,10 @@ class Party(Node):
         if self._is_whole(duty):
             if duty.run not in self._states:
                 self._states[duty.run] = self._state_of(self._job(duty))
+            before = self._glances[duty.run]
             now = await asyncio.to_thread(keeping.glance, self._states[duty.run])
-            before, self._glances[duty.run] = self._glances.get(duty.run, now), now
-            if not now or (now[:1] == before[:1] and now != before):
+            has_just_noted = self._glances[duty.run] is not before
+            if not (has_just_noted or (now and now == before)):
                 self._lacking.setdefault(duty.run, REFILL_TURN_S)
 
     async def _check(self, duty: Duty) -> None:

@@ -34,13 +34,14 @@ def note_whole(state: Path, stamp: object) -> None:
 def glance(state: Path) -> list[int]:
     """When the note was made, and when files last came or went. Empty if there is no note.
 
-    The records lie beside files that come and go all the time, so only their inode counts.
+    The records lie beside files that come and go all the time, so their inode and size count.
     """
     with contextlib.suppress(OSError):
         folders = filter(Path.exists, [blob_folder(state), part_path(state, 0).parent])
         records = records_path(state)
         times = [path.stat().st_mtime_ns for path in (state / _WHOLE, *folders)]
-        return [*times, records.stat().st_ino if records.exists() else 0]
+        found = records.stat() if records.exists() else None
+        return [*times, found.st_ino, found.st_size] if found else times
     return []
 
 
