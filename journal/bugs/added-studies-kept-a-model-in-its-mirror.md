@@ -10,7 +10,7 @@ showed the studies to differ, and that is a `FatalError`.
 **Fix.** Another count and another result of a saved step are an `OtherStudiesError`, after which it copies too.
 
 **Test.** `tests/scans/test_restoring.py`:
-`test_a_finished_model_comes_back_from_its_mirror_with_more_studies_and_no_record_of_them`.
+`test_a_slow_mirror_restores_a_model_whose_studies_have_changed_and_lost_their_record`.
 
 **Cost.** With a mirror that hangs, those two errors come up to 64 s later.
 

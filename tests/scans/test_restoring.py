@@ -3,6 +3,7 @@
 import shutil
 import signal
 import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 from unittest.mock import Mock
@@ -22,6 +23,14 @@ from tests.clusters import splitledger
 from tests.faults.strikes import Strikes
 from tests.scans.sites import make_scans
 from tests.scans.test_corrections import NAME, flip_label
+
+WITH_A_SLOW_MIRROR = """
+import asyncio, runpy
+from splitledger.hospital.mirror import Mirror
+
+Mirror.run = lambda _: asyncio.Event().wait()  # so the servers answer first
+runpy.run_module("splitledger", run_name="__main__")
+"""
 
 
 @pytest.fixture(scope="module")
@@ -98,16 +107,19 @@ def test_a_finished_model_comes_back_from_its_mirror_after_a_study_has_changed(
     splitledger("hospital", kit.root, "--ended", status=2)
 
 
-def test_a_finished_model_comes_back_from_its_mirror_with_more_studies_and_no_record_of_them(
-    kit: RunFolder, finished: Path
+@pytest.mark.parametrize("change", ["count", "label"])
+def test_a_slow_mirror_restores_a_model_whose_studies_have_changed_and_lost_their_record(
+    kit: RunFolder, finished: Path, change: str
 ) -> None:
     for record in kit.credentials(NAME).glob("studies.*"):
         record.unlink()
-    make_scans(kit.root / "later", "--hospitals", 1, "--studies", 128)
-    kit.node_file(NAME).write_text(
-        kit.node_file(NAME).read_text().replace("../scans/", "../later/scans/")
-    )
-    splitledger("hospital", kit.root, "--ended")
+    labels = kit.scans(NAME) / "labels.csv"
+    if change == "count":
+        labels.write_text("\n".join(labels.read_text().splitlines()[::2]))
+    else:
+        flip_label(labels, (kit.root / "read").read_text())
+    command = [sys.executable, "-c", WITH_A_SLOW_MIRROR, "hospital", kit.root, "--ended"]
+    subprocess.run(command, check=True, timeout=200)
     assert has_its_model(kit, finished)
     own, true = (sides.past_in(each.credentials(NAME)) for each in (kit, RunFolder(finished)))
     assert own == true
