@@ -78,8 +78,9 @@ pull holds its mean logit where it was, and so takes much of that gain away. Eac
 - *Pulling only if that hospital has trained 100 steps* still pulls in the case of 640 X-rays. With 320 X-rays and 200 steps, 0.19 became 0.24.
 - *Warming each head up by its own progress,* beside the pull, spared the hospital of 320, but raised a large one's loss from 0.108 to 0.121.
 
-**Left to try.** The table's last column fits one number for each finding: the shift of the logits that gives the least loss on the hospital's last 32
-training batches, on the final trunk. It cured all ten settings. It harmed two on X-rays, both with 32 studies, and neither once the bottom ran in `eval`
-mode for it. It is the first attempt in the list above, which we turned down because a batch would be trained twice. But the shift might be kept apart from
-the weights, and be measured and filed with each snapshot, as the trunk's running statistics are. That is not built. It would learn from the labels outside
-any saved step, so label protection and replay would have to cover it. And an exported head would no longer be exactly the snapshot's, which is promised.
+**It works, and breaks promises.** The table's last column fits one number for each finding: the shift of the logits
+that gives the least loss on the hospital's last 32 training batches, on the final trunk. It cured all ten settings. It
+harmed two on X-rays, both with 32 studies, and neither once the bottom ran in `eval` mode for it. We did not build it.
+In the weights, it is the first attempt in the list above, and a batch would be trained twice. Apart from the weights,
+it learns from the labels outside any saved step, and an exported model would either lack it or differ from its
+snapshot, against promise V1. A further run with `[start]` does the same inside saved steps.
