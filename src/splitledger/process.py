@@ -27,7 +27,7 @@ log = logging.getLogger(__name__)
 # On a saturated machine, heartbeats and decisions must not queue for a processor behind passes.
 PASS_NICENESS = 10
 _PR_SET_PDEATHSIG = 1
-_SPARE_BYTES = 1 << 14
+_SPARE_BYTES = 1 << 12  # no more than the words give back, so that a full disk has it again
 
 _spare_room: dict[Path, int] = {}  # descriptors, by the file that each keeps room for
 
@@ -153,9 +153,12 @@ def say_waiting(path: Path, words: str) -> bool:
     """
     try:
         if words:
-            if path in _spare_room:
-                os.ftruncate(_spare_room[path], 0)
-            path.write_text(f"{words}\n")
+            path.touch()
+            with path.open("r+b") as file:  # which keeps the room that it has
+                if path in _spare_room:
+                    os.ftruncate(_spare_room[path], 0)
+                file.write(f"{words}\n".encode(errors="replace"))
+                file.truncate()
         else:
             path.unlink(missing_ok=True)
     except OSError:

@@ -11,13 +11,13 @@ import contextlib, pathlib, sys
 from splitledger.process import say_waiting
 
 waiting = pathlib.Path(sys.argv[1], "waiting")
-for _ in range(2):
-    say_waiting(waiting, "")
+for words in ["", "a trunk server to accept a step", "free space on its disk"] * 2:
+    say_waiting(waiting, words)
     with contextlib.suppress(OSError), waiting.with_name("filler").open("ab", buffering=0) as file:
         while True:
             file.write(bytes(1024))
-    say_waiting(waiting, "free space on its disk")
-    print(waiting.read_text(), end="")
+    if words.startswith("free"):
+        print(waiting.read_text(), end="")
 """
 
 
