@@ -10,3 +10,6 @@ raised `JSONDecodeError`, and `predict` wrote that line as its table's heading.
 **Test.** `test_what_a_dataset_prints_stays_out_of_the_results` in `tests/scans/test_users_datasets.py`.
 
 **Cost.** None.
+
+**Twins.** A tester of that fix found the same in `verify`, `replay`, `baseline`, `cuts`, `leakage` and `preflight`,
+which now do so too.

@@ -10,3 +10,6 @@ channels. None of 100 scans was called positive, against 49 when they came with 
 **Test.** `test_a_scan_without_a_label_keeps_all_its_channels` in `tests/scans/test_users_datasets.py`.
 
 **Cost.** None.
+
+**Tried and failed.** That refused a scan and its mask that were stacked in one array, as a tester of the fix saw. An
+array of two is still a pair, unless the network takes two channels.

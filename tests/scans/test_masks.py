@@ -99,6 +99,16 @@ def test_a_mask_of_floats_may_be_saved_with_its_scans_header(tmp_path: Path) -> 
     assert set(both[1].flat) == {0, 1, 2}
 
 
+@pytest.mark.parametrize("stored_as", [np.float32, np.int16])
+def test_a_map_of_small_values_is_not_rounded(tmp_path: Path, stored_as: type) -> None:
+    density = np.random.default_rng(0).uniform(0, 0.007, (4, 4, 4))
+    nibabel.save(
+        nibabel.Nifti1Image(density, np.eye(4), dtype=stored_as), path := tmp_path / "a.nii"
+    )
+    both = images.read_with_mask(path, path, (1, 4, 4, 4), None, lambda values: values)
+    assert both[1].sum() == pytest.approx(density.sum(), rel=1e-3)
+
+
 CONVERTING = """
 from torch import nn
 from splitledger import Segmentation, SplitNetwork

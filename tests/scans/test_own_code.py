@@ -161,19 +161,21 @@ def test_a_run_outlasts_a_change_to_its_code_and_a_move_of_the_project(tmp_path:
     assert "has already finished" in splitledger("run", run / "job.toml", "--dir", run).stdout
 
 
-def test_a_module_that_only_the_loss_imports_goes_with_the_network(tmp_path: Path) -> None:
+@pytest.mark.parametrize("key", ["loss", "augment"])
+def test_a_module_that_is_imported_late_goes_with_the_network(tmp_path: Path, key: str) -> None:
     write_code(tmp_path)
-    loss = "def loss(*given):\n    import late_losses\n    return late_losses.loss(*given)\n"
-    (tmp_path / "late.py").write_text(
-        CHEST.replace("input_shape=", "loss=loss, input_shape=") + loss
-    )
-    (tmp_path / "late_losses.py").write_text("def loss(logits, labels): return logits.sum()")
+    late = "def late(*given):\n    import helping\n    return given[0].sum()\n"
+    code = CHEST.replace("input_shape=", f"{key}=late, input_shape=")
+    (tmp_path / "late.py").write_text(code + late)
+    (tmp_path / "helping.py").touch()
     job = Job(studies=(64,), network=NetworkChoice(build="late:build", path=str(tmp_path)))
-    assert "late_losses.py" in in_child(listing_files, job).network.files
+    assert "helping.py" in in_child(listing_files, job).network.files
 
 
-def test_a_run_uses_its_own_copy_though_the_project_is_on_the_path(tmp_path: Path) -> None:
-    for place in "copy", "original":
+@pytest.mark.parametrize("other", ["original", "site-packages"])
+def test_a_run_uses_its_own_copy_though_the_project_is_on_the_path(tmp_path, other: str) -> None:
+    """Or though the helper is a changed copy of a package that is installed."""
+    for place in "copy", other:
         (tmp_path / place).mkdir()
         (tmp_path / place / "net.py").write_text("from layers import build")
         (tmp_path / place / "layers.py").write_text(f"def build(): return {place!r}")
@@ -182,7 +184,7 @@ from splitledger.config.network import NetworkChoice
 from splitledger.learning.network.user_code import load_function
 print(load_function(NetworkChoice(build="net:build", path="../copy", files={"layers.py": ""}))())
 """
-    printed = subprocess.check_output([sys.executable, "-c", program], cwd=tmp_path / "original")
+    printed = subprocess.check_output([sys.executable, "-c", program], cwd=tmp_path / other)
     assert printed == b"copy\n"
 
 

@@ -1,6 +1,7 @@
 """A `Dataset` or a call that is written in an ordinary way is read rightly, or is refused."""
 
 import json
+import random
 from pathlib import Path
 from unittest import mock
 
@@ -47,6 +48,27 @@ def test_the_list_from_random_split_is_taken_for_a_pair() -> None:
     assert [(is_held_out, len(each)) for _, is_held_out, each in found] == [(False, 8), (True, 2)]
 
 
+def shuffled(hospital: str) -> tuple[list, ...]:
+    return [*random_split(range(100), [80, 20])[1], np.random.rand()], [random.random()]
+
+
+def test_a_function_that_shuffles_gives_the_same_studies_every_time() -> None:
+    scans = Scans(dataset=f"{__name__}:shuffled")
+    first, second = ([[*each[2]] for each in sources.datasets(scans, "", "")] for _ in range(2))
+    assert first == second
+
+
+@pytest.mark.parametrize("blank", [None, float("nan"), "<NA>", ""])
+def test_an_empty_cell_is_no_patient(blank: object) -> None:
+    assert not sources._patient_of({"patient": blank}, None)
+
+
+def test_a_scan_and_its_mask_may_be_one_array() -> None:
+    item = np.stack([np.full((8, 8), 0.5), np.ones((8, 8))])
+    scan, mask = (sources._with_four_axes(item, field, (1, 8, 8)) for field in ("image", "label"))
+    assert (scan.mean(), mask.mean()) == (0.5, 1)
+
+
 def test_an_option_of_none_is_not_dropped() -> None:
     assert _plain({"seed": None}, "") == {}
     with pytest.raises(BadInputError, match=r"`network.options.norm` is a NoneType"):
@@ -61,6 +83,8 @@ def test_what_a_dataset_prints_stays_out_of_the_results(tmp_path: Path) -> None:
     job = write_job(tmp_path, "studies = [36]", "trunk_servers = 1", OWN_NETWORK, scans)
     splitledger("run", job, "--dir", run := tmp_path / "run")
     assert json.loads(splitledger("evaluate", run, "--json").stdout)
+    assert json.loads(splitledger("replay", run, "--json").stdout)
+    assert json.loads(splitledger("baseline", job, "--pooled", "--json").stdout)
     assert splitledger("held-out", run).stdout.startswith("file,")
     assert splitledger("predict", run, "chatty:studies").stdout.startswith("file,")
 

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from splitledger.cli.arguments import AsJson, Kit
+from splitledger.cli.arguments import AsJson, Kit, prints_aside
 from splitledger.config.folder import OPERATOR, RunFolder, load_kit, node_file_in
 from splitledger.config.node import role_of, split_address
 from splitledger.errors import BadInputError, FatalError
@@ -69,10 +69,11 @@ def preflight(kit: Kit, as_json: AsJson = False) -> None:
     from splitledger.operations.preflight import preflight
 
     results = {}
-    for check, verdict, words in preflight(load_kit(kit)):
-        results[check] = {"verdict": verdict, "words": words}
-        if not as_json:
-            print(f"{verdict:<8}{check:<12} {escaping.lines(words)}", flush=True)
+    with prints_aside() if as_json else contextlib.nullcontext():
+        for check, verdict, words in preflight(load_kit(kit)):
+            results[check] = {"verdict": verdict, "words": words}
+            if not as_json:
+                print(f"{verdict:<8}{check:<12} {escaping.lines(words)}", flush=True)
     if as_json:
         print(json.dumps(results))
     raise typer.Exit(1 if any(each["verdict"] == "failed" for each in results.values()) else 0)

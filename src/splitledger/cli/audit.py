@@ -11,7 +11,7 @@ from typing import Annotated
 
 import typer
 
-from splitledger.cli.arguments import AsJson, JobFile
+from splitledger.cli.arguments import AsJson, JobFile, prints_aside
 from splitledger.cli.checks import checking, conclude
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.errors import BadInputError
@@ -65,7 +65,7 @@ def verify(
     from splitledger.audit.verify.command import verify
 
     run = RunFolder(folder)
-    with checking():
+    with prints_aside(), checking():
         log, findings = verify(run, history_lost)
     if as_json:
         print(json.dumps({"finished": log.state.finished, **vars(findings)}))
@@ -102,7 +102,7 @@ def replay(
 
     run, began_s = RunFolder(folder), time.monotonic()
     is_kit = bool(run.lone_node())
-    with checking(), _progress_bar("replaying") as show:
+    with prints_aside(), checking(), _progress_bar("replaying") as show:
         result = replay(run, workers or len(os.sched_getaffinity(0)), show)
     if as_json:
         print(json.dumps(result.parties))
@@ -148,7 +148,8 @@ def baseline(
     from splitledger.learning.network.building import network_of
     from splitledger.learning.scores import describe
 
-    summary, metric = baseline.baseline(job, alone), network_of(job).task.metric
+    with prints_aside():
+        summary, metric = baseline.baseline(job, alone), network_of(job).task.metric
     if as_json:
         print(json.dumps({metric.lower(): summary}))
         return

@@ -7,7 +7,7 @@ from typing import Annotated
 import msgspec
 import typer
 
-from splitledger.cli.arguments import AsJson, JobFile
+from splitledger.cli.arguments import AsJson, JobFile, prints_aside
 from splitledger.cli.checks import checking, conclude
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
@@ -58,7 +58,7 @@ def leakage(
     from splitledger.learning.network.building import network_of
     from splitledger.learning.tasks.findings import Findings
 
-    with Console(stderr=True).status("computing what a trunk receives") as status:
+    with prints_aside(), Console(stderr=True).status("computing what a trunk receives") as status:
         how, victims = victims_in(source, hospital, steps)
         status.update("attacking the labels")
         labels = attack_labels(victims) if isinstance(victims[0].task, Findings) else None
@@ -112,7 +112,7 @@ def cuts(
     from splitledger.learning.network.approval import load_approved_job
 
     job, attacks = load_approved_job(job_file), {}
-    with Console(stderr=True).status("tracing the model") as status:
+    with prints_aside(), Console(stderr=True).status("tracing the model") as status:
         found = weighing.candidates_of(job, depth)
         for pair in weighing.to_attack(found, attack or []):
             status.update(f"attacking the scans after {pair[0]}")

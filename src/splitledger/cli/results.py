@@ -12,7 +12,7 @@ from typing import IO, TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from splitledger.cli.arguments import AsJson
+from splitledger.cli.arguments import AsJson, prints_aside
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.errors import BadInputError
@@ -68,7 +68,7 @@ def evaluate(
 
     folder = RunFolder(place)
     out, points = out or folder.evaluation, specificity or (0.9, 0.95)
-    with _prints_aside(), Console(stderr=True).status("reading the log") as status:
+    with prints_aside(), Console(stderr=True).status("reading the log") as status:
         if (own := folder.lone_node()) and role_of(own.name) == "operator" and not hospital:
             outcome = command.of_the_alliance(own, snapshot, out)
         else:
@@ -137,7 +137,7 @@ def predict(
             _say(f"Scored {len(new) - unread:,} of {len(new):,} scans, using {_described(model)}.")
             return unread
 
-    with _prints_aside():
+    with prints_aside():
         raise typer.Exit(1 if asyncio.run(score()) else 0)
 
 
@@ -154,7 +154,7 @@ def held_out(
     numerics.pin()
     from splitledger.results.places import held_out_in
 
-    with _prints_aside():
+    with prints_aside():
         identities = held_out_in(place, hospital)
     csv.writer(sys.stdout, lineterminator="\n").writerows(
         [("file", "patient", "group"), *identities]
@@ -238,7 +238,7 @@ def fit(
 
     folder = RunFolder(source)
     job = require_code_in(folder, folder.job()) if source.is_dir() else load_approved_job(source)
-    with _prints_aside(), Console(stderr=True).status("reading the scans") as status:
+    with prints_aside(), Console(stderr=True).status("reading the scans") as status:
         part = fitting.trunk_in(trunk, job) if trunk else fitting.last_trunk(source)
         own = fitting.scans_at(job, scans, labels)
         model, part, scores = fitting.fit(
@@ -251,7 +251,7 @@ def fit(
         print(*describe(scores.metric, summary), sep="\n")
         for finding, value in summary["findings"].items():
             print(f"  {finding}: {value:.3f}")
-    with _prints_aside():
+    with prints_aside():
         path, content = _exported(model, part, out, "fitted")
     with _writing(path, "wb") as file:
         file.write(content)
@@ -316,11 +316,6 @@ def _described(model: "TrainedModel") -> str:
     number, snapshot = model.chosen
     best = ", the best epoch" if snapshot.is_best else ""
     return f"{model.config.name}'s snapshot {number}{best}, after {snapshot.steps:,} steps"
-
-
-def _prints_aside() -> contextlib.AbstractContextManager[object]:
-    """What a user's network or `Dataset` prints must not land in the JSON or the CSV."""
-    return contextlib.redirect_stdout(sys.stderr)
 
 
 def _say(words: str) -> None:

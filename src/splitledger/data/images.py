@@ -81,11 +81,7 @@ def read_with_mask(
     """The mask is the last channel. `label` is given it first, at its own size."""
     picture = _read(path, shape, window)
     if nifti.is_nifti(mask_path):
-        mask = nifti.read(mask_path, may_turn=picture.affine is not None)
-        # nibabel scales floats into a header's integers, so that 1 comes back as 1.00002.
-        whole = np.rint(mask.values) + 0 if mask.values.dtype.kind == "f" else mask.values
-        if whole is not mask.values and np.abs(whole - mask.values).max() < 0.01:
-            mask = mask._replace(values=whole)
+        mask = nifti.read_mask(mask_path, may_turn=picture.affine is not None)
     else:
         mask = flat.read_mask(mask_path)
     mask = _turned_onto(mask, picture, mask_path)

@@ -40,6 +40,16 @@ def read(path: Path, may_turn: bool = True) -> Picture:
     return picture._replace(plane=affine) if is_placed and not is_made_up else picture
 
 
+def read_mask(path: Path, may_turn: bool) -> Picture:
+    """nibabel scales floats into a header's integers, so that the class 1 comes back as 1.00002."""
+    mask, image = read(path, may_turn), _load(path)
+    if image.get_data_dtype().kind != "f" and (step := abs(image.dataobj.slope)) < 0.1:
+        whole = np.rint(mask.values) + 0  # and no zero with a sign
+        if np.abs(whole - mask.values).max() <= step:
+            return mask._replace(values=whole)
+    return mask
+
+
 def whole_range(path: Path, picture: Picture) -> Window:
     """Of all that the file could store, if it has 8 bits. One bit is stored as 0 and 1 in those."""
     image = _load(path)

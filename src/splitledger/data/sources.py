@@ -3,9 +3,11 @@
 A mask is as large as a scan, so it is decoded and cached with its scan, as one more channel.
 """
 
+import contextlib
 import functools
 import logging
-from collections.abc import Callable, Mapping, Sequence
+import random
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -15,7 +17,7 @@ import numpy as np
 from splitledger.config.scans import Scans
 from splitledger.data import dicom, images, pictures
 from splitledger.data.decoders import Decode, raise_if_passing, why
-from splitledger.data.names import Names, require_no_identifier
+from splitledger.data.names import BLANK, Names, require_no_identifier
 from splitledger.data.tables import Row, Table
 from splitledger.errors import BadInputError
 from splitledger.learning.network.user_code import imported, own_modules
@@ -210,7 +212,7 @@ def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool |
     """Each comes after what its items are called, and whether they are held out."""
     module, _, function = str(scans.dataset).partition(":")
     try:
-        with own_modules(scans.path):
+        with own_modules(scans.path), _seeded():
             made = getattr(imported(module, scans.path), function)(hospital)
         found: list[tuple[str, bool | None, Any]] = [("item", None, made)]
         if isinstance(made, tuple) or _is_a_list_of_two(made):
@@ -227,6 +229,23 @@ def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool |
             "function must take the hospital's name, and return a `Dataset` with a length, or two: "
             "one to train on and one to hold out."
         ) from error
+
+
+@contextlib.contextmanager
+def _seeded() -> Iterator[None]:
+    """Or a function that shuffles its studies would divide them anew in every process."""
+    import torch
+
+    pythons, numpys = random.getstate(), np.random.get_state()
+    with torch.random.fork_rng(devices=[]):
+        torch.default_generator.manual_seed(0)
+        random.seed(0)
+        np.random.seed(0)
+        try:
+            yield
+        finally:
+            random.setstate(pythons)
+            np.random.set_state(numpys)
 
 
 def _is_a_list_of_two(made: Any) -> bool:
@@ -287,6 +306,9 @@ def _decoded(dataset: Any, index: int, wanted: Wanted) -> Floats:
 
 
 def _with_four_axes(item: Any, field: str, shape: Shape) -> Floats:
+    is_stacked = getattr(item, "ndim", 0) > 2 and len(item) == 2
+    if is_stacked and (item.ndim > len(shape) or shape[0] != 2):  # a scan and its mask
+        item = tuple(item)
     given = np.asarray(_field(item, field), np.float32)
     values = given[None] if given.ndim == len(shape) - 1 else given
     if values.ndim != len(shape) or len(values) not in (1, shape[0]):
@@ -310,7 +332,8 @@ def _labels_of(item: Any, wanted: Wanted, names: Names) -> tuple[Floats, bool]:
 
 def _patient_of(item: Any, key: str | None) -> str:
     given = _field(item, key) if key else isinstance(item, Mapping) and item.get("patient")
-    return "" if given is None or given is False else str(np.asarray(given).item())
+    name = "" if given is None or given is False else str(np.asarray(given).item())
+    return "" if name.strip().lower() in (*BLANK, "<na>") else name  # as pandas reads an empty cell
 
 
 def _field(item: Any, name: str) -> Any:

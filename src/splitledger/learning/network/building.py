@@ -309,6 +309,8 @@ def network_of(job: Job, findings: int | None = None) -> BuiltNetwork:
 
 def listing_files(job: Job) -> Job:
     """With all that its network reads in `network.files`, as it is built or as it trains."""
+    from splitledger.learning.network.check_task import check_task
+
     with watched(job.network):
         network = network_of(job)
         with contextlib.suppress(Exception):  # `check_network` says what is wrong
@@ -317,6 +319,7 @@ def listing_files(job: Job) -> Job:
                 skips = network.made_up_skips(part, 2)
                 values = part.train(part.initial, values, skips=skips).output
             network.loss(values, torch.zeros(2, *network.label_shape))
+            check_task(job, network, values)  # which calls its task, `augment` and `schedule`
     return replace(job, network=with_files(job.network))
 
 

@@ -149,7 +149,10 @@ def _add_to_path(folder: str | None) -> None:
 
 
 def _put_before_originals(folder: str | None, files: Iterable[str]) -> None:
-    """The project that a run was copied from may be on Python's path, and have been edited."""
+    """The project that a run was copied from may be on Python's path, and have been edited.
+
+    Its helpers may also be a changed copy of a package that is installed.
+    """
     _add_to_path(folder)
     if folder is None:
         return
@@ -157,12 +160,16 @@ def _put_before_originals(folder: str | None, files: Iterable[str]) -> None:
     with _swapping:
         for entry in sys.path[: sys.path.index(folder)]:
             place = Path(entry).resolve()
-            is_library = place.name in PIP_FOLDERS or place == Path(os.__file__).resolve().parent
-            if entry in _added or is_library or place == Path(folder).resolve():
+            is_pythons = place == Path(os.__file__).resolve().parent
+            if entry in _added or is_pythons or place == Path(folder).resolve():
                 continue
             if any((place / name).is_file() for name in helpers):
-                sys.path[:] = [each for each in sys.path if each != entry]
-                _add_to_path(entry)
+                if sys.path.index(entry) < sys.path.index(folder):
+                    sys.path.remove(folder)
+                    sys.path.insert(sys.path.index(entry), folder)
+                if place.name not in PIP_FOLDERS:
+                    _added.append(entry)
+        _added.sort(key=lambda each: sys.path.index(each) if each in sys.path else len(sys.path))
 
 
 def _taken_out(packages: set[str]) -> dict[str, ModuleType]:
