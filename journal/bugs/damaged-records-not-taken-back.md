@@ -24,5 +24,6 @@ memory, and says so (`test_damaged_records_never_take_more_memory_than_there_is`
 That made a shortage of memory final. The server did not look again when the shortage had passed, and not even at a
 restart once it had copied the first entries from a server with an old disk. It now marks a folder that it has left out,
 and reads the marked folder at every start. If its log stands still for 10 s and the memory is there, it starts again by
-itself. The tests are `test_a_folder_that_was_left_out_is_read_though_the_log_has_been_begun`, and
+itself. The tests are
+`tests/contracts/test_salvage.py::test_a_folder_that_was_left_out_is_read_though_the_log_has_been_begun`, and
 `tests/ledger/test_recover.py::test_a_server_takes_its_log_back_once_a_shortage_of_memory_has_passed`.

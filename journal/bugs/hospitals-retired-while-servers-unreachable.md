@@ -13,7 +13,7 @@ Hospitals leave once they have filed their final parts, so from the first such p
 All steps are saved by then, and the other hospitals' models would otherwise wait for ever. It now takes
 [half of the hospitals](a-hospital-beside-the-servers-retired-the-rest.md) in both cases.
 
-**Test.** The two tests in `tests/simulation/test_retiring.py` whose names begin with `test_nobody_is_retired`.
+**Test.** The three tests in `tests/simulation/test_retiring.py` whose names begin with `test_nobody_is_retired`.
 
 **Cost.** A job all of whose hospitals vanish during training now ends only with `retire`. `run` gives that command itself.
 The servers still cannot tell an absent hospital from one whose own route to them is broken while another's works.

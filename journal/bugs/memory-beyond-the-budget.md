@@ -16,6 +16,13 @@ budget that then holds no step is refused. So are both of the budgets above, wit
 `tests/operating/test_budget.py::test_a_budget_covers_the_rounds_of_a_large_trunk_or_is_refused`, and the tests under
 "Memory" in `tests/trunk/test_aggregation_guards.py`.
 
+The fix has made the set-up of the two scripts that first showed the bug impossible, as their budgets are now refused.
+`large_trunk_memory` had a trunk of 32 MiB and a budget of 512 MiB. The second test replaces it, with that trunk and that
+budget among its cases. `memory_beyond_budget` had a trunk of 9 MiB, a budget of 128 MiB and 40 hospitals that rebuild. The
+first test and the tests under "Memory" replace it. Those tests do not measure a real process. So we also ran
+both scripts once on f52a2bc, with the budgets that the refusals advise. With 2,455 MiB, the larger trunk's two servers grew
+by 1,256 and 552 MiB. With 718 MiB, the other server grew by 351 MiB while the hospitals rebuilt.
+
 **Cost.** The default budget is refused for a trunk with more than about 5 MiB of weights, so `examples/densenet.toml`
 now sets one. Hospitals that rebuild take turns at a server. A version that is pushed out of memory while its pass waits
 is made twice. The 80 copies are measured, with a margin, and are not enforced: an optimiser that keeps much more than
