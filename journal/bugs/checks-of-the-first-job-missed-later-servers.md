@@ -13,3 +13,7 @@ itself to the later servers too.
 **Test.** `tests/installation/test_later_servers.py`.
 
 **Cost.** None.
+
+A hospital's `verify` of a running job with one server now exits with 3 once another server is enrolled, until that
+server is added or the job ends. The hospital knows of a second server, and cannot hear the log from it. A tester of the
+fix found that cost.

@@ -25,7 +25,7 @@ def test_a_job_waits_for_the_scores_that_choose_its_best_epoch(
     watch = steward._Watch(mock.Mock(), mock.Mock(survey=mock.AsyncMock(return_value={})), "run")
     assert asyncio.run(watch._end_of_log(job, status)) is None and "hospital-0" in watch.awaited
     final.scores["hospital-0"] = "withheld"
-    assert asyncio.run(watch._end_of_log(job, status)) == 7
+    assert asyncio.run(watch._end_of_log(job, status)) == 7 and not watch.awaited
 
 
 def test_the_time_for_evaluating_begins_when_the_best_epoch_is_known(

@@ -108,8 +108,10 @@ def test_two_copies_of_the_folder_do_not_leave_one_machine(
         return [*SERVERS]
 
     async def say(contacts: Contacts, statement: Statement) -> list[str]:
+        if getattr(statement, "stays", False):
+            await both.wait()  # or the later one would find that it may go on
         stored.extend(filter(None, [await contacts._copy.say(statement)]))
-        if contacts not in spoken:
+        if len(spoken) < 2 and contacts not in spoken:
             spoken.add(contacts)
             await both.wait()
         return [*SERVERS]
@@ -128,7 +130,13 @@ def test_two_copies_of_the_folder_do_not_leave_one_machine(
         for outcome in await asyncio.gather(*both_commands, return_exceptions=True):
             assert isinstance(outcome, BadInputError) and "on one machine" in str(outcome)
         for copy in copies:
+            await copy.take([*stored])
             assert copy.staying == [*SERVERS[:3]] and not copy.leaving
+            assert not copy.queue.leaving  # or they would leave once a server is added
+
+        async with leaving.commands.up_to_date(copies[0]) as contacts:
+            await leaving._dismiss(copies[0], contacts, "trunk-0", has_left=False)
+        assert copies[0].leaving == {"trunk-0"}
 
 
 @pytest.mark.parametrize("failure", ["its servers fail", NO_SITE])

@@ -11,6 +11,8 @@ import logging
 from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from splitledger.concurrency import now_s, race
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.timing import LOOK_S, ORDER_PATIENCE_S
@@ -86,13 +88,21 @@ async def _dismiss(copy: Copy, contacts: Contacts, server: str, has_left: bool) 
     """Between jobs no log puts two such commands in order, so each speaks first and then looks.
 
     If they would leave one machine, both have spoken to that machine. So one at least sees the
-    other, and goes no further. What it has said then counts for nothing: see `Copy.leaving`.
+    other, and takes its word back. Until then that counts for nothing: see `Copy.leaving`.
     """
     copy.read_again()
     if server not in copy.queue.gone:
         _require_spared(copy, contacts.waiting, server)
-        await commands.say(copy, contacts, Dismissed(copy.config.run, server, has_left=False))
-        _require_spared(copy, await contacts.compare_with_all(), server)
+        is_new, turn = server not in copy.queue.leaving, copy.queue.dismissal_turns.get(server, -1)
+        told = Dismissed(copy.config.run, server, has_left=False, turn=turn + is_new)
+        await commands.say(copy, contacts, told)
+        try:
+            _require_spared(copy, await contacts.compare_with_all(), server)
+        except (BadInputError, FatalError):
+            if is_new:
+                taken_back = replace(told, turn=told.turn + 1, stays=True)
+                await contacts.say(commands.authorities_of(copy).warrant(taken_back))
+            raise
     if has_left:
         await commands.say(copy, contacts, Dismissed(copy.config.run, server, has_left=True))
 

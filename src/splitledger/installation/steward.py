@@ -232,6 +232,7 @@ class _Watch:
         if status.may_change_best:  # by an entry beyond the end, which only some servers would have
             self.awaited = f"the ledger to record which epoch of job {job.name} is the best"
             return None
+        self.awaited = ""
         is_overdue = self._has_held("judged", SCORING_S)  # they evaluate the best epoch only now
         if not status.settled or (_scoring(job, status) and not is_overdue):
             return None

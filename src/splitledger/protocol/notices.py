@@ -120,6 +120,8 @@ class Dismissed(Tagged, frozen=True):
     server: ServerName
     has_left: bool  # until then it still answers, so that the others can copy what it holds
     warrant: Proof = b""
+    turn: Count = 0  # after every other about that server, while it has not left
+    stays: bool = False  # after all, as the command that told it to leave has been refused
 
 
 Warranted = Removed | Dismissed
@@ -344,7 +346,7 @@ def rank_of(statement: Statement) -> tuple[tuple[int, ...], bytes]:
         case Serving():
             rank = statement.turn, statement.has_joined
         case Dismissed():
-            rank = (statement.has_left,)
+            rank = statement.has_left, statement.turn
         case Grown():
             rank = (statement.servers,)
         case Answer() | LeftOut() | Enrolled():

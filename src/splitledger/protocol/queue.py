@@ -303,7 +303,8 @@ class Queue:
         self.planned = {name: at for plan in plans for name, at in plan.servers.items()}
         dismissed = [each for each in said.values() if isinstance(each, Dismissed)]
         self.gone = {each.server for each in dismissed if each.has_left}
-        self.leaving = {each.server for each in dismissed} - self.gone
+        self.leaving = {each.server for each in dismissed if not each.stays} - self.gone
+        self.dismissal_turns = {each.server: each.turn for each in dismissed}
         self._settle_removals({*first_job.servers, *self.enrolled} - self.gone)
         begun = [each for each in self.jobs if each.has_begun]
         self._latest = max(begun, key=lambda each: each.place)  # in a tie, the earliest offer

@@ -73,7 +73,7 @@ class Replicas:
         peers = self._peers
         first = first_of_shard(peers.name, peers.ready, peers.coordinator, peers.machines)
         keepers = sorted(peers.keepers(peers.name), key=lambda server: server != first)
-        return await self._keep(blob, data, keepers, serial=serial)
+        return await self._keep(blob, data, keepers, (), serial)
 
     async def keep_for_good(self, blob: Blob, data: bytes) -> None:
         """Stores a version's sum or state where `repair.py` will look for it."""
