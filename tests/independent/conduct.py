@@ -144,6 +144,8 @@ def boundary(evidence: Evidence, reading: Reading, _):
                 size = _size_of(evidence, frame["message"], studies)
                 shape = shape_of(frame["message"], life.node)
                 is_shared = shape == _SCORE and life.node in evidence.sharing
+                if is_shared and not evidence.job.training.keeps_best:  # so it names no studies
+                    is_shared = frame["message"][1][5] == "00" * 16
                 if not (_SAYINGS.fullmatch(shape) or is_shared) or frame["size"] != size:
                     yield f"{life.node} sent {frame['message']} with {frame['size']} bytes"
 

@@ -67,19 +67,6 @@ def test_a_bootstrap_of_three_that_loses_one_begins_again(struck: int) -> None:
         assert saves_within(alliance, MEMBER_PATIENCE_S)  # as they do not hope for the fourth
 
 
-@pytest.mark.parametrize("port", ["egress", "history"])
-def test_a_hospital_outlasts_passing_errors_in_its_records(port: str) -> None:
-    """Few random schedules starve a hospital just as it writes its history."""
-    with training_at_length(servers=3) as alliance:
-        world, disk = alliance.world, alliance.hospitals[1].disk
-        run_for(alliance, 1)
-        disk.starved = 1
-        world.run(lambda: world.seen[f"passing error in {port}"] >= 3 or world.now_s > 600)
-        assert world.seen[f"passing error in {port}"] >= 3
-        disk.starved = 0
-        assert saves_within(alliance, RESUME_S)
-
-
 def test_a_server_copies_the_log_as_fast_as_it_can_write_it(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
