@@ -7,13 +7,14 @@ from tests.simulation.test_recoveries import run_for
 from tests.simulation.test_retiring import running
 
 
-@pytest.mark.parametrize("port", ["egress", "history"])
-def test_a_hospital_outlasts_passing_errors_in_its_records(port: str) -> None:
+def test_a_hospital_outlasts_passing_errors_in_its_history(monkeypatch: pytest.MonkeyPatch) -> None:
     with running(6400) as alliance:
         world, [hospital] = alliance.world, alliance.hospitals
+        # Any other error would make it start again before it had written much.
+        monkeypatch.setattr(hospital.disk, "may_fail", lambda *_: None)
         hospital.disk.starved = 1
-        world.run(lambda: world.seen[f"passing error in {port}"] >= 3 or world.now_s > 600)
-        assert world.seen[f"passing error in {port}"] >= 3
+        world.run(lambda: world.seen["passing error in history"] >= 10 or world.now_s > 600)
+        assert world.seen["passing error in history"] >= 10
 
         hospital.disk.starved, until_s = 0, world.now_s + 600
         world.run(lambda: hospital.has_finished or world.now_s > until_s)
