@@ -11,7 +11,7 @@ from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
 from splitledger.installation import copy as copies
 from splitledger.installation import steward
-from splitledger.protocol.entries import Order, Retire, Stop
+from splitledger.protocol.entries import Order, Retire, Stop, StopWaiting
 from splitledger.protocol.notices import (
     Answer,
     Began,
@@ -27,6 +27,7 @@ from splitledger.protocol.notices import (
     signed,
 )
 from splitledger.protocol.queue import CANCELLED, NO_SITE
+from splitledger.protocol.snapshots import Snapshot
 from tests.installation.test_duties import SITE, Lonelies, Lonely, alliance, lonely, played, ready
 from tests.installation.test_floods import taken
 
@@ -187,6 +188,35 @@ def test_a_job_that_is_cancelled_while_a_site_keeps_failing_says_that_it_was_can
         await node.hears(OPERATOR, Cancelled(node.first, 0))
         ended, orders = await watched(node, training(SITE))
         assert ended.failure == CANCELLED and orders == [Stop(is_cancellation=True)]
+
+
+@pytest.mark.parametrize("is_down", [False, True])
+@pytest.mark.parametrize("epochs", [0, 2])
+def test_a_cancelled_job_keeps_its_final_snapshot_however_slowly_it_is_scored(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, epochs: int, is_down: bool
+) -> None:
+    """This server's own process `is_down` when the time for the snapshot runs out."""
+    status = training(SITE, finished=True, cancelled=True, settled=True, position=9, steps_left=0)
+    status.durable, status.may_change_best = 9, bool(epochs)
+    status.snapshots = [Snapshot(4, True, 3, [], epochs=epochs)]
+
+    async def inspect(_: str) -> mock.Mock | None:
+        return None if is_down and operator.inspect.call_count < 45 else status
+
+    async def ask(_: str, proposal: mock.Mock, __: type) -> None:
+        status.may_change_best &= proposal.entry != StopWaiting()
+
+    operator = mock.Mock(inspect=mock.AsyncMock(side_effect=inspect), ask=ask)
+    operator.survey = mock.AsyncMock(return_value={"trunk-0": status, "trunk-1": status})
+    monkeypatch.setattr(steward, "now_s", lambda: operator.inspect.call_count)
+
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        await node.hears(OPERATOR, Cancelled(node.first, 0))
+        ended = await steward._Watch(node.copy, operator, node.first).until_ended()
+        assert (ended.failure, ended.final_position) == (CANCELLED, 9)
+        assert not status.may_change_best
 
 
 @pytest.mark.parametrize("is_paused", [False, True])

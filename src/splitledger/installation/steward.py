@@ -150,6 +150,7 @@ class _Watch:
         self.awaited = ""  # before the job can be declared finished
         self._copy, self._name, self._operator, self._run = copy, copy.config.name, operator, run
         self._since_s: dict[object, float] = {}
+        self._is_hurried = False  # by a cancellation, so it waits for no more scores
 
     async def until_ended(self) -> Ended:
         while True:
@@ -161,6 +162,7 @@ class _Watch:
             if status and _end_in(status) >= _end_in(self.last):
                 self.last = status
             is_in_job = self.last or self._name in job.job.servers  # or it knows nothing of it
+            self._is_hurried = job.is_cancelled and self._has_held("cancelled", 2 * STOPPING_S)
             if status and (order := _to_add(self._copy, job, status)):
                 await self._propose(order)
             if status and status.ready:
@@ -170,9 +172,17 @@ class _Watch:
                     return _ended(job, status, _failure_in(status), end)
             elif is_in_job and (failure := self._failure(job, status)):
                 return _ended(job, self.last, CANCELLED if job.is_cancelled else failure)
-            if job.is_cancelled and self._has_held("cancelled", 2 * STOPPING_S):
+            elif job.is_cancelled and is_in_job and await self._is_late():
+                return _ended(job, self.last, CANCELLED)
+            if job.is_cancelled and self._has_held("cancelled", 3 * STOPPING_S):
                 return _ended(job, self.last, CANCELLED)
             await asyncio.sleep(LOOK_S)
+
+    async def _is_late(self) -> bool:
+        """With its final snapshot. This server may be the only one not to know of that."""
+        if not self._has_held("cancelled", STOPPING_S):
+            return False
+        return not any(each and each.finished for each in (await self._operator.survey()).values())
 
     def _has_held(self, what: object, for_s: float) -> bool:
         return now_s() - self._since_s.setdefault(what, now_s()) >= for_s
@@ -194,8 +204,6 @@ class _Watch:
             await self._operator.ask(self._name, Propose(order), Done)
 
     def _failure(self, job: Queued, status: Status | None) -> str | None:
-        if job.is_cancelled and self._has_held("cancelled", STOPPING_S):
-            return CANCELLED
         if _has_no_site(job, self.now):
             return NO_SITE
         # A server may run a job that it has not been added to. Only a deserted job needs it then.
@@ -220,7 +228,7 @@ class _Watch:
     def _yet_to_judge(self, job: Queued, status: Status) -> list[str]:
         """The best epoch is a result of the job, so it waits for them as long as for any step."""
         final, patience_s = status.snapshots[-1], job.job.retire_after_s
-        if not final.epochs or self._has_held("finished", patience_s):
+        if not final.epochs or self._is_hurried or self._has_held("finished", patience_s):
             return []
         return [site for site in _scoring(job, status) if site not in final.scores]
 
@@ -233,7 +241,8 @@ class _Watch:
             self.awaited = f"the ledger to record which epoch of job {job.name} is the best"
             return None
         self.awaited = ""
-        is_overdue = self._has_held("judged", SCORING_S)  # they evaluate the best epoch only now
+        # They evaluate the best epoch only now.
+        is_overdue = self._is_hurried or self._has_held("judged", SCORING_S)
         if not status.settled or (_scoring(job, status) and not is_overdue):
             return None
         before = [each for each in (await self._operator.survey()).values() if each]
