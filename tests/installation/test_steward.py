@@ -270,3 +270,12 @@ def test_a_deserted_job_fails_for_the_errors_of_the_servers_that_it_takes_in(
         await node.hears(OPERATOR, Dismissed(node.first, "trunk-1", has_left=True))
         await node.hears("trunk-2", ServerReport(node.first, 0, 0, "a library is missing"))
         assert "trunk-2 says" in (await watched(node, None, None))[0].failure
+
+
+@pytest.mark.parametrize("staying", [(SITE, ADMITTED), (SITE,)])
+def test_a_kit_that_is_older_than_an_admission_counts_that_site(lonely: Lonelies, staying) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        await node.hears("trunk-0", Ended(node.first, 0, "", staying, 9, (SITE, ADMITTED)))
+        assert next(shown.listed(node.copy, {})).endswith(f"{len(staying)} of 2 sites")

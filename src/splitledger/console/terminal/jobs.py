@@ -39,7 +39,9 @@ def listed(copy: Copy, saved: dict[str, int]) -> Iterator[str]:
     width = max(len(job.name) for job in jobs)
     for job in jobs:
         state, steps = copy.queue.state_of(job), _counted(job, saved)
-        sites = f"{len(_sites(job))} of {len(job.job.hospitals)} sites"
+        # This kit may be older than a hospital's admission to the first job.
+        known = {*job.job.hospitals, *_sites(job), *(job.ended.known if job.ended else ())}
+        sites = f"{len(_sites(job))} of {len(known)} sites"
         yield f"{job.name:<{width}}  {state:<8}  {steps:>9} steps saved  {sites}"
         yield from (f"{'':<{width}}  {remark}" for remark in _remarks(job))
     if copy.set_aside:
