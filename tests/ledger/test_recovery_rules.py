@@ -280,3 +280,10 @@ def test_an_old_folder_is_told_which_file_has_a_later_jobs_generation(tmp_path: 
     with pytest.raises(FatalError, match="generation-later") as refused:
         alliance.recover()
     assert str(Authorities(tmp_path, "later").generation_file) in str(refused.value)
+
+
+def test_a_ledger_is_not_said_to_work_because_the_servers_of_its_log_have_left(tmp_path) -> None:
+    keepers = [Server("abc", "the ledger") for _ in range(2)]
+    alliance = Alliance(tmp_path, None, None, *keepers)
+    with pytest.raises(FatalError, match="trunk-2 waits for the ledger"):
+        alliance.recover("trunk-0", "trunk-1")

@@ -129,7 +129,9 @@ class _Recovery:
             ):
                 self._require_no_loss(statuses, present)
                 return True
-            if all(statuses[server].ready for server in _counted(statuses) if server in statuses):
+            # A job's own servers may all have left, and only a ledger that works can add others.
+            counted = statuses.keys() & _counted(statuses) or statuses
+            if all(statuses[server].ready for server in counted):
                 if any(status.closed for status in statuses.values()):  # ready without a ledger
                     raise ClosedError(JOB_HAS_ENDED)
                 return False
