@@ -10,6 +10,7 @@ from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from cryptography import x509
 
 from splitledger.cli import alliance as commands
 from splitledger.concurrency import Waits, race, stop
@@ -18,13 +19,15 @@ from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
 from splitledger.identity import authorities, revocations
 from splitledger.identity.authorities import Authorities
-from splitledger.identity.credentials import Credentials
+from splitledger.identity.certificates import Certificate
+from splitledger.identity.credentials import Credentials, read_key
+from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import lay_out
 from splitledger.operations.operator import Operator
 from splitledger.protocol.entries import Drain, Order, Pause, Prune, Retire, Stop, StopWaiting
 from splitledger.protocol.messages import Done, Message, Propose, Revoked, Store
-from splitledger.protocol.notices import Plan
+from splitledger.protocol.notices import Enrolled, Plan, Serving, signed
 from splitledger.protocol.ports import Channel, LinkError
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.release import QUEUE
@@ -298,3 +301,37 @@ def test_servers_under_start_count_beside_one_under_serve(tmp_path: Path, monkey
         kits.provision("--trial")
     monkeypatch.setattr(Operator, "revoke", hear)
     commands.revoke(kits.root, "hospital-0")
+
+
+@pytest.mark.parametrize("keep_newest", [False, True])
+@pytest.mark.parametrize("node", ["trunk-2", "hospital-0"])
+def test_revoke_finds_in_the_queue_a_certificate_that_the_folder_lacks(
+    tmp_path: Path, monkeypatch, node: str, keep_newest: bool
+) -> None:
+    """The node is down, and the folder is a backup from before the node's second certificate."""
+
+    async def hear(self: Operator, lists: Revoked) -> dict[str, bool]:
+        told.append(lists)
+        return {name: name != node for name in self.network.servers}
+
+    async def compare_with_all(contacts: Contacts) -> list[str]:
+        await contacts._copy.take([notice])
+        return [*SERVERS]
+
+    with Kits(tmp_path, "studies = [64]", "trunk_servers = 3") as kits:
+        kits.provision("--trial")
+    folder, told = RunFolder(kits.root), list[Revoked]()
+    own, run = Authorities(folder.authorities), folder.node("operator").run
+    lost = own.issue(node, tmp_path / "lost")
+    unknown = Certificate.read(lost.certificate)
+    serving = Serving(run, 1, bytes(16), (), False, bytes(16))
+    said = Enrolled(run, "later:7443") if node == "trunk-2" else serving
+    notice = signed(said, unknown.der, read_key(lost.key))
+    (folder.authorities / f"issued/{node}.1.pem").unlink()
+    newest = Certificate.read(own.issue(node, tmp_path / "newest").certificate)
+    monkeypatch.setattr(Operator, "revoke", hear)
+    monkeypatch.setattr(Contacts, "compare_with_all", compare_with_all)
+    commands.revoke(kits.root, node, keep_newest)
+    revoked = x509.load_der_x509_crl(told[-1].core if node == "trunk-2" else told[-1].edge)
+    assert unknown.serial in {each.serial_number for each in revoked}
+    assert own.in_force()[node] == [newest] * keep_newest

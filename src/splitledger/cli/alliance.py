@@ -18,6 +18,7 @@ from splitledger.whole_files import write_whole
 
 if TYPE_CHECKING:
     from splitledger.identity.authorities import Authorities
+    from splitledger.identity.certificates import Certificate
 
 _PANEL = "Set an alliance up on separate machines"
 app = typer.Typer()
@@ -168,6 +169,13 @@ def revoke(
     from splitledger.operations.orders import is_at_rest
     from splitledger.protocol.machines import Machines
 
+    def revoke_all(certificates: "list[Certificate]") -> tuple[dict[str, bool], dict[str, str]]:
+        authorities.revoke(node, certificates)
+        for kit in folder.kits():  # from which a lost machine is replaced
+            if (own := Credentials(kit.credentials(kit.root.name))).core_revoked.exists():
+                authorities.introduce(own)
+        return asyncio.run(tell_servers())
+
     async def tell_servers() -> tuple[dict[str, bool], dict[str, str]]:
         """Returns which have stored the lists, and the addresses of those that have not left."""
         if is_at_rest(folder):
@@ -194,11 +202,11 @@ def revoke(
             f"{node} has no such certificate. See `splitledger certificate list {root}`."
         )
     with authorities.changing:  # so that an older list overtakes no newer one
-        authorities.revoke(node, doomed)
-        for kit in folder.kits():  # from which a lost machine is replaced
-            if (own := Credentials(kit.credentials(kit.root.name))).core_revoked.exists():
-                authorities.introduce(own)
-        has_heard, servers = asyncio.run(tell_servers())
+        has_heard, servers = revoke_all(doomed)
+        # Only now is the queue up to date. To ask for it first would let a thief hold this up.
+        if more := _also_doomed(folder, authorities.issued(node), keep_newest):
+            doomed += more
+            has_heard, servers = revoke_all(more)
     if not any(has_heard.values()):
         raise FatalError(
             f"The revocation is recorded in {folder.authorities}, but no trunk server has stored "
@@ -209,7 +217,7 @@ def revoke(
         raise FatalError(
             f"{node} still answers, with a certificate that {folder.authorities} does not know, "
             f"so the folder may be an old copy. Copy that certificate to {folder.authorities}/"
-            f"issued/{node}.{len(doomed)}.pem, and run this command again."
+            f"issued/{node}.{len(authorities.issued(node))}.pem, and run this command again."
         )
     machines, others = Machines.at(servers), [server for server in servers if server != node]
     absent = [server for server in others if not has_heard.get(server)]
@@ -235,6 +243,24 @@ def list_(root: Home) -> None:
     from splitledger.console.certificates import describe_holders
 
     print(*describe_holders(_authorities(RunFolder(root), OPERATOR)), sep="\n")
+
+
+def _also_doomed(
+    folder: RunFolder, issued: "list[Certificate]", keep_newest: bool
+) -> "list[Certificate]":
+    """The folder may be an old copy, but each notice in the queue has its signer's certificate."""
+    from splitledger.identity.certificates import Certificate
+    from splitledger.installation.commands import open_copy
+
+    if folder.is_on_one_machine:
+        return []
+    copy = open_copy(folder.root)
+    own = {each.certificate for slot, each in copy.held.items() if slot[1] == issued[0].name}
+    unknown = [each for each in map(Certificate.from_der, own) if each not in issued]
+    if not keep_newest:
+        return unknown
+    *older, _ = sorted([*unknown, issued[-1]], key=lambda each: each.signed.not_valid_before_utc)
+    return [each for each in older if each != Certificate.read(copy.credentials.certificate)]
 
 
 def _authorities(folder: RunFolder, node: str) -> "Authorities":
