@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import re
 import tomllib
@@ -44,15 +45,9 @@ def read_job(copy: Copy, path: Path, name: str, draft: Path) -> tuple[Job, str]:
             "and begin with a letter or a digit. A name may not look like a run ID, which has 8 to "
             "12 of the characters 0 to 9 and a to f."
         )
-    job, config = load_job(path), copy.config
-    if "trunk_servers" not in tomllib.loads(path.read_text("utf-8")):
-        # A command that is repeated must offer the same job, though a server has come since.
-        before = (each.job.trunk_servers for each in copy.named(name))
-        job = replace(job, trunk_servers=next(before, len(config.servers)))
+    job = _with_servers(copy, path, name, load_job(path))
     _check_fit(copy, path, job)
     job = tried(job, path)
-    if warning := length_warning(job.total_steps, job.trunk_servers):
-        log.warning(warning)
     if job.scans:
         log.warning("The job's `[scans]` is ignored: each site's node file has its own.")
     if job.network.build != STAND_IN and is_copied(job.network):
@@ -62,8 +57,22 @@ def read_job(copy: Copy, path: Path, name: str, draft: Path) -> tuple[Job, str]:
     return replace(job, network=network, data=data, scans=None, written_in=None), digest
 
 
+def _with_servers(copy: Copy, path: Path, name: str, job: Job) -> Job:
+    if "trunk_servers" in tomllib.loads(path.read_text("utf-8")):
+        return job
+    # A command that is repeated must offer the same job, though a server has come since.
+    before = (each.job.trunk_servers for each in copy.named(name))
+    return replace(job, trunk_servers=next(before, _count_servers(copy)))
+
+
+def _count_servers(copy: Copy) -> int:
+    """Up to the first that is unknown, as a job's servers are numbered without a gap."""
+    enrolled = copy.enrolled
+    return next(count for count in itertools.count() if f"trunk-{count}" not in enrolled)
+
+
 def _check_fit(copy: Copy, path: Path, job: Job) -> None:
-    servers, enrolled = copy.config.servers, copy.config.own_job().hospitals
+    enrolled = copy.config.own_job().hospitals
     if job.event or job.pace:
         raise BadInputError(
             f"{path}: `event` and `pace` work only with `splitledger run`, on one machine. Remove "
@@ -75,15 +84,20 @@ def _check_fit(copy: Copy, path: Path, job: Job) -> None:
             f"{as_choices(enrolled)}, or add the hospital to `admitted` in the alliance file and "
             "run `splitledger provision`."
         )
-    if not set(job.servers) <= servers.keys():
-        raise BadInputError(
-            f"{path}: `trunk_servers` is {job.trunk_servers}, but the alliance has {len(servers)}. "
-            "Lower it, or remove it to use them all."
-        )
 
 
 def _check_machines(copy: Copy, path: Path, job: Job) -> None:
-    """Only with a queue that is up to date, which says which servers have left."""
+    """Only with a queue that is up to date, which says which servers have come and left."""
+    if job.trunk_servers > (count := _count_servers(copy)):
+        raise BadInputError(
+            f"{path}: `trunk_servers` is {job.trunk_servers}, but the alliance has {count}. "
+            "Lower it, or remove it to use them all."
+        )
+    if not copy.survive_a_loss(job.servers) and job.trunk_servers == count < len(copy.enrolled):
+        raise BadInputError(
+            f"{copy.node_file} lacks trunk-{count}, which has never been started, and the servers "
+            "before it are on one machine. Copy the node file from the latest `provision`."
+        )
     if not copy.survive_a_loss(job.servers):
         raise BadInputError(
             f"{path}: `trunk_servers` is {job.trunk_servers}, which puts all the job's servers on "
@@ -100,12 +114,14 @@ async def fetch_earlier_code(copy: Copy, contacts: Contacts, path: Path, job: Jo
 
 
 async def plan_of(copy: Copy, path: Path, name: str, job: Job, digest: str, draft: Path) -> Plan:
-    _check_machines(copy, path, job)
+    _check_machines(copy, path, job := _with_servers(copy, path, name, job))
+    if warning := length_warning(job.total_steps, job.trunk_servers):
+        log.warning(warning)
     start = None
     if job.start:
         earlier, start = await _inheritance(copy, path, job, job.start)
         job = replace(job, start=Start(run=earlier, snapshot=start.snapshot))
-    servers = {server: copy.config.servers[server] for server in job.servers}
+    servers = {server: copy.enrolled[server] for server in job.servers}
     text, files = as_toml(job).decode(), code.listed(draft)
     if len(text) + 100 * len(files) > _MOST_JOB_BYTES:
         raise BadInputError(
