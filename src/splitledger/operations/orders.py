@@ -9,6 +9,7 @@ changes nothing.
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
@@ -152,14 +153,25 @@ def on_one_machine(server: str) -> str:
 
 
 async def add_server(
-    operator: Operator, server: str, address: str, notes: Path | None = None
+    operator: Operator,
+    server: str,
+    address: str,
+    notes: Path | None = None,
+    gone: dict[str, str] | None = None,
 ) -> str:
-    """Returns its address, which is the earlier one if it had been added already."""
-    roster = (await operator.newest()).roster
-    if server not in (*roster.at("added", "serving"), roster.next_name):
-        raise BadInputError(
-            f"{server} cannot be added. The next server must be named {roster.next_name}."
-        )
+    """Returns its address, which is the earlier one if it had been added already.
+
+    A log numbers its servers without a gap. So those before this one that are `gone` from the
+    installation are added first, and `serve` then retires them.
+    """
+    roster, gone = (await operator.newest()).roster, gone or {}
+    later = (f"trunk-{number}" for number in itertools.count(len(roster.places)))
+    passed = list(itertools.takewhile(gone.__contains__, later))
+    next_name = f"trunk-{len(roster.places) + len(passed)}"
+    if server not in (*roster.at("added", "serving"), next_name):
+        raise BadInputError(f"{server} cannot be added. The next server must be named {next_name}.")
+    for name in passed if server == next_name else ():
+        await add_server(operator, name, gone[name])
     if notes:
         write_durably(make_folder(notes) / server, b"")
     after = await operator.propose(Add(server, address), lambda now: server in now.roster.places)
