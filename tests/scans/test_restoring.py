@@ -1,5 +1,7 @@
 """A hospital whose studies have rightly changed can still be restored."""
 
+import asyncio
+import json
 import shutil
 import signal
 import subprocess
@@ -16,6 +18,8 @@ from splitledger.data import sides
 from splitledger.data.images import read_scan
 from splitledger.data.opening import open_held, open_unchanged
 from splitledger.identity.credentials import Credentials
+from splitledger.installation.copy import Copy
+from splitledger.protocol.notices import Serving
 from splitledger.results import predict
 from splitledger.storage.files import part_path
 from tests.alliance.kits import Kits
@@ -179,3 +183,14 @@ def test_a_served_job_goes_on_after_the_window_was_set_for_a_later_job(
     kit.node_file(NAME).write_text(written.replace("[scans]", "[scans]\nwindow = [50, 200]"))
     assert "keeps the `scans.window`" in splitledger("hospital", kit.root, "--served", "1").stderr
     assert has_its_model(kit, finished)
+
+
+@pytest.mark.parametrize("is_served", [False, True])
+def test_preflight_reads_the_scans_as_the_hospital_will(kit: RunFolder, is_served: bool) -> None:
+    written = kit.node_file(NAME).read_text()
+    kit.node_file(NAME).write_text(written.replace("[scans]", "[scans]\nwindow = [50, 200]"))
+    if is_served:
+        copy = Copy(kit.node_file(NAME))
+        asyncio.run(copy.say(copy.sealed(Serving(copy.config.run, 1, bytes(16), (), True))))
+    data = json.loads(splitledger("preflight", kit.root, "--json", status=None).stdout)["data"]
+    assert (data["verdict"] != "failed" and "changed" not in data["words"]) == is_served, data

@@ -224,12 +224,15 @@ class _Machine:
         return f"allows this job, whose network is {code}"
 
     def _data(self) -> str:
-        from splitledger.data.opening import counted, open_held, warnings_of
+        from splitledger.data.opening import as_trained, counted, open_held, warnings_of
         from splitledger.learning.hospital import BottomAndHead
         from splitledger.learning.scores import coverage
 
         job, name, kept = self._job, self._config.name, self._credentials.studies
         secret = self._credentials.secret() if kept.exists() else b""  # it may have none yet
+        queue = RunFolder(Path(self._config.job).parent).queue
+        if self._credentials.job or any(queue.glob("*.notice")):  # it runs `serve`
+            job = as_trained(job, self._credentials.folder)
         studies, fingerprint = open_held(job, name, secret, kept)
         self._job = job = counted(job, name, studies)
         self._findings = len(studies.findings)
