@@ -29,3 +29,5 @@ Each of these came from reading the code. Those that turned out to be real have 
 | Changing `credentials` or `mirror` in the node file leaves the later jobs' folders behind. | We read the code, and ran nothing. A later job's credentials always lie in the kit, and the file that leads from them to the node's own is written again at every start. All jobs share the one mirror folder, and `serve` writes whatever a new mirror lacks. A change of `state` [did leave them behind](a-moved-state-folder-left-later-jobs-behind.md). |
 | A slow hospital is starved because its trial turns it away. | It loses a turn or two, and no more. In the simulator, three sites with uploads of 4 s shared the one server of three that serves slow sites, so a round of turns took 13 s. A site whose trial began while it waited there was sent to the other servers, and then queued again. In 16 runs of 120 s, each slow site saved 7 to 13 steps, the longest gap was 34 s, and the three together saved as many steps as that server could carry. With a seed of that gap, run for 600 s, they saved 50, 45 and 46, with no longer gap, as trials become ever rarer. This is the price of a trial, and no promise bounds a slow site's own gaps. |
 | A hospital whose starting model is never rebuilt, or whose disk is full before its first message, holds a job until it is retired by hand. | That is so while it only waits, and it is meant: `test_a_site_shows_the_job_that_it_is_there_until_its_process_can` shows both waits. We ran nothing else. Such a hospital is there, its log says what it waits for, and it trains once the servers or the disk are mended. Retiring is final, so we leave that to the operator, and the runbook says so. If the rebuild fails instead, the hospital reports the job as failing, and the job makes way for the next. |
+| A `retire` after `StopWaiting` does not choose the best epoch again. | That is so, and it is meant: `test_the_best_epoch_is_open_to_change_until_the_log_says_otherwise` shows that the entry fixes it. By then hospitals may have shared their evaluations of that epoch, and only some servers need have what follows the job's end. We ran nothing else. |
+| A record of checks that was begun with a wrong secret makes `serve` repeat `evaluate` for ever, and in silence. | We read the code, and ran nothing. Only the command's output is discarded. Its error, which names the record and the fix, goes to the log of `serve` at each try. The tries end with the job, which waits two minutes for them at most. |
