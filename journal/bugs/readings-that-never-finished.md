@@ -7,7 +7,7 @@ lack of memory, held its job for ever. So did one whose `serve` was killed with 
 **Cause.** The note of a failed reading was written only for an exception, and had no count and no duration.
 
 **Fix.** Before a hospital shows itself during a reading, it notes how long that reading has lasted. The note goes once the
-hospital has joined. After three unfinished readings, it shows itself only when a reading has lasted twice as long as the
+hospital lacks nothing but a server. After three unfinished readings, it shows itself only when a reading has lasted twice as long as the
 longest of them. An error that comes before it has shown itself does not count. `start` and `serve` share this rule.
 
 **Test.** `tests/scans/test_slow_scans.py`, and in `tests/installation/test_withdrawals.py`,
@@ -16,4 +16,6 @@ longest of them. An error that comes before it has shown itself does not count. 
 **Cost.** A hospital that keeps failing is retired three readings later. A mended hospital can still be retired after three
 unfinished readings in a row, if the time since the last and its silence add up to `retire_after_s`.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** At first the note went only when the hospital had joined. A tester of that fix had a healthy
+hospital retired, which had been started three times before any server ran
+(`test_a_reading_has_finished_even_if_no_server_answers`).

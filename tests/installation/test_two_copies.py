@@ -12,6 +12,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.errors import FatalError
 from splitledger.installation import consent, duties, serving
 from splitledger.installation.children import Exit
+from splitledger.installation.contacts import Contacts
 from splitledger.protocol.notices import Serving
 from tests.installation.test_duties import SIGNER, SITE, Lonely, alliance, fenced_by, played
 
@@ -21,7 +22,8 @@ Twins = tuple[Lonely, Lonely]
 
 
 @pytest.fixture
-def twins(alliance: RunFolder, tmp_path: Path) -> Iterator[Twins]:
+def twins(alliance: RunFolder, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Twins]:
+    monkeypatch.setattr(Contacts, "has_heard_all", True)
     old, new = (Lonely(alliance, tmp_path / machine, SITE) for machine in ("old", "new"))
     with old.contacts, new.contacts:
         yield old, new
@@ -53,6 +55,7 @@ def test_an_older_copy_that_was_cut_off_joins_no_later_job(
             return await asyncio.Future()
 
         older = await started(old)
+        older_turn = older._serving().turn
         monkeypatch.setattr(older, "_until_prepared", mock.AsyncMock())
         monkeypatch.setattr(older, "_run_process", process)
         if was_training:
@@ -75,7 +78,22 @@ def test_an_older_copy_that_was_cut_off_joins_no_later_job(
         with pytest.raises(FatalError, match="has taken over"):
             await older._announce()
         assert older._replaced_note.exists() and not newer._replaced_note.exists()
-        assert older._serving_turn < newer._serving_turn
+        assert older_turn < newer._serving().turn
+
+
+def test_a_new_copy_that_starts_before_it_can_reach_a_server_still_takes_over(twins: Twins) -> None:
+    @played
+    async def _() -> None:
+        old, new = twins
+        older = await started(old)
+        with mock.patch.object(Contacts, "has_heard_all", False):
+            await started(new)
+            newer = await started(new)
+        await tell(new, old)
+        await newer._announce()
+        await tell(old, new)
+        with pytest.raises(FatalError, match="has taken over"):
+            await older._announce()
 
 
 def test_one_of_two_copies_that_start_together_goes_on(twins: Twins) -> None:

@@ -10,7 +10,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import Waits
+from splitledger.concurrency import Waits, race
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.node import NodeConfig
 from splitledger.hospital import process, showing
@@ -58,7 +58,7 @@ def test_a_hospital_shows_the_job_that_it_is_there_while_it_reads_its_scans(
 
     # But one that keeps failing must be retired in the end.
     def fail_again(*_: object) -> None:
-        time.sleep(0.15)
+        time.sleep(2)
         raise EOFError
 
     for _ in range(showing.MOST_UNFINISHED):
@@ -87,3 +87,19 @@ def test_a_hospital_that_is_killed_in_each_reading_falls_silent_until_one_gets_f
     assert shown_in(6) == [5, 6]
     showing.Readings.forget(config)
     assert shown_in(2) == [1, 2]
+
+
+@pytest.mark.filterwarnings("ignore:This process .* is multi-threaded")
+def test_a_reading_has_finished_even_if_no_server_answers(tmp_path: Path) -> None:
+    with Kits(tmp_path, "studies = [64]", "trunk_servers = 1") as kits:
+        kits.provision("--trial")
+    showing.Readings(config := load_kit(kits.kit(NAME))).may_show()
+    note = Path(config.credentials, "unfinished-readings")
+
+    async def until_forgotten() -> None:
+        async with asyncio.timeout(60):
+            while await asyncio.to_thread(note.exists):
+                await asyncio.sleep(0.05)
+
+    assert note.exists()
+    asyncio.run(race(process.run_hospital(config, turn=1 << 30), until_forgotten()))

@@ -105,6 +105,7 @@ class HospitalPorts:
     note_judged: Callable[[], bytes] = lambda: b""  # returns the held-out studies' digest
     # Is called whenever it finds that the log has taken its secret.
     note_joined: Callable[[], None] = lambda: None
+    note_ready: Callable[[], None] = lambda: None  # once it lacks nothing but a server
     turn: int = 0  # of its `serve` among the hospital's copies, if it has one
 
 
@@ -124,7 +125,8 @@ class Hospital:
         self._name, self._run, self._job, self._terms = name, run, job, terms
         self._model, self._voucher, self._ports = model, voucher, ports
         # This tells its own `Join` from another process's, and says which copy is the newer.
-        self._salt = ports.turn.to_bytes(_TURN_BYTES) + ports.chance.randbytes(16)[_TURN_BYTES:]
+        turn = min(ports.turn, 256**_TURN_BYTES - 1)  # as a thief may have used them up
+        self._salt = turn.to_bytes(_TURN_BYTES) + ports.chance.randbytes(16)[_TURN_BYTES:]
         self._changed = changed = Signal()
         self._tasks = asyncio.TaskGroup()
         self._unheard: collections.deque[Item] = collections.deque()  # of the latest news
@@ -181,6 +183,7 @@ class Hospital:
             self._ports.note_joined()
         self._require_own_count(self.state.studies)
         await self._history.resume(self.state.next_step(self._name))  # even if it has finished
+        self._ports.note_ready()
         await race(self._train_or_report(), self._history.keep_writing(), self._mirror.run())
         await self._mirror.finish()
         await self._mirror.waive_the_rest(self._join_again)

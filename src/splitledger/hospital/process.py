@@ -138,10 +138,6 @@ async def _take_part(
             fingerprint.accept(saved)
         note_sides()
 
-    def note_joined() -> None:
-        credentials.note_joined()
-        Readings.forget(config)
-
     def note_sides() -> None:
         if job.data.is_real:
             sides.note(credentials.folder, msgspec.structs.replace(divided, judged=judged))
@@ -172,7 +168,8 @@ async def _take_part(
                 network, records, parts, history, metrics, egress, passes, updates, waits, chance
             )
             ports = replace(ports, accept_studies=accept_studies, mirror=mirror_of(config))
-            ports = replace(ports, note_joined=note_joined, turn=turn or 0)
+            ports = replace(ports, note_joined=credentials.note_joined, turn=turn or 0)
+            ports = replace(ports, note_ready=lambda: Readings.forget(config))
             ports = replace(ports, papers=PaperFiles(credentials.folder))
             if fingerprint:
                 ports = replace(ports, require_unchanged=fingerprint.require_unchanged)

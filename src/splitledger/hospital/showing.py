@@ -26,7 +26,7 @@ MOST_UNFINISHED = 3
 
 
 class Readings:
-    """Notes how long the hospital has read its scans, in the starts since one last got to train.
+    """Notes how long the hospital has read its scans, in the starts since one last got ready.
 
     A hospital that fails or is killed in every reading must be retired in the end. So after a few,
     it shows itself only in a reading that has lasted twice as long as any of those.

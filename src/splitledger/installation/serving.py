@@ -96,7 +96,7 @@ class _Site(Party):
         self._has_caught_up = False
         self._replaced_note = copy.kit.queue / "replaced"
         self._last_errors: dict[str, str] = {}  # of each job's last process
-        self._process, self._serving_turn = secrets.token_bytes(16), 0
+        self._process = secrets.token_bytes(16)
 
     async def run(self, *beside: Work) -> None:
         if self._replaced_note.exists():
@@ -119,12 +119,11 @@ class _Site(Party):
         if any(self._process in each.replaces for each in self._copy.servings):
             self._stop_for_good()
 
-    async def _announce(self) -> None:
-        """It takes over from the copy that spoke last, unless some copy has taken over from it.
+    def _serving(self) -> Serving:
+        """It takes over from the copy that spoke last.
 
         Each names only copies whose notices outrank its own, so no two name each other.
         """
-        self._stop_if_replaced()
         copy = self._copy
         own = Serving(copy.config.run, 1, self._process, (), copy.has_joined)
         if last := max(copy.servings, key=rank_of, default=None):
@@ -132,8 +131,12 @@ class _Site(Party):
             if last.process != self._process:
                 replaces = (last.process, *last.replaces)[:MOST_REPLACED]
                 own = replace(own, turn=last.turn + 1, replaces=replaces)
-        self._serving_turn = own.turn
-        if (own := copy.sealed(own)) != last:
+        return copy.sealed(own)
+
+    async def _announce(self) -> None:
+        """It listens first, or its notice could hide an older copy's without naming that copy."""
+        self._stop_if_replaced()
+        if self._contacts.has_heard_all and (own := self._serving()) not in self._copy.servings:
             await self._contacts.say(own)
 
     async def _run_once(self, duty: Duty) -> Exit:
@@ -274,12 +277,13 @@ class _Site(Party):
                     await self._contacts.show_itself(lay_out(self._copy, job))
 
     def _arguments(self, duty: Duty) -> list[object]:
+        self._stop_if_replaced()  # as it may have heard that while it got ready
         if duty.is_unfinished:
             return ["--unfinished"]
         if self._job(duty).is_over:
             return ["--ended"]
         metrics = ["--metrics-file", self._metrics_file] if self._metrics_file else []
-        return ["--served", self._serving_turn, *metrics]
+        return ["--served", self._serving().turn, *metrics]
 
     async def _report(self, duty: Duty, error: str) -> None:
         """The error itself may name a study, and stays here."""
