@@ -4,12 +4,13 @@
 
 **Cause.** The words needed a new block of the disk, and were not written again after the error.
 
-**Fix.** A node keeps 4 KiB in a file without a name, and gives that room up for the words. A hospital or trunk server
-also tries again until they are written.
+**Fix.** The file is overwritten in place. While the node waits for nothing, it is renamed to `waiting.spare`. A
+hospital or trunk server also tries again until the words are written.
 
 **Test.** `tests/contracts/test_waiting_file.py`.
 
-**Cost.** Each node takes one more descriptor. Another program can still take the room first.
+**Cost.** Each state folder has one more file. A node whose disk is full at its very first start has the words only in
+its log.
 
-**Tried and failed.** With 16 KiB, a node could not take its room back after a first wait, so the tester's script still
-showed the bug.
+**Tried and failed.** We first kept the room in a file without a name. A tester of that fix showed that it did not
+outlast a restart.

@@ -27,9 +27,6 @@ log = logging.getLogger(__name__)
 # On a saturated machine, heartbeats and decisions must not queue for a processor behind passes.
 PASS_NICENESS = 10
 _PR_SET_PDEATHSIG = 1
-_SPARE_BYTES = 1 << 12  # no more than the words give back, so that a full disk has it again
-
-_spare_room: dict[Path, int] = {}  # descriptors, by the file that each keeps room for
 
 # On a worker's thread: an event that is set once nobody wants the result of its work.
 given_up = contextvars.ContextVar[threading.Event | None]("given_up", default=None)
@@ -149,25 +146,19 @@ async def _publish(waits: Waits, path: Path) -> None:
 def say_waiting(path: Path, words: str) -> bool:
     """Returns False if the disk refuses, which must not end the wait.
 
-    While the node waits for nothing, a file without a name keeps room for these words.
+    The file is renamed instead of deleted, so it keeps its room on a full disk.
     """
+    spare = path.with_suffix(".spare")
     try:
+        held = path if path.exists() else spare
+        with os.fdopen(os.open(held, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+            if not words:
+                held.rename(spare)
+            file.truncate(file.write(f"{words}\n".encode(errors="replace")))
         if words:
-            path.touch()
-            with path.open("r+b") as file:  # which keeps the room that it has
-                if path in _spare_room:
-                    os.ftruncate(_spare_room[path], 0)
-                file.write(f"{words}\n".encode(errors="replace"))
-                file.truncate()
-        else:
-            path.unlink(missing_ok=True)
+            held.rename(path)
     except OSError:
         return False
-    if not words:
-        with contextlib.suppress(OSError):
-            if path not in _spare_room:
-                _spare_room[path] = os.open(path.parent, os.O_TMPFILE | os.O_WRONLY, 0o600)
-            os.posix_fallocate(_spare_room[path], 0, _SPARE_BYTES)
     return True
 
 

@@ -185,6 +185,26 @@ def test_the_bare_point_of_a_disk_that_is_not_mounted_is_no_mirror(tmp_path: Pat
         asyncio.run(files(other).names())
 
 
+def test_a_mirror_is_read_but_not_written_once_the_state_folder_is_on_its_disk(tmp_path) -> None:
+    """The state's own disk has died, and left its bare mount point on the mirror's."""
+    (root := tmp_path / "mirror").mkdir()
+
+    def files(state: Path) -> MirrorFolder:
+        return MirrorFolder(root, "run", SITE, MirrorDisk(state, tmp_path / "note"))
+
+    asyncio.run((apart := files(Path("/proc/state"))).names())
+    asyncio.run(apart.write("checkpoint-1", b""))
+    together = files(tmp_path / "state")
+    assert asyncio.run(together.names()) == ["checkpoint-1"]
+    with pytest.raises(OSError, match="is now on the disk of the state folder"):
+        asyncio.run(together.write("checkpoint-2", b""))
+
+
+def test_an_error_in_finding_the_mirrors_disk_may_pass(tmp_path: Path) -> None:
+    with mock.patch("os.path.ismount", return_value=False), pytest.raises(OSError, match="which"):
+        MirrorDisk(tmp_path / "state", tmp_path / "note").require_mounted(tmp_path)
+
+
 @pytest.mark.parametrize(
     ("table", "text"),
     [

@@ -7,12 +7,15 @@ from pathlib import Path
 import pytest
 
 PROGRAM = """
-import contextlib, pathlib, sys
+import contextlib, os, pathlib, sys
 from splitledger.process import say_waiting
 
 waiting = pathlib.Path(sys.argv[1], "waiting")
 for words in ["", "a trunk server to accept a step", "free space on its disk"] * 2:
-    say_waiting(waiting, words)
+    if not (child := os.fork()):  # as after a restart
+        say_waiting(waiting, words)
+        os._exit(0)
+    os.waitpid(child, 0)
     with contextlib.suppress(OSError), waiting.with_name("filler").open("ab", buffering=0) as file:
         while True:
             file.write(bytes(1024))

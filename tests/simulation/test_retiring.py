@@ -1,11 +1,14 @@
 """When the servers retire a hospital by themselves, which is final, in simulated time."""
 
+import asyncio
 import contextlib
 from collections.abc import Iterator
 
 import pytest
 
 from splitledger.config.job import Job
+from splitledger.hospital.snapshots import OwnParts
+from splitledger.protocol.entries import Mark, encode
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.members import Member
 from tests.simulation.outsiders import Operator
@@ -80,6 +83,22 @@ def test_absent_hospitals_are_retired_though_they_are_the_majority() -> None:
             absent.go_down(power=True)
         run_for(alliance, 2.5 * RETIRE_AFTER_S)
         assert len(alliance.oracle.replay.retired) == 2
+
+
+def test_a_hospital_that_waits_for_room_for_a_snapshot_is_not_absent(monkeypatch) -> None:
+    write = OwnParts.write
+
+    async def once_there_is_room(self: OwnParts, *given) -> None:
+        await asyncio.sleep(1.5 * RETIRE_AFTER_S * (self._hospital == "hospital-1"))
+        await write(self, *given)
+
+    monkeypatch.setattr(OwnParts, "write", once_there_is_room)
+    with running(3_200_000, 3_200_000) as alliance:
+        alliance.hospitals[0].slowness = 10
+        alliance.log.land(encode(Mark(0)))
+        run_for(alliance, 2 * RETIRE_AFTER_S)
+        assert not alliance.oracle.replay.retired
+        assert 0 in alliance.hospitals[1].disk.parts.visible
 
 
 def test_nobody_is_retired_while_the_servers_take_no_new_connections() -> None:

@@ -29,6 +29,7 @@ def roll_back(state: Path, copy: Path) -> None:
 def damage(state: Path, chance: random.Random) -> None:
     """Flips bits in about half of the files, or cuts them short. The largest is always hit."""
     files = [path for path in sorted(state.rglob("*")) if path.is_file() and path.stat().st_size]
+    files = [path for path in files if path.suffix != ".spare"]  # which nothing reads
     largest = max(files, key=lambda path: path.stat().st_size, default=None)
     for path in files:
         if path == largest or chance.random() < 0.5:

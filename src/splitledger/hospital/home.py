@@ -105,10 +105,13 @@ class HomeServer:
                 server, lambda statistics: self._boundary.propose(server, part_with(statistics))
             )
 
-        await self._until_settled(send, is_settled)
+        await self._until_settled(send, is_settled, "the trunk, to measure a snapshot's statistics")
 
     async def _until_settled(
-        self, send: Callable[[str], Awaitable[None]], is_settled: Callable[[], bool]
+        self,
+        send: Callable[[str], Awaitable[None]],
+        is_settled: Callable[[], bool],
+        what: str = "the ledger to accept an entry",
     ) -> None:
         """A timeout means unknown, so this asks again until the feed shows how it ended."""
 
@@ -116,7 +119,7 @@ class HomeServer:
             if not is_settled():
                 await send(server)
 
-        with self._waits.on(what := "the ledger to accept an entry"):
+        with self._waits.on(what):
             while not is_settled():
                 try:
                     await self.insist(what, unless_settled)

@@ -420,7 +420,7 @@ class Hospital:
 
     async def _checkpoint(self, snapshot: int | None = None) -> None:
         await self._history.sync()  # no fact before a checkpoint is ever heard again
-        await self._store.checkpoint(snapshot)
+        await self._in_attendance(self._store.checkpoint(snapshot))
 
     async def _act_on(self, item: Item) -> None:
         self._history.note_place(item)
@@ -433,7 +433,7 @@ class Hospital:
             case Joined() as joined:
                 self._note_joined(joined)
             case Marked() as marked:
-                await self._parts.write(marked, self._to_measure())
+                await self._in_attendance(self._parts.write(marked, self._to_measure()))
             case Filed() as filed:
                 self._parts.note_filed(filed)
             case Begun(terms=terms):

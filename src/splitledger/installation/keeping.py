@@ -23,7 +23,7 @@ from splitledger.whole_files import files_in, files_under
 _WHOLE = "whole"
 # The first job's state folder may be a disk of its own, and then holds the later jobs' too.
 _NOT_ITS_OWN = ("jobs", "lost+found")
-_PASSING = (_WHOLE, "lock", "waiting")
+_PASSING = (_WHOLE, "lock", "waiting", "waiting.spare")
 _SCRAPS = (*_PASSING, "end", "writable")  # which mean nothing without the rest
 
 

@@ -47,7 +47,8 @@ class MirrorDisk:
     _state: Path
     _note: Path  # which outlasts the state folder
 
-    def require_mounted(self, root: Path) -> None:
+    def require_mounted(self, root: Path, to_read: bool = False) -> None:
+        """Copies may be read even if the state folder has come to share their disk."""
         place = root.resolve()
         if place.is_relative_to(self._state):
             raise OSError(f"{root} leads into the state folder, and would be lost with it")
@@ -62,6 +63,13 @@ class MirrorDisk:
             raise OSError(f"the disk of {root} is not mounted at {bare}")
         line = read_line(self._note)
         before = msgspec.json.decode(line, type=_Mount) if line else _Mount("", "/", False)
+        if before == _Mount(now.root, now.point, True) != now:  # either disk may be the lost one
+            if to_read:
+                return
+            raise OSError(
+                f"{root} is now on the disk of the state folder, so one of their disks is not "
+                f"mounted. If they share a disk on purpose, delete {self._note}"
+            )
         is_bare = point in Path(before.point).parents or before.is_apart > now.is_apart
         if is_bare and before.root == now.root:
             raise OSError(
@@ -73,7 +81,10 @@ class MirrorDisk:
 
 
 def _point_of(place: Path) -> Path:
-    return next(filter(os.path.ismount, [place, *place.parents]))
+    """`ismount` says no if it meets an error."""
+    if point := next(filter(os.path.ismount, [place, *place.parents]), None):
+        return point
+    raise OSError(f"cannot tell on which disk {place} is")
 
 
 def _unmounted(place: Path, meant: dict[Path, Path]) -> Path | None:
@@ -102,7 +113,7 @@ class MirrorFolder:
 
     async def names(self) -> list[str]:
         def listed() -> list[str]:
-            self._require_mounted()
+            self._require_mounted(to_read=any(self._folder.glob("checkpoint-*")))
             self._folder.mkdir(mode=0o700, exist_ok=True)
             sync_folder(self._folder.parent)
             return [path.name for path in self._folder.iterdir()]
@@ -114,6 +125,7 @@ class MirrorFolder:
 
     async def write(self, name: str, data: bytes) -> None:
         def written() -> None:
+            self._require_mounted()
             write_durably(self._folder / name, data)
             self._require_mounted()
 
@@ -122,9 +134,9 @@ class MirrorFolder:
     async def remove(self, name: str) -> None:
         await _apart(lambda: (self._folder / name).unlink(missing_ok=True))
 
-    def _require_mounted(self) -> None:
+    def _require_mounted(self, to_read: bool = False) -> None:
         if self._disk:
-            self._disk.require_mounted(self._folder.parent)
+            self._disk.require_mounted(self._folder.parent, to_read)
 
 
 async def _apart(call: Callable[[], T]) -> T:
