@@ -133,6 +133,19 @@ def test_a_hospital_that_waits_for_its_mirror_is_not_retired_as_absent() -> None
         assert alliance.oracle.replay.sites[SITE].cursor[0] == 2
 
 
+def test_nor_is_it_if_another_hospital_shows_that_the_servers_can_be_reached() -> None:
+    """A lone hospital is never retired, whatever it does."""
+    job = replace(BY_ITSELF, studies=(3_200_000,) * 2, retire_after_s=6.0)
+    with serving(job, (SITE, "hospital-1")) as alliance:
+        for each in alliance.hospitals:
+            each.start()
+        run_for(alliance, 3)
+        (hospital := alliance.hospitals[0]).mirror.failing += 1
+        restart(hospital, is_wiped=True)
+        run_for(alliance, 20)
+        assert "its mirror" in hospital.says() and not alliance.oracle.replay.retired
+
+
 def test_a_machine_that_returns_reports_its_open_steps_although_the_mirror_is_past_them() -> None:
     with training(BY_HAND) as (alliance, hospital):
         hospital.go_down(power=False)
