@@ -138,7 +138,8 @@ async def _publish(waits: Waits, path: Path) -> None:
             if (saying := waits.describe()) != said:
                 said, is_written = saying, False
                 log.info(f"waiting for {said}" if said else "no longer waiting")
-            is_written = is_written or await asyncio.to_thread(say_waiting, path, said)
+            with contextlib.suppress(RuntimeError):  # for want of a thread
+                is_written = is_written or await asyncio.to_thread(say_waiting, path, said)
     finally:
         say_waiting(path, "")
 

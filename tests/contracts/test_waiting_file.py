@@ -1,10 +1,16 @@
 """A node says what it waits for, also if that is room on its disk."""
 
+import asyncio
 import subprocess
 import sys
 from pathlib import Path
+from unittest import mock
 
 import pytest
+
+from splitledger import process
+from splitledger.concurrency import Waits
+from splitledger.storage import room
 
 PROGRAM = """
 import contextlib, os, pathlib, sys
@@ -31,3 +37,18 @@ def test_a_full_disk_has_room_for_the_words(tmp_path: Path) -> None:
         pytest.skip("This user may not mount a file system.")
     command = *on_a_small_disk, sys.executable, "-c", PROGRAM, tmp_path
     assert subprocess.check_output(command, text=True) == "free space on its disk\n" * 2
+
+
+@pytest.mark.parametrize("watcher", ["waits", "room"])
+def test_a_node_outlasts_the_want_of_a_thread_to_watch_with(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, watcher: str
+) -> None:
+    errors = [RuntimeError("can't start new thread"), EOFError]
+    monkeypatch.setattr(asyncio, "to_thread", mock.AsyncMock(side_effect=errors))
+    monkeypatch.setattr(room, "ROOM_EVERY_S", 0)
+    (waits := Waits()).cause = lambda: "memory"
+    with pytest.raises(EOFError):  # at its second try
+        if watcher == "room":
+            asyncio.run(room.keep_watching(tmp_path))
+        else:
+            asyncio.run(process._publish(waits, tmp_path / "waiting"))

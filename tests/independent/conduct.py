@@ -67,6 +67,7 @@ class Heartbeat(NamedTuple):
     facts_hash: str
     absences: dict | None
     slowness: list
+    pruned: int
 
 
 def _kind_of(der: bytes, hospital: str) -> str:

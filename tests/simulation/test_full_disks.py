@@ -3,6 +3,7 @@
 import pytest
 
 from splitledger.operations import orders
+from splitledger.protocol.rounds import checkpoint_of
 from tests.simulation.outsiders import Operator
 from tests.simulation.test_lost_servers import training_on
 from tests.simulation.test_recoveries import run_for, saves_within
@@ -33,6 +34,26 @@ def test_a_server_that_can_be_spared_leaves_its_last_room_to_the_log() -> None:
         before = set(short.disk.blobs.visible)
         run_for(alliance, 2)
         assert saves_within(alliance, 1) and set(short.disk.blobs.visible) <= before
+
+
+def test_pruning_frees_a_disk_that_is_too_full_to_take_the_log() -> None:
+    with training_on(*"abc") as alliance:
+        full, replay = alliance.servers[2], alliance.oracle.replay
+
+        def sums() -> list[int]:
+            return [int(blob.label) for blob in full.disk.blobs.visible if blob.kind == "sum"]
+
+        alliance.world.run(lambda: len(sums()) > 20)
+        full.free_bytes, full.disk.failing = 0, 1
+        run_for(alliance, 5)
+        assert len(sums()) > 20
+        (operator := Operator(alliance)).is_calm = True
+        operator.prune()
+        run_for(alliance, 15)
+        assert min(sums()) == checkpoint_of(replay.pruned) + 1 > 1
+        full.free_bytes, full.disk.failing = 1 << 30, 0
+        alliance.world.run(lambda: max(sums(), default=0) > replay.pruned)
+        assert not alliance.world.failure
 
 
 def test_a_server_that_lags_does_not_pass_the_last_snapshot_off_as_a_new_one() -> None:

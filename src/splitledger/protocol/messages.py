@@ -282,6 +282,7 @@ class Heartbeat(Tagged, frozen=True):
     facts_hash: bytes = b""  # of all that it has concluded by `position`, if anything
     absences: Absences | None = None
     slowness: Slowness = Slowness()
+    pruned: Number = 0  # by `position`, for a server whose disk is too full to read so far
 
 
 class PreVote(Tagged, frozen=True):

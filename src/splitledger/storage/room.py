@@ -43,7 +43,7 @@ async def keep_watching(folder: Path) -> None:
     warned_s = -math.inf
     while True:
         await asyncio.sleep(ROOM_EVERY_S)
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError, RuntimeError):  # the latter for want of a thread
             free_bytes = (await asyncio.to_thread(shutil.disk_usage, folder)).free
             readings.append((now_s(), free_bytes))
             since_s, had_bytes = readings[0]

@@ -217,4 +217,5 @@ class Coordinator:
             facts_hash=self._archive.facts_hash,
             absences=self._attendance.absences,
             slowness=self._lags.judge(state.accounts, now_s()),
+            pruned=state.pruned,
         )

@@ -32,6 +32,7 @@ class Peers:
         self.coordinator = ""  # the sender of the last heartbeat
         self.ready: list[str] = []  # the servers that take steps, in the order of the ring
         self.slowness = Slowness()  # of the hospitals
+        self.pruned_at = 0, 0  # the coordinator's position, and the version that it has pruned to
         self._roster = roster
         self._network = network
         self._healths: dict[str, Health] = {}
@@ -54,6 +55,7 @@ class Peers:
     def note(self, coordinator: str, heartbeat: Heartbeat) -> None:
         self.coordinator, self._healths = coordinator, heartbeat.servers
         self._heard_s, self.slowness = now_s(), heartbeat.slowness
+        self.pruned_at = heartbeat.position, heartbeat.pruned
         self._network.learn(heartbeat.addresses)  # for a server that has yet to read of them
         ready = [server for server, health in self._healths.items() if health.ready]
         self.ready = [server for server in ready if not self.is_draining(server)]

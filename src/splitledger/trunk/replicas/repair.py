@@ -68,6 +68,7 @@ class Repair:
             self._refill_rounds(),
             self._refill_steps(),
             self._collect_garbage(),
+            self._make_room(),
             self._keep_scrubbing(),
         )
 
@@ -203,6 +204,17 @@ class Repair:
             if garbage := [blob for blob in held if blob not in unapplied and self._is_over(blob)]:
                 await self._archive.until_durable(self._state.position)
                 await self._blobs.drop(garbage)
+
+    async def _make_room(self) -> None:
+        """A disk that is full can take no `Prune`, so it will do that two other machines have."""
+        peers = self._peers
+        while True:
+            position, pruned = peers.pruned_at
+            await asyncio.sleep(REPAIR_S)
+            if peers.is_spared and peers.kept_by_others() >= position:
+                first_kept = checkpoint_of(min(pruned, peers.pruned_at[1]))
+                sums = (blob for blob in self._blobs.held() if blob.kind == "sum")
+                await self._blobs.drop([blob for blob in sums if int(blob.label) <= first_kept])
 
     def _is_over(self, blob: Blob) -> bool:
         """Says whether a blob that the log does not name will never be named there."""
