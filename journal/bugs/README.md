@@ -35,8 +35,5 @@ about 0.7 s longer, on a machine whose cores were all busy, and we have not foun
 
 ## Suspected, and not yet reproduced
 
-Testers and developers left these leads. Most come from reading the code. Each needs a reproduction, and then a fix or an
-argument.
-
-| Where | What may happen |
-|---|---|
+No lead is open. [Another page](tried-and-not-found.md) has the suspicions that were tried and were not real. List a new lead
+here, with where it is and what may happen, until it has a reproduction and a fix, or an argument.
