@@ -68,6 +68,7 @@ def hospital(
     # These are for `serve`, which knows how a job stands, and shows it that the hospital is there.
     ended: Annotated[bool, typer.Option("--ended", hidden=True)] = False,
     unfinished: Annotated[bool, typer.Option("--unfinished", hidden=True)] = False,
+    remake: Annotated[list[int] | None, typer.Option(hidden=True)] = None,
     served: Annotated[int | None, typer.Option("--served", hidden=True)] = None,
 ) -> None:
     """Run a hospital, until it has trained on all its studies and stored its final snapshot."""
@@ -82,7 +83,7 @@ def hospital(
         with _lasting_objects():
             from splitledger.hospital.process import run_hospital
 
-        asyncio.run(run_hospital(config, metrics_file, ended, served))
+        asyncio.run(run_hospital(config, metrics_file, ended, served, remake or ()))
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -96,6 +97,7 @@ def trunk(
     without: Annotated[list[str] | None, typer.Option(hidden=True)] = None,
     among: Annotated[list[str] | None, typer.Option(hidden=True)] = None,
     leaving: Annotated[list[str] | None, typer.Option(hidden=True)] = None,
+    remake: Annotated[list[str] | None, typer.Option(hidden=True)] = None,
     whole: Annotated[bool, typer.Option("--whole", hidden=True)] = False,
 ) -> None:
     """Run a trunk server."""
@@ -108,7 +110,11 @@ def trunk(
         with asyncio.Runner(loop_factory=WakefulLoop) as runner:  # for the leases
             config = replace(config, listen=listen or config.listen)
             servers = dict(each.split("=", 1) for each in among or [])
-            closing = Closing(closed_at or 0, reached, without or [], whole, servers, leaving or [])
+            parts = (each.rpartition("=") for each in remake or [])
+            remakes = [(site, int(snapshot)) for site, _, snapshot in parts]
+            closing = Closing(
+                closed_at or 0, reached, without or [], whole, servers, leaving or [], remakes
+            )
             runner.run(run_server(config, None if closed_at is None else closing))
 
 

@@ -14,7 +14,7 @@ import functools
 import itertools
 import logging
 import random
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
@@ -132,6 +132,7 @@ class Hospital:
         self._unheard: collections.deque[Item] = collections.deque()  # of the latest news
         self._is_caught_up = False
         self._has_joined = False
+        self._last_mark: int | None = None  # the snapshot at which it stops following, if any
         self._trunk_version = 0  # the newest that it has heard of
         self._open: dict[StepId, tuple[Attempt, asyncio.Task[None]]] = {}
 
@@ -176,14 +177,7 @@ class Hospital:
 
     async def run(self) -> None:
         """Returns when its part of the final snapshot is filed and its model is scored."""
-        if self.state.terms:  # the feed tells of them only once, and the machine may have changed
-            self.state.terms.require(self._terms)
-        self._store.require_own_state()
-        if self.state.incarnation:
-            self._ports.note_joined()
-        self._require_own_count(self.state.studies)
-        await self._history.resume(self.state.next_step(self._name))  # even if it has finished
-        self._ports.note_ready()
+        await self._resume()
         await race(self._train_or_report(), self._history.keep_writing(), self._mirror.run())
         await self._mirror.finish()
         await self._mirror.waive_the_rest(self._join_again)
@@ -194,6 +188,22 @@ class Hospital:
                 "pruned. Restore a copy of its mirror that has them, or their files in the folder "
                 "`snapshots` of its state folder, and start the hospital again."
             )
+
+    async def remake(self, snapshots: Sequence[int]) -> None:
+        """Of a job that it was retired from. It never joins, so it trains and scores nothing."""
+        await self._resume()
+        for snapshot in sorted(snapshots):
+            await race(self._follow_as_far_as(snapshot), self._history.keep_writing())
+
+    async def _resume(self) -> None:
+        if self.state.terms:  # the feed tells of them only once, and the machine may have changed
+            self.state.terms.require(self._terms)
+        self._store.require_own_state()
+        if self.state.incarnation:
+            self._ports.note_joined()
+        self._require_own_count(self.state.studies)
+        await self._history.resume(self.state.next_step(self._name))  # even if it has finished
+        self._ports.note_ready()
 
     async def _train_or_report(self) -> None:
         try:
@@ -380,7 +390,7 @@ class Hospital:
             self._ports.network.learn(news.addresses)
             self._servers.heard(news.ready, news.together)
             self._rebuilder.facts = news.length
-            await self._hear(news.items)
+            await self._hear(self._up_to_last_mark(news.items))
             if self._store.is_checkpoint_due:  # for the mirror, of a hospital that is idle
                 await self._checkpoint()
             if not news.more:
@@ -389,6 +399,12 @@ class Hospital:
             self._changed.notify()
             # It yields in any case, so that the steps submitted on this news are in the next sync.
             await asyncio.sleep(max(0, asked_s + FOLLOW_APART_S - now_s()))
+
+    def _up_to_last_mark(self, items: Iterable[Item]) -> Iterable[Item]:
+        for item in items:
+            yield item
+            if isinstance(item.fact, Marked) and item.fact.snapshot == self._last_mark:
+                return
 
     async def _hear(self, items: Iterable[Item]) -> None:
         state, self._unheard = self.state, collections.deque(items)
@@ -513,6 +529,15 @@ class Hospital:
                 "secret."
             )
         return gradient
+
+    async def _follow_as_far_as(self, snapshot: int) -> None:
+        self._last_mark = snapshot
+        if snapshot not in self.state.parts:
+            async with self._rebuilder:
+                is_made = self._changed.until(lambda: self._store.last_snapshot >= snapshot)
+                await race(self._follow(), is_made)
+        elif not await self._mend_part(snapshot):
+            raise LostPartError(f"This hospital cannot make its part of snapshot {snapshot} again.")
 
     async def _mend_part(self, snapshot: int) -> bool:
         """Returns False only if neither its disk, nor its mirror, nor the servers can help."""

@@ -2,6 +2,7 @@
 
 import logging
 import random
+from collections.abc import Sequence
 from contextlib import closing, nullcontext
 from dataclasses import replace
 from pathlib import Path
@@ -65,13 +66,15 @@ async def run_hospital(
     metrics_file: Path | None = None,
     has_ended: bool = False,
     turn: int | None = None,
+    remakes: Sequence[int] = (),
 ) -> None:
     """Once its job `has_ended`, it has only to keep its model, for which it may need no study.
 
-    `turn` is that of the `serve` which has started it, among the hospital's copies.
+    `turn` is that of the `serve` which has started it, among the hospital's copies. If it was
+    retired from the job, it only `remakes` its parts of those snapshots.
     """
     try:
-        await _take_part(config, metrics_file, has_ended, turn)
+        await _take_part(config, metrics_file, has_ended, turn, remakes)
     except (BadInputError, OtherStudiesError) as error:
         if is_passing(error) or not (config.mirror or has_ended):
             raise
@@ -85,7 +88,11 @@ async def run_hospital(
 
 
 async def _take_part(
-    config: NodeConfig, metrics_file: Path | None, has_ended: bool, turn: int | None
+    config: NodeConfig,
+    metrics_file: Path | None,
+    has_ended: bool,
+    turn: int | None,
+    remakes: Sequence[int],
 ) -> None:
     job = config.own_job()
     policy = config.policy or Policy()
@@ -188,7 +195,8 @@ async def _take_part(
                 hospital.state.fingerprint = fingerprint.digest
                 hospital.state.window = divided.window
                 hospital.state.score_on(divided.scored)
-            work = [hospital.run(), keep_up(network, waits, hospital.boundary.revoked)]
+            own_work = hospital.remake(remakes) if remakes else hospital.run()
+            work = [own_work, keep_up(network, waits, hospital.boundary.revoked)]
             if fingerprint:
                 work.append(fingerprint.keep_noting(saved, job.batches_of(config.name)))
             if metrics_file:
@@ -205,11 +213,14 @@ async def _take_part(
                 )
                 work.append(gauges.keep_writing())
             await race(*work)
-            if fingerprint and fingerprint.changes:  # one that has finished does not join again
-                fingerprint.accept(saved)
+            if fingerprint and fingerprint.changes and not remakes:
+                fingerprint.accept(saved)  # one that has finished does not join again
             if not sides.read(sides.own_path(credentials.folder)):
                 note_sides()  # it was lost, and one that has finished does not join again
-            log.info("its work is done, and its part of the final snapshot is stored")
+            if remakes:
+                log.info("has rebuilt the weights that a later job starts from")
+            else:
+                log.info("its work is done, and its part of the final snapshot is stored")
 
     try:
         await live_in(state, train)

@@ -62,6 +62,7 @@ class Duty(NamedTuple):
     leaving: tuple[str, ...] = ()  # and those that still answer, but are about to go
     closed_at: int = 0  # the position up to which it waits for a closed job's log
     is_unfinished: bool = False  # so a hospital has no model to make, and only keeps what it has
+    remakes: tuple[tuple[str, int], ...] = ()  # the parts that retired sites may make, by snapshot
 
 
 class Node:

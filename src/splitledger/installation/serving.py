@@ -93,6 +93,7 @@ class _Site(Party):
         self._laid_out: object = None
         self._mirror_due_s: dict[str, float] = {}  # by run: when it is next checked
         self._consulted_s: dict[str, float] = {}  # and when it was last asked for the job's start
+        self._remaking: set[str] = set()  # the runs whose start no copy of the earlier job had
         self._has_caught_up = False
         self._replaced_note = copy.kit.queue / "replaced"
         self._last_errors: dict[str, str] = {}  # of each job's last process
@@ -203,7 +204,16 @@ class _Site(Party):
             or (is_admitted and job.takes_part(name) and not job.has_final_snapshot)
         )
 
+    def _to_remake(self, job: Queued) -> tuple[tuple[str, int], ...]:
+        """Its parts of a job that it was retired from, if later jobs wait for them."""
+        queue = self._copy.queue
+        plans = (heir.plan for heir in queue.heirs_of(job) if heir.run in self._remaking)
+        needed = {(self._name, plan.start.snapshot) for plan in plans if plan and plan.start}
+        return tuple(part for part in queue.retired_heirs_of(job) if part in needed)
+
     def _keeping(self, job: Queued) -> Duty:
+        if remakes := self._to_remake(job):
+            return Duty(job.run, job.attempt, remakes=remakes)
         has_model = job.has_final_snapshot or job is self._copy.queue.running
         return Duty(job.run, job.attempt, is_unfinished=not has_model or self._only_keeps(job))
 
@@ -230,7 +240,8 @@ class _Site(Party):
             lay_out(self._copy, self._job(duty))
             return ""
         may_tell = not (job := self._job(duty)).is_over or policy_of(self._copy).share_scores
-        if may_tell and not (self._contacts.has_heard_all and self._takes_part_in(job)):
+        consents = self._takes_part_in(job) or self._to_remake(job)
+        if (may_tell or duty.remakes) and not (self._contacts.has_heard_all and consents):
             silent = ", ".join(self._contacts.silent) or "the trunk servers"
             return (
                 f"{silent}, which may know that this site has declined job {job.name}. Check "
@@ -248,7 +259,19 @@ class _Site(Party):
         if self._copy.config.mirror and is_due and not await inherit(self._copy, start, heir):
             await self._run_process(duty._replace(is_unfinished=True))
             self._consulted_s[duty.run] = now_s()
-        return await super()._inherit(duty, start, heir)
+        try:
+            if awaited := await super()._inherit(duty, start, heir):
+                return awaited
+        except LostStartError:
+            queue = self._copy.queue
+            retired = queue.retired_heirs_of(queue.by_run[start.run])
+            if duty.run in self._remaking or (self._name, start.snapshot) not in retired:
+                self._remaking.discard(duty.run)
+                raise
+            self._remaking.add(duty.run)  # so far, that job has only been copied
+            return await self._inherit(duty, start, heir)
+        self._remaking.discard(duty.run)
+        return ""
 
     async def _until_prepared(self, duty: Duty) -> None:
         await race(super()._until_prepared(duty), self._keep_showing_itself(duty, lambda: True))
@@ -280,6 +303,8 @@ class _Site(Party):
         self._stop_if_replaced()  # as it may have heard that while it got ready
         if duty.is_unfinished:
             return ["--unfinished"]
+        if duty.remakes:
+            return ["--ended", *(f"--remake={snapshot}" for _, snapshot in duty.remakes)]
         if self._job(duty).is_over:
             return ["--ended"]
         metrics = ["--metrics-file", self._metrics_file] if self._metrics_file else []
@@ -327,7 +352,7 @@ class _Site(Party):
         for job in self._kept() if self._copy.config.mirror else ():
             is_busy = job.run in self._lacking or any(d.run == job.run for d in self._children)
             is_due = now_s() > self._mirror_due_s.get(job.run, -math.inf)
-            if is_due and not (is_busy or self._keeping(job).is_unfinished):
+            if is_due and not (is_busy or self._keeping(job).is_unfinished or self._to_remake(job)):
                 self._mirror_due_s[job.run] = now_s() + await self._check_mirror(job)
 
     async def _check_mirror(self, job: Queued) -> float:
@@ -477,7 +502,8 @@ class _Server(Party):
         reached = job.reached.generation, job.reached.position
         servers, leaving = sorted(self._copy.servers), sorted(self._copy.leaving)
         among = (*servers,), self._contacts.absent, (*leaving,)
-        return Duty(job.run, job.attempt, True, reached, *among, job.closed_at)
+        remakes = tuple(self._copy.queue.retired_heirs_of(job))
+        return Duty(job.run, job.attempt, True, reached, *among, job.closed_at, remakes=remakes)
 
     def _wants_code_of(self, job: Queued) -> bool:
         return not job.is_removed and self._name not in self._copy.queue.gone
@@ -562,6 +588,7 @@ class _Server(Party):
         without = [f"--without={server}" for server in duty.without]
         among = [f"--among={server}={self._copy.enrolled[server]}" for server in duty.servers]
         among += [f"--leaving={server}" for server in duty.leaving]
+        among += [f"--remake={site}={snapshot}" for site, snapshot in duty.remakes]
         self._was_whole[duty.run] = duty.is_closed and self._is_whole(duty)
         whole = ["--whole"] if self._was_whole[duty.run] else []
         return ["--listen", f"{self.inboxes}/{job.label}", *closing, *among, *without, *whole]

@@ -380,6 +380,21 @@ class Queue:
         kept = (each for each in self.jobs if not each.is_removed)
         return [e for e in kept if e.plan and e.plan.start and e.plan.start.run == job.run]
 
+    def retired_heirs_of(self, job: Queued) -> list[tuple[str, int]]:
+        """The sites that were retired from it, each with a snapshot of it that they go on from.
+
+        The operator has given such a site that trunk again, so it may rebuild as far as that.
+        """
+        return sorted(
+            {
+                (site, start.snapshot)
+                for heir in self.heirs_of(job)
+                if heir.has_begun and heir.plan and (start := heir.plan.start)
+                for site in filter(heir.takes_part, start.parts)
+                if job.is_approved_by(site) and site not in (*job.hospitals, *job.declined)
+            }
+        )
+
     def state_of(self, job: Queued) -> JobState:
         if job.is_over:
             return "failed" if job.failure else "finished"

@@ -1,0 +1,129 @@
+"""A hospital that was retired from a job rebuilds its part of the snapshot that it goes on from."""
+
+import asyncio
+import dataclasses
+import shutil
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from splitledger.config.folder import RunFolder
+from splitledger.installation import consent
+from splitledger.installation.duties import Duty, LostStartError
+from splitledger.protocol.messages import Recompute
+from splitledger.protocol.notices import Ended
+from splitledger.protocol.ports import DeclinedError
+from splitledger.protocol.queue import Queued
+from splitledger.storage.files import part_path
+from splitledger.trunk.passes.serving import Passes
+from tests.clusters import splitledger, wait_until
+from tests.installation.served import Served
+from tests.installation.test_duties import SITE, Lonelies, Lonely, alliance, lonely, played
+from tests.installation.test_heirs import heir_of, inherits, site_of
+
+__all__ = ["alliance", "lonely"]  # fixtures
+
+
+def test_a_retired_hospital_needs_only_its_secret_for_the_next_job(tmp_path: Path) -> None:
+    endless = "studies = { charite = 64000, mercy = 64000 }", "epochs = 100"
+    with Served(tmp_path, *endless, "trunk_servers = 2") as kits:
+        mercy = RunFolder(kits.kit("mercy"))
+        history = mercy.history("mercy")
+        kits.serve()
+        wait_until(lambda: history.exists() and '"saved"' in history.read_text())
+        splitledger("snapshot", kits.root)
+        saved = history.read_text().count('"saved"')
+        wait_until(lambda: history.read_text().count('"saved"') > saved + 8)
+        splitledger("retire", kits.root, "mercy")
+        splitledger("stop", kits.root)
+        kits.until("first", "finished")
+        backup = shutil.copytree(mercy.credentials("mercy"), tmp_path / "backup")
+        submitted = history.read_text().count('"submitted"')
+
+        start = '[start]\nrun = "first"\nsnapshot = 0'
+        two = "studies = { charite = 64, mercy = 64 }"
+        kits.submit("heir", two, start, approved_by=("charite", "mercy"))
+        kits.until("heir", "finished")
+        part = part_path(RunFolder(kits.folder("heir", "mercy")).state("mercy"), 0)
+        model = part.read_bytes()
+
+        kits.kill("mercy")
+        for folder in mercy.root / "nodes", mercy.root / "jobs", mercy.credentials("mercy"):
+            shutil.rmtree(folder)
+        shutil.copytree(backup, mercy.credentials("mercy"))
+        kits.serve("mercy")
+        wait_until(part.exists)
+        assert part.read_bytes() == model
+        assert history.read_text().count('"submitted"') == submitted
+
+
+async def heir_of_a_job_that_it_left(node: Lonely, has_declined: bool) -> Queued:
+    first = await node.hears("trunk-0", Ended(node.first, 0, "", (), final_position=9))
+    if has_declined:
+        await node.copy.say(consent.answer(node.copy, first, "declined"))
+    return await heir_of(node, node.first)
+
+
+def test_it_tries_a_copy_and_then_the_servers_before_it_gives_up(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        heir = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=False)
+        site = site_of(node)
+        for arguments in ["--unfinished"], ["--ended", "--remake=0"]:
+            assert await inherits(site, heir)
+            [duty] = site._duties()
+            assert site._arguments(duty) == arguments
+            is_held_back = "may know that this site has declined" in await site._prepare(duty)
+            assert is_held_back == bool(duty.remakes)  # as no server has answered yet
+            await site._finish(duty, is_retired=False)
+        with pytest.raises(LostStartError):
+            await inherits(site, heir)
+
+
+@pytest.mark.parametrize("declined", ["the earlier job", "the heir"])
+def test_nothing_is_computed_for_a_site_that_has_declined(lonely: Lonelies, declined: str) -> None:
+    @played
+    async def _() -> None:
+        heir = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=False)
+        site = site_of(node)
+        site._remaking.add(heir.run)
+        first = node.copy.job(node.first)
+        assert site._keeping(first).remakes == ((SITE, 0),)
+        job = heir if declined == "the heir" else first
+        await node.copy.say(consent.answer(node.copy, job, "declined"))
+        first = node.copy.job(node.first)
+        assert not node.copy.queue.retired_heirs_of(first)  # by which the servers go too
+        assert not site._keeping(first).remakes
+
+
+@pytest.mark.xfail(strict=True, raises=LostStartError, reason="it may send nothing for that job")
+def test_a_site_that_declined_a_job_midway_gets_back_what_it_goes_on_from(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        heir = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=True)
+        site = site_of(node)
+        await inherits(site, heir)
+        await site._note_whole(Duty(node.first, 0))  # it had no copy
+        await inherits(site, heir)
+
+
+@pytest.mark.parametrize(
+    ("hospital", "asked", "reason"),
+    [
+        ("mercy", Recompute(5, 32, backward=True), "not-ready"),  # which a later check says
+        ("mercy", Recompute(6, 32, backward=True), "fenced"),
+        ("mercy", Recompute(5, 32, backward=False), "fenced"),
+        ("charite", Recompute(0, 32, backward=True), "fenced"),
+    ],
+)
+def test_a_retired_hospital_gets_no_later_trunk_and_no_score(
+    hospital: str, asked: Recompute, reason: str
+) -> None:
+    snapshots = [mock.Mock(version=5), mock.Mock(version=9)]
+    state = mock.Mock(retired=["mercy", "charite"], batch_size=32, snapshots=snapshots)
+    parts = {field.name: mock.Mock() for field in dataclasses.fields(Passes)}
+    own = {"_log": mock.Mock(state=state), "_attachment": mock.Mock(is_in_touch=False)}
+    passes = Passes(**parts | own | {"remakes": [("mercy", 0)]})
+    with pytest.raises(DeclinedError, match=reason):
+        asyncio.run(passes.recompute(mock.Mock(peer=hospital), asked))
