@@ -250,3 +250,45 @@ user_code.load_function(job.network)
 
     assert not errors(PYTHONPATH=str(installed))
     assert "library.py is not imported" in errors()  # a kit's folder may have that name too
+
+
+def test_a_kits_file_does_not_run_in_place_of_the_installed_one_that_was_approved(tmp_path) -> None:
+    for place in "site-packages", "network":
+        (tmp_path / place / "reviewed").mkdir(parents=True)
+        (tmp_path / place / "reviewed/__init__.py").write_text(f"print({place!r})")
+    (tmp_path / "site-packages/reviewed/net.py").write_text("build = None")
+    network = 'build = "reviewed.net:build"\npath = "network"'
+    files = 'files = { "reviewed/__init__.py" = "" }'
+    job = write_job(tmp_path, "studies = [32]", "[network]", network, files)
+    hospital = f"""
+import pathlib
+from splitledger.config.job import load_job
+from splitledger.config.policy import Policy
+from splitledger.learning.network import approval, user_code
+job = load_job(pathlib.Path({str(job)!r}))
+approval.require_approved(job, Policy(model_code=(user_code.code_digest(job.network),)))
+user_code.load_function(job.network)
+"""
+    environment = os.environ | {"PYTHONPATH": str(tmp_path / "site-packages")}
+    printed = subprocess.check_output([sys.executable, "-c", hospital], env=environment)
+    assert printed == b"site-packages\n"
+
+
+def test_a_dataset_gets_its_own_helper_though_the_project_is_on_the_path(tmp_path: Path) -> None:
+    for place in "project", "site":
+        (tmp_path / place).mkdir()
+        (tmp_path / place / "utils.py").write_text(f"WHOSE = {place!r}")
+        (tmp_path / place / f"{place}s.py").write_text(
+            "import utils\nmake = lambda _: [utils.WHOSE]"
+        )
+    program = """
+import os
+from splitledger.config.network import NetworkChoice
+from splitledger.config.scans import Scans
+from splitledger.data.sources import datasets
+from splitledger.learning.network.user_code import load_function
+load_function(NetworkChoice(build="projects:make", path=os.environ["PYTHONPATH"]))
+print(datasets(Scans(dataset="sites:make", path="site"), "", "")[0][2][0])
+"""
+    command, paths = [sys.executable, "-c", program], {"PYTHONPATH": str(tmp_path / "project")}
+    assert subprocess.check_output(command, env=os.environ | paths, cwd=tmp_path) == b"site\n"

@@ -21,7 +21,12 @@ from splitledger.config.network import STAND_IN
 from splitledger.config.node import NodeConfig, load_node, role_of
 from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError
-from splitledger.learning.network.user_code import PIP_FOLDERS, code_digest, sources
+from splitledger.learning.network.user_code import (
+    PIP_FOLDERS,
+    code_digest,
+    lies_in_its_path,
+    sources,
+)
 from splitledger.whole_files import files_under
 
 log = logging.getLogger(__name__)
@@ -90,7 +95,7 @@ def _approved_in(folder: Path, job: Job) -> set[Path]:
     files = set[Path]()
     if job.network.build != STAND_IN:  # whose digest covers no file
         files |= {_absolute(path) for _, path in sources(job.network)}
-        files |= {folder / name for name in job.network.files}
+        files |= {folder / name for name in job.network.files if lies_in_its_path(job.network)}
     if (scans := job.scans) and scans.dataset and scans.path and folder == _absolute(scans.path):
         own = scans.dataset.partition(":")[0].partition(".")[0]  # which the site itself has named
         files |= {folder / f"{own}.py", *files_under(folder / own, "*.py")}

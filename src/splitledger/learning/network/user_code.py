@@ -68,7 +68,7 @@ def file_digest(choice: NetworkChoice, name: str) -> str:
 def load_function(choice: NetworkChoice) -> Callable[..., object]:
     module, _, name = choice.build.partition(":")
     folder = None if choice.build == STAND_IN else choice.path  # as its digest covers no file
-    _put_before_originals(folder, choice.files)
+    _put_before_originals(folder, choice.files if lies_in_its_path(choice) else ())
     try:
         function: Callable[..., object] = getattr(imported(module, folder), name)
     except (ImportError, AttributeError) as error:
@@ -158,6 +158,8 @@ def _put_before_originals(folder: str | None, files: Iterable[str]) -> None:
         return
     helpers = [name for name in files if name.endswith(".py")]
     with _swapping:
+        if folder not in _added and Path(folder).name not in PIP_FOLDERS:
+            _added.append(folder)  # the user's own program may have put it on the path
         for entry in sys.path[: sys.path.index(folder)]:
             place = Path(entry).resolve()
             is_pythons = place == Path(os.__file__).resolve().parent
@@ -192,6 +194,11 @@ def package_of(choice: NetworkChoice) -> str:
 def folder_of(choice: NetworkChoice) -> Path:
     """In which its top-level package or module lies."""
     return _roots(choice)[0].parent.resolve()
+
+
+def lies_in_its_path(choice: NetworkChoice) -> bool:
+    """If not, the digest covers the `files` beside the installed code, and none in that folder."""
+    return choice.path is not None and folder_of(choice) == Path(choice.path).resolve()
 
 
 def sources(choice: NetworkChoice) -> list[tuple[str, Path]]:
