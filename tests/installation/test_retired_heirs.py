@@ -7,19 +7,23 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
-from splitledger.config.folder import RunFolder
-from splitledger.installation import consent
-from splitledger.installation.duties import Duty, LostStartError
+from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.config.policy import Policy
+from splitledger.errors import BadInputError
+from splitledger.installation import commands, consent
+from splitledger.installation.contacts import Contacts
+from splitledger.installation.duties import LostStartError
 from splitledger.protocol.messages import Recompute
-from splitledger.protocol.notices import Ended
+from splitledger.protocol.notices import Ended, Offer
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.queue import Queued
 from splitledger.storage.files import part_path
 from splitledger.trunk.passes.serving import Passes
 from tests.clusters import splitledger, wait_until
 from tests.installation.served import Served
-from tests.installation.test_duties import SITE, Lonelies, Lonely, alliance, lonely, played
+from tests.installation.test_duties import SERVERS, SITE, Lonelies, Lonely, alliance, lonely, played
 from tests.installation.test_heirs import heir_of, inherits, site_of
 
 __all__ = ["alliance", "lonely"]  # fixtures
@@ -97,15 +101,24 @@ def test_nothing_is_computed_for_a_site_that_has_declined(lonely: Lonelies, decl
         assert not site._keeping(first).remakes
 
 
-@pytest.mark.xfail(strict=True, raises=LostStartError, reason="it may send nothing for that job")
-def test_a_site_that_declined_a_job_midway_gets_back_what_it_goes_on_from(lonely: Lonelies) -> None:
+def test_a_site_that_declined_a_job_midway_needs_a_mirror_to_go_on_from_it(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Contacts, "compare_with_all", mock.AsyncMock(return_value=[*SERVERS]))
+    monkeypatch.setattr(Contacts, "with_each", mock.AsyncMock(return_value=[*SERVERS]))
+
     @played
     async def _() -> None:
-        heir = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=True)
-        site = site_of(node)
-        await inherits(site, heir)
-        await site._note_whole(Duty(node.first, 0))  # it had no copy
-        await inherits(site, heir)
+        approved = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=True)
+        plan, copy = replace(approved.plan, name="another"), node.copy
+        heir = await node.hears(OPERATOR, Offer(plan.run, 9, plan))
+        policy = Policy(answer_automatically=True, model_code=(plan.code,))
+        assert not consent.may_approve(copy, heir, policy)
+        with pytest.raises(BadInputError, match="Set `mirror`"):
+            await commands.approve(copy, "another", None)
+        copy.config = replace(copy.config, mirror="/mnt/share")
+        assert consent.may_approve(copy, heir, policy)
+        assert (await commands.approve(copy, "another", None)).is_approved_by(SITE)
 
 
 @pytest.mark.parametrize(

@@ -198,6 +198,12 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
             if not job.is_over:  # or its own log checks the secret
                 consent.require_one_secret(copy)
             consent.require_acceptable(copy, job, policy := policy_of(copy))
+            if not job.is_over and consent.lacks_a_mirror_for(copy, job):
+                raise BadInputError(
+                    f"Job {name} starts from this site's part of a job that it has declined, which "
+                    f"it could not rebuild after a lost disk. Set `mirror` in {copy.node_file}, "
+                    "start `serve` again, and then approve the job."
+                )
             if doubt := consent.doubt_about_total(contacts, policy):
                 raise FatalError(f"{doubt} Run the command again when more servers answer.")
             if not await contacts.fetch_code(job.plan, folder := folder_of(copy, job).code):

@@ -77,6 +77,12 @@ def started_from(copy: Copy, job: Queued) -> Queued | None:
     return copy.queue.by_run.get(start.run) if start and copy.config.name in start.parts else None
 
 
+def lacks_a_mirror_for(copy: Copy, job: Queued) -> bool:
+    """It sends nothing for a job that it has declined, so it cannot rebuild its part of one."""
+    earlier = started_from(copy, job)
+    return bool(earlier and copy.config.name in earlier.declined and not copy.config.mirror)
+
+
 def require_within_total(copy: Copy, job: Queued, policy: Policy) -> None:
     """A job that has failed before it began counts too, as the operator can try it again.
 
@@ -132,6 +138,8 @@ def automatic_answer(copy: Copy, job: Queued, policy: Policy) -> tuple[Answer, s
 def may_approve(copy: Copy, job: Queued, policy: Policy) -> bool:
     """Without a person, if the job keeps the limits and its code is what it claims."""
     if not (policy.answer_automatically and job.plan and job.plan.code in policy.model_code):
+        return False
+    if lacks_a_mirror_for(copy, job):
         return False
     if policy.share_scores and _scores_with(copy, job) > policy.max_automatic_scores:
         return False
