@@ -1,6 +1,7 @@
 """A node file that is edited, a folder that is mistaken, and two commands at once."""
 
 import asyncio
+import contextlib
 import shutil
 from pathlib import Path
 from unittest import mock
@@ -137,6 +138,31 @@ def test_two_copies_of_the_folder_do_not_leave_one_machine(
         async with leaving.commands.up_to_date(copies[0]) as contacts:
             await leaving._dismiss(copies[0], contacts, "trunk-0", has_left=False)
         assert copies[0].leaving == {"trunk-0"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Neither side can see the other.")
+def test_two_sides_of_a_split_network_do_not_retire_each_other(
+    alliance: RunFolder, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    homes = [RunFolder(shutil.copytree(alliance.root, tmp_path / name)) for name in "ab"]
+    left, right = (Copy(home.node_file(OPERATOR)) for home in homes)
+    reached = {left: SERVERS[:2], right: SERVERS[2:]}
+
+    async def on_its_side(contacts: Contacts, *_: object) -> list[str]:
+        contacts.waiting |= dict.fromkeys(reached[contacts._copy], "")
+        return [*reached[contacts._copy]]
+
+    monkeypatch.setattr(leaving, "_order", mock.AsyncMock())
+    monkeypatch.setattr(Contacts, "with_each", on_its_side)
+
+    @played
+    async def _() -> None:
+        for copy, other in (left, right), (right, left):
+            for server in reached[other]:
+                with contextlib.suppress(BadInputError):
+                    await leaving.retire(copy, server)
+        await left.take([*right.held.values()])
+        assert {*SERVERS} - left.queue.gone
 
 
 @pytest.mark.parametrize("failure", ["its servers fail", NO_SITE])

@@ -22,10 +22,6 @@ from tests.simulation.network import End
 from tests.simulation.test_slow_passes import finishes, outcomes, running
 
 
-def open_bug(reason: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 def give_memory_for(passes: int, job: Job, monkeypatch: pytest.MonkeyPatch) -> None:
     budget_bytes = job.trunk_memory_mib << 20
     monkeypatch.setattr(TrunkHashes, "held_bytes", lambda *_: budget_bytes // passes)

@@ -101,6 +101,15 @@ def test_a_hospital_that_waits_for_room_for_a_snapshot_is_not_absent(monkeypatch
         assert 0 in alliance.hospitals[1].disk.parts.visible
 
 
+@pytest.mark.xfail(strict=True, reason="Nothing may leave a hospital before it is recorded.")
+def test_nor_is_one_that_waits_for_room_for_its_egress_record(monkeypatch) -> None:
+    with running(3_200_000, 3_200_000) as alliance:
+        alliance.hospitals[0].slowness, disk = 10, alliance.hospitals[1].disk
+        monkeypatch.setattr(disk, "wait_out_errors", lambda _: asyncio.sleep(2 * RETIRE_AFTER_S))
+        run_for(alliance, 2 * RETIRE_AFTER_S)
+        assert not alliance.oracle.replay.retired
+
+
 def test_nobody_is_retired_while_the_servers_take_no_new_connections() -> None:
     """One hospital's connection has outlived the servers' certificates."""
     with running(640, 32, absent=1) as alliance:
