@@ -11,6 +11,10 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.utils import (
+    decode_dss_signature,
+    encode_dss_signature,
+)
 
 from splitledger.cli import alliance as commands
 from splitledger.concurrency import Waits, race, stop
@@ -335,3 +339,21 @@ def test_revoke_finds_in_the_queue_a_certificate_that_the_folder_lacks(
     revoked = x509.load_der_x509_crl(told[-1].core if node == "trunk-2" else told[-1].edge)
     assert unknown.serial in {each.serial_number for each in revoked}
     assert own.in_force()[node] == [newest] * keep_newest
+
+
+def test_a_second_signature_does_not_make_the_newest_certificate_an_older_one(tmp_path) -> None:
+    """Anybody can turn the signature (r, s) into (r, -s)."""
+    with Kits(tmp_path, "studies = [64]", "trunk_servers = 2") as kits:
+        kits.provision("--trial")
+    folder = RunFolder(kits.root)
+    order = 0xFFFFFFFF00000000FFFFFFFFFFFFFFFFBCE6FAADA7179E84F3B9CAC2FC632551
+    own = (issuers := Authorities(folder.authorities)).issue("hospital-0", tmp_path / "renewed")
+    newest = Certificate.read(own.certificate)
+    r, s = decode_dss_signature(signature := newest.signed.signature)
+    other = encode_dss_signature(r, order - s)
+    body = newest.der[4 : -len(signature) - 3] + bytes([3, len(other) + 1, 0]) + other
+    twin = b"\x30\x82" + len(body).to_bytes(2) + body
+    copy = Copy(folder.node_file("operator"))
+    said = Serving(copy.config.run, 1, bytes(16), (), False, bytes(16))
+    asyncio.run(copy.take([signed(said, twin, read_key(own.key))]))
+    assert copy.held and not commands._also_doomed(folder, issuers.issued("hospital-0"), True)

@@ -24,7 +24,7 @@ _OVER = "finished", "failed"
 _SAYINGS = re.compile(
     r"\[(AskRevoked|AskQueue ([0-9a-f]{16})? N (True|False)|FetchCode J|Follow N N D|SiteNotice \["
     r"(Answer J (approved|declined) D|SiteReport J N N (running|failing|done)"
-    r"|Serving J N D \[(D ?)*\] (True|False) D)\] C P)\]"
+    r"|Serving J N D \[(D ?)*\] (True|False) D N)\] C P)\]"
 )
 
 

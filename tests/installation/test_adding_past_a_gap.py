@@ -11,9 +11,11 @@ from splitledger.cli import change
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.errors import BadInputError
 from splitledger.installation import commands
+from splitledger.installation.contacts import Contacts
+from splitledger.operations import orders
 from splitledger.operations.operator import Operator
 from splitledger.protocol.messages import Propose
-from splitledger.protocol.notices import Dismissed
+from splitledger.protocol.notices import Dismissed, LeftOut
 from tests.installation.test_duties import SERVERS, alliance, ready
 
 __all__ = ["alliance"]  # a fixture
@@ -36,3 +38,14 @@ def test_only_a_server_that_has_not_left_need_be_added(
     for _ in range(2):
         change.add_server(home, "trunk-3")
         assert [*status.roster.places] == [*SERVERS]
+
+
+def test_it_first_asks_which_have_left(
+    alliance: RunFolder, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    copy = commands.open_copy(home := shutil.copytree(alliance.root, tmp_path / "old"), OPERATOR)
+    asyncio.run(copy.say(LeftOut(copy.config.run, "hospital-0")))
+    monkeypatch.setattr(Contacts, "compare_with_all", mock.AsyncMock(side_effect=EOFError))
+    monkeypatch.setattr(orders, "give", mock.Mock())
+    with pytest.raises(EOFError):
+        change.add_server(home, "trunk-3")

@@ -1,13 +1,15 @@
 """A job that keeps its best epoch is not closed while a hospital is still scoring its epochs."""
 
 import asyncio
+from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
 import pytest
 
+from splitledger.cli import jobs
 from splitledger.config.job import Job
-from splitledger.installation import steward
+from splitledger.installation import commands, steward
 from splitledger.protocol.entries import StopWaiting
 from splitledger.protocol.snapshots import Snapshot
 
@@ -80,3 +82,11 @@ def test_a_log_is_not_closed_while_a_late_score_could_change_its_best_epoch(
     assert asyncio.run(watch._end_of_log(job, status)) is None
     status.may_change_best = False
     assert asyncio.run(watch._end_of_log(job, status)) == 7
+
+
+def test_cancel_says_so_if_it_has_only_ended_the_wait_for_scores(monkeypatch, capsys) -> None:
+    job = mock.Mock(is_cancelled=True, failure="")
+    monkeypatch.setattr(commands, "open_copy", mock.Mock())
+    monkeypatch.setattr(commands, "cancel", mock.AsyncMock(return_value=job))
+    jobs.cancel(Path(), "first")
+    assert "takes no more scores" in capsys.readouterr().out

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import shutil
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from unittest import mock
@@ -10,6 +12,7 @@ import pytest
 
 from splitledger.config.folder import RunFolder
 from splitledger.errors import FatalError
+from splitledger.identity.authorities import Authorities
 from splitledger.installation import consent, duties, serving
 from splitledger.installation.children import Exit
 from splitledger.installation.contacts import Contacts
@@ -94,6 +97,47 @@ def test_a_new_copy_that_starts_before_it_can_reach_a_server_still_takes_over(tw
         await tell(old, new)
         with pytest.raises(FatalError, match="has taken over"):
             await older._announce()
+
+
+def test_an_old_copy_that_was_restarted_while_it_was_cut_off_stops_too(twins: Twins) -> None:
+    @played
+    async def _() -> None:
+        old, new = twins
+        with mock.patch.object(Contacts, "has_heard_all", False):
+            older = await started(old)
+        older._began_s -= 60
+        newer = await started(new)
+        await tell(old, new)
+        with pytest.raises(FatalError, match="has taken over"):
+            await older._announce()
+        await tell(new, old)
+        await newer._announce()
+
+
+@pytest.mark.parametrize("has_its_disk", [False, True])
+def test_a_lone_copy_goes_on_after_its_clock_was_ahead(twins: Twins, has_its_disk: bool) -> None:
+    @played
+    async def _() -> None:
+        with mock.patch("time.time", return_value=time.time() + (-10 if has_its_disk else 3600)):
+            await started(twins[0])
+        node = twins[0] if has_its_disk else twins[1]
+        site = serving._Site(node.copy, node.contacts, "text", None)
+        site._began_s -= 60
+        await tell(node, twins[0])
+        await site._announce()
+
+
+def test_a_renewed_certificate_signs_the_notice_again(twins: Twins, alliance: RunFolder) -> None:
+    """So that `revoke` finds that certificate in the queue."""
+
+    @played
+    async def _() -> None:
+        site, own = await started(node := twins[0]), node.copy.credentials
+        issuers = shutil.copytree(alliance.authorities, node.copy.kit.root.with_name("issuers"))
+        own.install(Authorities(issuers).sign(SITE, own.request(SITE)))
+        for _ in range(2):
+            await site._announce()
+        assert node.copy.count == len({each.certificate for each in node.copy.held.values()}) == 2
 
 
 def test_one_of_two_copies_that_start_together_goes_on(twins: Twins) -> None:

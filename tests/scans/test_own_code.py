@@ -164,12 +164,12 @@ def test_a_run_outlasts_a_change_to_its_code_and_a_move_of_the_project(tmp_path:
 @pytest.mark.parametrize("key", ["loss", "augment"])
 def test_a_module_that_is_imported_late_goes_with_the_network(tmp_path: Path, key: str) -> None:
     write_code(tmp_path)
-    late = "def late(*given):\n    import helping\n    return given[0].sum()\n"
+    late = "def late(*given):\n    import late_helper\n    return given[0].sum()\n"
     code = CHEST.replace("input_shape=", f"{key}=late, input_shape=")
     (tmp_path / "late.py").write_text(code + late)
-    (tmp_path / "helping.py").touch()
+    (tmp_path / "late_helper.py").touch()
     job = Job(studies=(64,), network=NetworkChoice(build="late:build", path=str(tmp_path)))
-    assert "helping.py" in in_child(listing_files, job).network.files
+    assert "late_helper.py" in in_child(listing_files, job).network.files
 
 
 @pytest.mark.parametrize("other", ["original", "site-packages"])

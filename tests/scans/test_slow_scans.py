@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import errno
+import shutil
 import time
 from pathlib import Path
 from unittest import mock
@@ -103,3 +105,17 @@ def test_a_reading_has_finished_even_if_no_server_answers(tmp_path: Path) -> Non
 
     assert note.exists()
     asyncio.run(race(process.run_hospital(config, turn=1 << 30), until_forgotten()))
+
+
+@pytest.mark.filterwarnings("ignore:This process .* is multi-threaded")
+def test_a_hospital_without_room_for_its_records_shows_itself(tmp_path: Path, monkeypatch) -> None:
+    with Kits(tmp_path, "studies = [64]", "trunk_servers = 1") as kits:
+        kits.provision("--trial")
+    errors = [OSError(errno.ENOSPC, "full"), EOFError]
+    monkeypatch.setattr(process, "records_of", mock.Mock(side_effect=errors))
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: mock.Mock(free=0))
+    monkeypatch.setattr(Waits, "NOTICE_S", 0)
+    monkeypatch.setattr(showing, "show_itself_to_all", shown := mock.AsyncMock())
+    with pytest.raises(EOFError):
+        asyncio.run(process.run_hospital(load_kit(kits.kit(NAME))))
+    shown.assert_awaited_once()

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.simulation.run import RESUME_S
-from tests.simulation.test_recoveries import run_for
+from tests.simulation.test_recoveries import run_for, saves_within
 from tests.simulation.test_retiring import running
 
 
@@ -17,6 +17,7 @@ def test_a_hospital_outlasts_passing_errors_in_its_history(monkeypatch: pytest.M
         assert world.seen["passing error in history"] >= 10
 
         hospital.disk.starved, until_s = 0, world.now_s + 600
+        assert saves_within(alliance, RESUME_S)
         world.run(lambda: hospital.has_finished or world.now_s > until_s)
         run_for(alliance, RESUME_S)
         alliance.oracle.check_end([server.name for server in alliance.servers], [hospital.name])

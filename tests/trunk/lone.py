@@ -16,7 +16,16 @@ from splitledger.concurrency import Signal, Waits
 from splitledger.config.job import Job
 from splitledger.protocol.entries import Begin, Entry, Join, encode
 from splitledger.protocol.generations import FIRST_GENERATION, Generation
-from splitledger.protocol.messages import Fetch, FetchLog, Health, Heartbeat, Inventory, Log, Store
+from splitledger.protocol.messages import (
+    Fetch,
+    FetchLog,
+    Health,
+    Heartbeat,
+    Inventory,
+    Log,
+    Status,
+    Store,
+)
 from splitledger.protocol.ports import LedgerUnavailableError, LinkError, TrimmedError
 from splitledger.protocol.steps import Blob, first_chain_hash, next_chain_hash
 from splitledger.storage.blobs import BlobStore
@@ -74,7 +83,7 @@ class Other:
     def __init__(self) -> None:
         self.blobs: dict[Blob, bytes] = {}
         self.log: list[bytes] = []
-        self.generation = 0
+        self.generation = self.pruned = 0
         self.delay_s = 0.01
         self.is_down = False
         self.asked: list[Store | Fetch | FetchLog] = []
@@ -91,6 +100,8 @@ class Other:
         if expected is Log:
             page = self.log[self.asked[-1].after :]
             return Log(page, chain_hash_of(self.log) if page else b"", self.generation)
+        if expected is Status:
+            return mock.Mock(durable=0, position=0, generation=FIRST_GENERATION, pruned=self.pruned)
         return None
 
     async def receive_payload(self) -> bytes:

@@ -7,7 +7,8 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from splitledger.config.timing import CLOSED_IDLE_S, OPENING_S
+from splitledger.concurrency import stop
+from splitledger.config.timing import CLOSED_IDLE_S, CLOSED_WRITE_S, OPENING_S
 from splitledger.protocol.entries import Retire
 from splitledger.protocol.messages import AskSnapshots, Fetch, FetchLog, Inspect, Message
 from splitledger.protocol.ports import DeclinedError
@@ -44,6 +45,19 @@ async def test_only_a_caller_that_is_answered_keeps_a_closed_job_open(server: Lo
     await keeps_asking(server, A, AskSnapshots())
     assert keeper.done()
     await keeper
+
+
+@alone
+async def test_a_full_disk_is_freed_of_what_two_others_have_pruned(server: Lone) -> None:
+    sums = [Blob("sum", str(version), digest(b"sum")) for version in (1, 32, 33, 64)]
+    for blob in sums:
+        await server.blobs.write(blob, b"sum")
+    server.others[T1].pruned, server.others[T2].pruned = 64, 32
+    with mock.patch.object(Archive, "disk_stall_s", 1000):
+        keeper = await kept(server, Closing(9, 9, (), is_whole=False))
+        await asyncio.sleep(2 * CLOSED_WRITE_S)
+    assert server.blobs.held() == sums[2:]
+    await stop(keeper)
 
 
 @alone

@@ -256,11 +256,14 @@ def _also_doomed(
         return []
     copy = open_copy(folder.root)
     own = {each.certificate for slot, each in copy.held.items() if slot[1] == issued[0].name}
-    unknown = [each for each in map(Certificate.from_der, own) if each not in issued]
+    # By serial number, as anybody can give a certificate a second valid signature.
+    found = {each.serial: each for each in map(Certificate.from_der, own)}
+    unknown = [found[serial] for serial in found.keys() - {each.serial for each in issued}]
     if not keep_newest:
         return unknown
     *older, _ = sorted([*unknown, issued[-1]], key=lambda each: each.signed.not_valid_before_utc)
-    return [each for each in older if each != Certificate.read(copy.credentials.certificate)]
+    in_use = Certificate.read(copy.credentials.certificate).serial
+    return [each for each in older if each.serial != in_use]
 
 
 def _authorities(folder: RunFolder, node: str) -> "Authorities":

@@ -117,7 +117,7 @@ def add_server(root: LiveRun, server: Server) -> None:
             "again."
         )
     notes = folder.added_servers if folder.is_on_one_machine else None
-    copy = asyncio.run(leaving.installation_of(folder))
+    copy = asyncio.run(leaving.installation_of(folder, must_ask=True))
     gone = {n: at for n, at in copy.enrolled.items() if n in copy.queue.gone} if copy else {}
     address = orders.give(folder, orders.add_server, server, address or free_address(), notes, gone)
     print(f"{server} is added, at {address}. {_how_to_start(folder)}")

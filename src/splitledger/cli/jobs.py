@@ -151,6 +151,9 @@ def cancel(root: Home, name: Name) -> None:
     from splitledger.installation import commands
 
     job = asyncio.run(commands.cancel(commands.open_copy(root, "operator", "cancel a job"), name))
+    if job.is_cancelled and not job.failure:
+        print(f"Job {name} had trained all its steps. It has finished, and takes no more scores.")
+        return
     if not job.failure:
         raise BadInputError(f"Job {name} has finished, so there is nothing to cancel.")
     kept = " It has a final snapshot." if job.has_final_snapshot else ""

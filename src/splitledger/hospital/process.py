@@ -30,7 +30,7 @@ from splitledger.hospital.metrics import MetricsFiles
 from splitledger.hospital.node import Hospital, HospitalPorts, OtherStudiesError
 from splitledger.hospital.papers import PaperFiles
 from splitledger.hospital.refusals import UntrainableError
-from splitledger.hospital.showing import Readings, showing_itself
+from splitledger.hospital.showing import Readings, show_itself_if_full, showing_itself
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.approval import require_approved
@@ -157,8 +157,12 @@ async def _take_part(
         return judged
 
     async def train(waits: Waits) -> None:
-        async with records_of(config, waits) as records:
-            await train_on(records, waits)
+        try:
+            async with records_of(config, waits) as records:
+                await train_on(records, waits)
+        except OSError:  # after which it starts again
+            await show_itself_if_full(config, secret)
+            raise
 
     async def train_on(records: SqliteRecords, waits: Waits) -> None:
         # New at each start: a thread in which oneDNN once lacked memory never makes a kernel again.

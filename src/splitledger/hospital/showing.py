@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import shutil
 import signal
 import time
 from collections.abc import Iterator
@@ -23,6 +24,7 @@ from splitledger.storage.files import write_durably
 from splitledger.transport.network import TlsNetwork
 
 MOST_UNFINISHED = 3
+_FULL_BYTES = 1 << 20
 
 
 class Readings:
@@ -66,6 +68,14 @@ async def show_itself_to_all(config: NodeConfig, egress: Egress) -> None:
     own = Credentials(Path(config.credentials))
     with contextlib.closing(TlsNetwork(own, config.servers, proxy=config.proxy)) as network:
         await every(map(ask, network.servers))
+
+
+async def show_itself_if_full(config: NodeConfig, secret: bytes) -> None:
+    """Without room to open its records it asks for no news, but it only waits for that room."""
+    with contextlib.suppress(OSError, BadInputError):
+        if shutil.disk_usage(config.state).free < _FULL_BYTES:
+            with contextlib.closing(EgressFile(config.egress_path, secret, Waits())) as egress:
+                await show_itself_to_all(config, egress)
 
 
 @contextlib.contextmanager

@@ -212,6 +212,12 @@ class Copy:
         )
         return [each for each in own if isinstance(each, Serving)]
 
+    def has_signed(self, statement: Statement) -> bool:
+        """With its present certificate, which `revoke` can then find in the queue."""
+        name, serial = self.config.name, Certificate.read(self.credentials.certificate).serial
+        held = self.held.get((key_of(statement, name), name, serial))
+        return held is not None and held.statement == statement
+
     @property
     def has_joined(self) -> bool:
         """Whether some job is known to have taken this hospital with the secret that it has now."""

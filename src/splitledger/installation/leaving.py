@@ -35,13 +35,14 @@ def kit_of(folder: RunFolder) -> RunFolder:
     return RunFolder(folder.root.resolve().parent.parent) if is_later else folder
 
 
-async def installation_of(folder: RunFolder) -> Copy | None:
+async def installation_of(folder: RunFolder, must_ask: bool = False) -> Copy | None:
     """None if the nodes run one job by themselves, without `serve`."""
     if folder.is_on_one_machine:
         return None
     copy = commands.open_copy(kit_of(folder).root, "operator", "remove a trunk server")
     with Contacts(copy, copy.config.answers_egress_path) as contacts:
-        return copy if copy.held or await contacts.compare_with_all() else None
+        answered = (must_ask or not copy.held) and await contacts.compare_with_all()
+        return copy if answered or copy.held else None
 
 
 async def retire(copy: Copy, server: str) -> None:

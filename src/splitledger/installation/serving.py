@@ -11,6 +11,7 @@ import contextlib
 import logging
 import math
 import secrets
+import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Literal, NoReturn
@@ -97,7 +98,8 @@ class _Site(Party):
         self._has_caught_up = False
         self._replaced_note = copy.kit.queue / "replaced"
         self._last_errors: dict[str, str] = {}  # of each job's last process
-        self._process = secrets.token_bytes(16)
+        self._process, self._began_s = secrets.token_bytes(16), now_s()
+        self._not_newer = {self._process, *(each.process for each in copy.servings)}
 
     async def run(self, *beside: Work) -> None:
         if self._replaced_note.exists():
@@ -117,8 +119,18 @@ class _Site(Party):
         raise self._replaced()
 
     def _stop_if_replaced(self) -> None:
-        if any(self._process in each.replaces for each in self._copy.servings):
-            self._stop_for_good()
+        """A copy that started while this one was cut off could not name it, so their starts decide.
+
+        No clock can stop a copy for a notice that it had already, or for one from the future.
+        """
+        for each in self._copy.servings:
+            is_newer = self._started_s() < each.started_s <= time.time()
+            if self._process in each.replaces or (is_newer and each.process not in self._not_newer):
+                self._stop_for_good()
+
+    def _started_s(self) -> int:
+        """By the clock as it is now, which may have been set since."""
+        return max(0, int(time.time() - (now_s() - self._began_s)))
 
     def _serving(self) -> Serving:
         """It takes over from the copy that spoke last.
@@ -127,17 +139,20 @@ class _Site(Party):
         """
         copy = self._copy
         own = Serving(copy.config.run, 1, self._process, (), copy.has_joined)
-        if last := max(copy.servings, key=rank_of, default=None):
-            own = replace(own, turn=last.turn, replaces=last.replaces)
-            if last.process != self._process:
-                replaces = (last.process, *last.replaces)[:MOST_REPLACED]
-                own = replace(own, turn=last.turn + 1, replaces=replaces)
+        own = replace(own, started_s=self._started_s())
+        last = max(copy.servings, key=rank_of, default=None)
+        if last and last.process == self._process:
+            own = replace(last, has_joined=own.has_joined)
+        elif last:
+            replaces = (last.process, *last.replaces)[:MOST_REPLACED]
+            own = replace(own, turn=last.turn + 1, replaces=replaces)
         return copy.sealed(own)
 
     async def _announce(self) -> None:
         """It listens first, or its notice could hide an older copy's without naming that copy."""
         self._stop_if_replaced()
-        if self._contacts.has_heard_all and (own := self._serving()) not in self._copy.servings:
+        if self._contacts.has_heard_all and not self._copy.has_signed(own := self._serving()):
+            self._not_newer |= {each.process for each in self._copy.servings}
             await self._contacts.say(own)
 
     async def _run_once(self, duty: Duty) -> Exit:

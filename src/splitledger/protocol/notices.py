@@ -148,7 +148,7 @@ class SiteReport(Tagged, frozen=True):
 class Serving(Tagged, frozen=True):
     """What a site's `serve` tells any other copy of the site. `run` is the first job's.
 
-    A process stops only for a notice that names it, so no server can keep an old one for that.
+    A process stops only if it is named or has started earlier, so an old notice stops none.
     """
 
     run: RunId
@@ -157,6 +157,7 @@ class Serving(Tagged, frozen=True):
     replaces: Annotated[tuple[Digest, ...], msgspec.Meta(max_length=MOST_REPLACED)]  # latest first
     has_joined: bool  # some job, with the secret that made the seal
     seal: Digest = b""  # of all the rest, keyed by the site's secret
+    started_s: Count = 0  # the time of day. It orders two copies that had not heard of each other.
 
 
 # What a trunk server says.

@@ -6,6 +6,7 @@ the same, so its lost replicas must still be replaced.
 """
 
 import asyncio
+import contextlib
 import functools
 import itertools
 from collections.abc import Callable, Collection, Mapping
@@ -13,7 +14,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import Waits, now_s, race
+from splitledger.concurrency import Waits, every, now_s, race
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
 from splitledger.config.timing import (
@@ -33,6 +34,7 @@ from splitledger.protocol.ports import (
     Channel,
     DeclinedError,
     Ledger,
+    LinkError,
     Network,
     Parts,
     Records,
@@ -169,14 +171,35 @@ class Keeper:
                 self._peers.note(self._name, messages.Heartbeat(True, healths, 0, b"", {}))
                 await asyncio.sleep(LOOK_S)
 
+        async def make_room() -> None:
+            """No heartbeat says what is pruned, and a full disk may never take the `Prune`."""
+            while True:
+                await asyncio.sleep(CLOSED_WRITE_S)
+                if self.archive.disk_stall_s > CLOSED_WRITE_S:
+                    others = [s for s in self._peers.keepers(0) if s not in (self._name, *absent)]
+                    if (machines := self._peers.machines).count(others) >= 2:
+                        told = zip(others, await every(map(self._pruned_on, others)), strict=True)
+                        await self._repair.drop_sums(machines.copied_through(dict(told), 2))
+
         await race(
             count_on_all(),
+            make_room(),
             until_done(),
             serve(),
             self.archive.keep_writing(),
             self._snapshots.keep_holding(),
             self._repair.run(),
         )
+
+    async def _pruned_on(self, server: str) -> int:
+        """By the log on that server's disk."""
+        with contextlib.suppress(LinkError):
+            async with self._network.dial(server) as channel:
+                await channel.send(messages.Inspect())
+                status = await channel.receive(messages.Status)
+            if status.durable == status.position and status.generation == self.archive.generation:
+                return status.pruned
+        return 0
 
     async def _answer(self, channel: Channel, opening: Message) -> None:
         is_retired = self._state.roster.stage_of(channel.peer) == "retired"

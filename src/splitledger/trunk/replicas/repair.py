@@ -212,9 +212,11 @@ class Repair:
             position, pruned = peers.pruned_at
             await asyncio.sleep(REPAIR_S)
             if peers.is_spared and peers.kept_by_others() >= position:
-                first_kept = checkpoint_of(min(pruned, peers.pruned_at[1]))
-                sums = (blob for blob in self._blobs.held() if blob.kind == "sum")
-                await self._blobs.drop([blob for blob in sums if int(blob.label) <= first_kept])
+                await self.drop_sums(min(pruned, peers.pruned_at[1]))
+
+    async def drop_sums(self, pruned: int) -> None:
+        sums = (blob for blob in self._blobs.held() if blob.kind == "sum")
+        await self._blobs.drop([blob for blob in sums if int(blob.label) <= checkpoint_of(pruned)])
 
     def _is_over(self, blob: Blob) -> bool:
         """Says whether a blob that the log does not name will never be named there."""
