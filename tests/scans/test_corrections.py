@@ -202,3 +202,50 @@ def test_a_backup_from_before_the_first_score_hides_no_correction(tmp_path, is_c
         splitledger("start", kit.root)
         snapshots = read_facts(kits.gather()).state.snapshots
     assert any(each.is_best for each in snapshots) != is_corrected
+
+
+DIES_AFTER_ONE_STEP = """
+import os
+from splitledger import cli
+from splitledger.hospital.node import Hospital
+
+async def hear_and_die(self, items, hear=Hospital._hear):
+    await hear(self, items)
+    if self.state.applied:
+        if {is_checkpointed}:
+            await self._checkpoint()
+        os._exit(9)
+
+Hospital._hear = hear_and_die
+Hospital._may_submit = lambda self: not (self._open or self.state.applied)
+cli.main()
+"""
+
+
+@pytest.mark.parametrize("change", ["window", "label", "label of a step since the checkpoint"])
+def test_a_lost_fingerprint_lets_no_change_to_a_trained_study_through(tmp_path, change) -> None:
+    job = make_scans(tmp_path, "--hospitals", 1, "--studies", 96, "--epochs", 1)
+    with Kits(tmp_path, "trunk_servers = 1", "in_flight = 1", job.read_text()) as kits:
+        kits.provision("--trial")
+        kits.start(*kits.job.members, *kits.job.servers)
+        kit, own = RunFolder(kits.kit(NAME)), kits.credentials(NAME)
+        program = DIES_AFTER_ONE_STEP.format(is_checkpointed=change in ("window", "label"))
+        first = [sys.executable, "-P", "-c", program, "start", kit.root]
+        assert subprocess.run(first, timeout=200).returncode == 9
+        _, taken = open_held(kit.node(NAME).own_job(), NAME, own.secret(), own.studies)
+        for record in own.folder.glob("studies*"):
+            record.unlink()
+        table, node_file = kit.scans(NAME) / "labels.csv", kit.node_file(NAME)
+        before = {path: path.read_text() for path in (table, node_file)}
+        if change == "window":
+            kits.edit(NAME, "[scans]", "[scans]\nwindow = [-2000, 6000]")
+        else:
+            flip_label(table, taken.names_in(0)[0])
+        said = splitledger("start", kit.root, status=None).stderr
+        assert "not the studies that the job was trained on" in said or "different result" in said
+
+        for path, text in before.items():
+            path.write_text(text)
+        flip_label(table, taken.names_in(2)[0])  # which no step has read
+        splitledger("start", kit.root)
+        splitledger("replay", kit.root)

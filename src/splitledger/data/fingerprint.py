@@ -22,7 +22,9 @@ never lets a change through. It lets most be refused before the hospital speaks 
 import asyncio
 import contextlib
 import dataclasses
+import functools
 import logging
+import operator
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import NamedTuple
@@ -33,12 +35,13 @@ from splitledger.data.own_studies import OwnStudies
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Batch, Indices, Studies
 from splitledger.protocol.accounts import Batches, recount_problem
-from splitledger.protocol.steps import private_digest
+from splitledger.protocol.steps import digest, private_digest
 from splitledger.storage.files import write_durably
 
 log = logging.getLogger(__name__)
 
 _NOTE_EVERY_S = 1.0
+_STAMP_BYTES = 8
 
 
 class _Place(NamedTuple):
@@ -95,6 +98,27 @@ class Fingerprint:
                 "file's folder from a backup."
             )
 
+    def stamp_of(self, batch: int) -> int:
+        """Stands for what a batch reads. Only the early ones need it, as they read every study."""
+        if batch >= len(self._now):
+            return 0
+        read = (self._now[place] for place in self._places_in(batch).tolist())
+        content = batch.to_bytes(8) + b"".join(at.picture + at.labels for at in read)
+        return int.from_bytes(digest(content)[:_STAMP_BYTES])
+
+    def require_as_trained(self, saved: Batches, trained: int) -> None:
+        """The fingerprint may be lost or old, but a checkpoint knows what its steps have read."""
+        if functools.reduce(operator.xor, map(self.stamp_of, self._early(saved)), 0) != trained:
+            raise BadInputError(
+                f"{self.own.origin}: these are not the studies that the job was trained on, and "
+                f"{self._path} is missing or too old to say which have changed. Put the studies "
+                "and `scans.window` back as they were, or restore that file's folder from a backup."
+            )
+
+    def doubts_gradients(self) -> bool:
+        """With no fingerprint, only computing a step again shows that its studies are the same."""
+        return self._may_recompute and not self._kept
+
     def require_unchanged(self, batch: int) -> None:
         if self.changes:
             self._refuse(self._places_in(batch).tolist())
@@ -142,10 +166,12 @@ class Fingerprint:
     def _changed_in(self, saved: Batches) -> set[int]:
         if not self.changes:
             return set()
-        # Any one epoch reads them all, and has no more batches than there are studies.
-        batches = [*range(min(saved.below, len(self._now))), *saved.above]
-        read = (place for batch in batches for place in self._places_in(batch).tolist())
+        read = (place for batch in self._early(saved) for place in self._places_in(batch).tolist())
         return self.changes.keys() & read
+
+    def _early(self, saved: Batches) -> list[int]:
+        """Any one epoch reads all the studies, and has no more batches than there are studies."""
+        return [*range(min(saved.below, len(self._now))), *saved.above]
 
     def _require_as_many(self) -> None:
         """The first fingerprint is taken after the hospital has told the log its number."""

@@ -101,6 +101,8 @@ class HospitalPorts:
     papers: Papers | None = None
     # Raises if this batch has a study that has changed, and that is not accepted yet.
     require_unchanged: Callable[[int], None] = lambda batch: None
+    stamp_of: Callable[[int], int] = lambda batch: 0  # stands for the studies in that batch
+    doubts_gradients: Callable[[], bool] = lambda: False  # if their studies may have changed unseen
     # Is called before it shares a score that counts towards the best epoch.
     note_judged: Callable[[], bytes] = lambda: b""  # returns the held-out studies' digest
     # Is called whenever it finds that the log has taken its secret.
@@ -468,12 +470,13 @@ class Hospital:
         """The one place where a hospital's weights change."""
         state, save, apply = self.state, saved.save, self._model.apply
         reach("hospital.told")
-        if gradient := self._store.gradient(save):
+        if not self._ports.doubts_gradients() and (gradient := self._store.gradient(save)):
             self._ports.require_unchanged(save.step.batch)
         else:
             gradient = await self._recompute(save)
         weights = await self._ports.updates.run(apply, state.states[-1], gradient, saved.progress)
         state.add_step(save.step.batch, weights, self._job.in_flight)
+        state.trained ^= self._ports.stamp_of(save.step.batch)
         reach("hospital.applied")
         if attempt := self._close(save.step, cancel=False):
             self._ports.metrics.note_loss(saved.index, attempt.loss)

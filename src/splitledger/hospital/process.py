@@ -184,7 +184,8 @@ async def _take_part(
             ports = replace(ports, papers=PaperFiles(credentials.folder))
             if fingerprint:
                 ports = replace(ports, require_unchanged=fingerprint.require_unchanged)
-                ports = replace(ports, note_judged=note_judged)
+                ports = replace(ports, note_judged=note_judged, stamp_of=fingerprint.stamp_of)
+                ports = replace(ports, doubts_gradients=fingerprint.doubts_gradients)
             hospital = Hospital(
                 config.name, config.run, job, terms, model, secret, voucher, ports, policy
             )
@@ -196,6 +197,8 @@ async def _take_part(
                 # A step that is sent with two sets of labels could undo their protection.
                 may_recompute = job.privacy.label_epsilon is None
                 fingerprint.follow_from(saved, hospital.state.fingerprint, may_recompute)
+                if is_as_many and hospital.state.fingerprint != fingerprint.digest:
+                    fingerprint.require_as_trained(saved, hospital.state.trained)
                 hospital.state.fingerprint = fingerprint.digest
                 hospital.state.window = divided.window
                 hospital.state.score_on(divided.scored)

@@ -25,7 +25,8 @@ class HospitalState(msgspec.Struct):
     key: bytes = b""  # with which it signs, and so of the secret that its weights came from
     studies: int = 0  # how many the log says that it trains on, once it has joined
     fingerprint: bytes = b""  # the digest of its own studies, with which all applied steps agree
-    held_out: bytes = b""  # and of those on which its snapshots have been scored
+    trained: int = 0  # what its applied steps have read, as the exclusive or of their stamps
+    held_out: bytes = b""  # the digest of the studies on which its snapshots have been scored
     window: tuple[float, ...] | None = None  # as in `Sides`, but this copy is mirrored
     parts: dict[int, bytes] = {}  # the digests of its parts, by snapshot
     unfiled: list[int] = []  # snapshots whose part is written, but not yet in the log
