@@ -6,15 +6,17 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger.concurrency import Waits, race
 from splitledger.config.folder import OPERATOR
 from splitledger.data import sides
 from splitledger.hospital.keeping import keep_model, records_of
+from splitledger.hospital.mirror import Mirror
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
-from splitledger.installation import consent, serving
-from splitledger.installation.duties import Duty
+from splitledger.installation import consent, folders, serving
+from splitledger.installation.duties import Duty, LostStartError
 from splitledger.installation.folders import folder_of, is_mirrored, lay_out
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import encode
@@ -163,3 +165,68 @@ def test_a_start_that_the_site_cannot_rebuild_outlasts_its_disk(lonely: Lonelies
             assert (folder_of(node.copy, heir).credentials(SITE) / name).read_bytes() == PAPERS[
                 name
             ]
+
+
+async def heir_without_a_part(node: Lonely, has_trained: bool) -> tuple[Queued, Queued]:
+    """Returns a job on real studies that has ended without the site, and one that goes on."""
+    await node.hears_that_first_has_finished()
+    servers = {"trunk-0": node.copy.config.servers["trunk-0"]}
+    text = 'studies = [64]\ntrunk_servers = 1\n[data]\nfindings = ["mass"]'
+    plan = Plan(node.first, "earlier", text, "stand-in", {}, servers)
+    start = Inheritance(plan.run, 0, Blob("state", "1", bytes(16)), {}, (SITE,) * has_trained)
+    jobs = []
+    for each in plan, replace(plan, name="heir", start=start):
+        attempt = node.copy.queue.next_attempt
+        job = await node.hears(OPERATOR, Offer(each.run, attempt, each))
+        await node.copy.say(consent.answer(node.copy, job, "approved"))
+        job = await node.hears("trunk-0", Began(job.run, attempt, node.copy.queue.next_place))
+        if each is plan:
+            job = await node.hears("trunk-0", Ended(job.run, attempt, "", (), final_position=9))
+        jobs.append(job)
+    return jobs[0], jobs[1]
+
+
+@pytest.mark.parametrize("has_trained", [False, True])
+def test_only_a_site_that_has_trained_needs_its_record(lonely: Lonelies, has_trained: bool) -> None:
+    @played
+    async def _() -> None:
+        _, heir = await heir_without_a_part(node := lonely(SITE), has_trained)
+        if has_trained:
+            with pytest.raises(LostStartError, match="record of the studies that trained"):
+                await inherits(site_of(node), heir)
+        else:
+            assert await inherits(site_of(node), heir) == ""
+        record = sides.inherited_path(folder_of(node.copy, heir).credentials(SITE))
+        assert record.exists() != has_trained
+
+
+def test_a_retired_site_takes_its_record_back_once_its_mirror_answers(node: Lonely) -> None:
+    @played
+    async def _() -> None:
+        earlier, heir = await heir_without_a_part(node, has_trained=True)
+        files, seals = folders._mirror_of(node.copy, lay_out(node.copy, earlier))
+        await files.names()
+        name, data = "studies.sides", PAPERS["studies.sides"]
+        await files.write(name, seals.on(name, data) + data)
+        share, site = Path(node.copy.config.mirror), site_of(node)
+        shutil.move(share, away := share.with_name("away"))
+        with mock.patch.object(site, "_run_process"):  # as the heir's own mirror has nothing yet
+            with pytest.raises(LostStartError, match="mirror cannot be read just now"):
+                await inherits(site, heir)
+            shutil.move(away, share)
+            assert await inherits(site, heir) == ""
+        record = sides.inherited_path(folder_of(node.copy, heir).credentials(SITE))
+        assert record.read_bytes() == data
+
+
+@pytest.mark.parametrize("has_joined", [False, True])
+def test_an_empty_record_never_replaces_the_mirrors(node: Lonely, has_joined: bool) -> None:
+    @played
+    async def _() -> None:
+        heir, credentials = await mirrored_heir(node)
+        (record := sides.inherited_path(credentials)).write_bytes(sides.Sides().encoded())
+        if has_joined:  # and then takes nothing back
+            with mock.patch.object(Mirror, "_lacking", return_value=[]):
+                await keep_model(lay_out(node.copy, heir))
+        await keep_model(lay_out(node.copy, heir))
+        assert record.read_bytes() == PAPERS["start.sides"] and await is_mirrored(node.copy, heir)

@@ -207,6 +207,17 @@ def test_a_retired_hospital_keeps_its_secret_and_what_it_has_of_the_snapshot(
     assert own(home / "second").starting_weights() == (part if has_its_disk else None)
 
 
+def test_a_retired_hospital_cannot_go_on_without_its_record_of_studies(
+    home: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    log = read_facts(first := RunFolder(home / "first"))
+    log.state.retired.append(NAME)
+    monkeypatch.setattr(from_snapshot, "read_facts", lambda _: log)
+    (first.credentials(NAME) / "studies.sides").unlink()
+    with pytest.raises(BadInputError, match=r"studies\.sides is missing"):
+        prepare(job_file(home, start="first"), home / "second")
+
+
 def test_a_hospital_that_is_admitted_later_has_its_secret_and_its_part(home: Path) -> None:
     first, second = RunFolder(home / "first"), RunFolder(home / "second")
     write_scans(home / "other", range(100, 120))

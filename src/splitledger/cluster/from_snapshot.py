@@ -36,7 +36,8 @@ def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, b
         number = job.start.snapshot
         number = usual_snapshot(log.state.snapshots) if number is None else number
         parts = load_snapshot(earlier, log, number)
-        for name in parts.keys() - {TRUNK}:
+        have_trained = {name for name, each in log.state.accounts.items() if each.batches.saved}
+        for name in (parts.keys() - {TRUNK}) | (have_trained & {*job.hospitals}):  # retired or not
             _require_records(log.job, earlier.credentials(name))
         parts |= _parts_of_the_retired(earlier, log, number)
         trained = dict.fromkeys(parts.keys() - {TRUNK}, sides.Sides()) | inherited_sides(job)

@@ -257,7 +257,7 @@ class Mirror:
         for name in newest, *self._in_turn(state):
             if name in written and not await self._read(files, name):
                 written.clear()  # what harmed one may have harmed others
-        await self._copy_papers(files, written)
+        await self._copy_papers(files, names, written)
         unreadable = set[int]()
         for snapshot, digest in state.parts.items():
             name, instead = f"snapshot-{snapshot}", f"part-{snapshot}"
@@ -283,12 +283,15 @@ class Mirror:
             if heard < state.heard:
                 await files.remove(name)
 
-    async def _copy_papers(self, files: MirrorFiles, written: set[str]) -> None:
+    async def _copy_papers(self, files: MirrorFiles, names: list[str], written: set[str]) -> None:
+        """One that the hospital would take back never replaces the mirror's."""
         if papers := self._papers:
             for name, stamp in papers.stamps().items():
                 is_due = name not in written or self._stamps[name] != stamp
                 if is_due and (data := papers.read(name)):
-                    await self._write(files, name, data)
+                    is_wanted = name in names and name in papers.wanted()
+                    theirs = await self._read(files, name) if is_wanted else None
+                    await self._write(files, name, theirs or data)  # so it is surely durable
                     self._stamps[name] = stamp
                     written.add(name)
 

@@ -13,8 +13,9 @@ from splitledger.data import sides
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import write_private
 
-# Starting weights are refused without their record, so that comes first.
-NAMES = sides.inherited_path(Path()).name, STARTING_WEIGHTS, sides.own_path(Path()).name
+RECORDS = sides.inherited_path(Path()).name, sides.own_path(Path()).name
+NAMES = *RECORDS, STARTING_WEIGHTS  # which are refused without their record, so that comes first
+_EMPTY = sides.Sides().encoded()
 
 
 @dataclass(frozen=True)
@@ -32,8 +33,9 @@ class PaperFiles:
         return found
 
     def wanted(self) -> list[str]:
+        """An empty record may have been made for want of the one that the mirror has."""
         doubted = STARTING_WEIGHTS if self._doubts_start else ""
-        return [name for name in NAMES if name == doubted or not self.read(name)]
+        return [name for name in NAMES if name == doubted or self.read(name) in (None, b"", _EMPTY)]
 
     def read(self, name: str) -> bytes | None:
         with contextlib.suppress(OSError, BadInputError):

@@ -100,13 +100,36 @@ async def is_mirrored(copy: Copy, job: Queued) -> bool:
     """Whether a hospital's mirror has all of a finished job. Raises if it cannot be reached."""
     from splitledger.hospital.papers import PaperFiles  # which a trunk server must not import
 
-    config, own = lay_out(copy, job), copy.credentials
-    if not config.mirror:
+    if not (config := lay_out(copy, job)).mirror:
         return True
+    return await has_finished_job(*_mirror_of(copy, config), PaperFiles(Path(config.credentials)))
+
+
+async def take_back_records(copy: Copy, start: Inheritance | None) -> bool:
+    """Those of the studies behind these weights: no process runs for a job that a site has left.
+
+    Returns whether the mirror had any that were lost. Raises if it cannot be reached.
+    """
+    from splitledger.hospital.papers import RECORDS, PaperFiles  # as in `is_mirrored`
+
+    has_found = False
+    while start and (job := copy.queue.by_run.get(start.run)):
+        if start.was_trained_by(copy.config.name) and (config := lay_out(copy, job)).mirror:
+            (files, seals), papers = _mirror_of(copy, config), PaperFiles(Path(config.credentials))
+            names = await files.names()
+            for name in (each for each in RECORDS if each in names and not papers.read(each)):
+                if data := await seals.read(files, name):
+                    papers.take_back(name, data)
+                    has_found = True
+        start = job.plan.start if job.plan else None
+    return has_found
+
+
+def _mirror_of(copy: Copy, config: NodeConfig) -> tuple[MirrorFolder, Seals]:
+    own = copy.credentials
     disk = MirrorDisk(Path(config.state), own.mirror_note)
-    files = MirrorFolder(Path(config.mirror), config.run, config.name, disk)
-    seals = Seals(config.run, config.name, functools.partial(private_digest, own.secret()))
-    return await has_finished_job(files, seals, PaperFiles(Path(config.credentials)))
+    files = MirrorFolder(Path(str(config.mirror)), config.run, config.name, disk)
+    return files, Seals(config.run, config.name, functools.partial(private_digest, own.secret()))
 
 
 def _own_node_file(copy: Copy) -> NodeConfig:
@@ -250,8 +273,8 @@ async def _inherited_sides(copy: Copy, start: Inheritance, *kept: Path) -> bytes
             folder_of(copy, earlier).credentials(name) if earlier.plan else copy.credentials.folder
         )
         past = await asyncio.to_thread(sides.past_in, own)
-        if earlier.job.data.is_real and name in link.parts and past.own == sides.Sides():
-            return None  # it is written again when that job is rebuilt
+        if earlier.job.data.is_real and link.was_trained_by(name) and past.own == sides.Sides():
+            return None  # it comes back from the mirror, or when that job is rebuilt
         records += past
         is_all = past.inherited != sides.Sides()
         link = None if is_all or not earlier.plan else earlier.plan.start

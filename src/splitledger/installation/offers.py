@@ -170,13 +170,15 @@ async def _inheritance(copy: Copy, path: Path, job: Job, start: Start) -> tuple[
     with contextlib.closing(Operator(lay_out(copy, earlier))) as operator:
         try:
             asking = operator.until(lambda status: status.finished)
-            snapshots = (await asyncio.wait_for(asking, OPENING_S)).snapshots
+            final = await asyncio.wait_for(asking, OPENING_S)
         except TimeoutError:
             raise FatalError(f"No trunk server answers for job {earlier.name}.") from None
+    snapshots = final.snapshots
     number = usual_snapshot(snapshots) if start.snapshot is None else start.snapshot
     if number >= len(snapshots) or not (trunk := snapshots[number].trunk_blob):
         raise BadInputError(
             f"{path}: `start.snapshot` cannot be {number}. Use 0 to {len(snapshots) - 1}."
         )
     parts = {site: part for site, part in sorted(snapshots[number].parts.items()) if site != TRUNK}
-    return earlier.name, Inheritance(earlier.run, number, trunk, parts)
+    trained = tuple(site for site, saved in sorted(final.saved_by_hospital.items()) if saved)
+    return earlier.name, Inheritance(earlier.run, number, trunk, parts, trained)

@@ -44,6 +44,7 @@ from splitledger.installation.folders import (
     lay_out,
     note_servers,
     policy_of,
+    take_back_records,
 )
 from splitledger.installation.steward import check_the_end, keep_jobs_going, tell_how_far
 from splitledger.installation.wishes import Wishes
@@ -277,16 +278,27 @@ class _Site(Party):
         try:
             if awaited := await super()._inherit(duty, start, heir):
                 return awaited
-        except LostStartError:
+        except LostStartError as lost:
             queue = self._copy.queue
             retired = queue.retired_heirs_of(queue.by_run[start.run])
             if duty.run in self._remaking or (self._name, start.snapshot) not in retired:
                 self._remaking.discard(duty.run)
-                raise
+                await self._take_back_records(start, lost)
+                return await self._inherit(duty, start, heir)
             self._remaking.add(duty.run)  # so far, that job has only been copied
             return await self._inherit(duty, start, heir)
         self._remaking.discard(duty.run)
         return ""
+
+    async def _take_back_records(self, start: Inheritance, lost: LostStartError) -> None:
+        """Returns only if the mirror had one. Otherwise the job fails here, and is tried again."""
+        try:
+            if await asyncio.wait_for(take_back_records(self._copy, start), FAILING_APART_S):
+                return
+        except OSError as error:
+            why = str(error) or "it does not answer"
+            raise LostStartError(f"{lost} Its mirror cannot be read just now: {why}") from None
+        raise lost
 
     async def _until_prepared(self, duty: Duty) -> None:
         await race(super()._until_prepared(duty), self._keep_showing_itself(duty, lambda: True))

@@ -55,6 +55,10 @@ class Inheritance(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     snapshot: Number
     trunk: Blob
     parts: dict[str, Digest]  # of the hospitals, as the earlier log has them
+    trained: tuple[str, ...] = ()  # those with saved steps in it: one that was retired has no part
+
+    def was_trained_by(self, site: str) -> bool:
+        return site in self.parts or site in self.trained
 
 
 class Plan(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
