@@ -13,7 +13,8 @@ no fingerprint, it also computes the steps since the checkpoint again, and does 
 
 **Test.** `tests/scans/test_corrections.py`: `test_a_lost_fingerprint_lets_no_change_to_a_trained_study_through`.
 
-**Cost.** The checkpoint has one more field. An early step costs one more small digest.
+**Cost.** The checkpoint has one more field. An early step costs one more small digest. If a job protects labels, a step
+whose label has changed is sent once more before the hospital refuses, as it is when the state folder is lost too.
 
 **Tried and failed.** To refuse whenever the two digests of all the studies differ would also refuse a permitted
 correction, and a study that is put back after half a rebuild.

@@ -222,10 +222,12 @@ cli.main()
 """
 
 
-@pytest.mark.parametrize("change", ["window", "label", "label of a step since the checkpoint"])
+@pytest.mark.parametrize("change", ["window", "label", "later label", "later protected label"])
 def test_a_lost_fingerprint_lets_no_change_to_a_trained_study_through(tmp_path, change) -> None:
+    """A later label is one that only a step since the checkpoint has read."""
     job = make_scans(tmp_path, "--hospitals", 1, "--studies", 96, "--epochs", 1)
-    with Kits(tmp_path, "trunk_servers = 1", "in_flight = 1", job.read_text()) as kits:
+    privacy = "[privacy]\nlabel_epsilon = 8.0" if "protected" in change else ""
+    with Kits(tmp_path, "trunk_servers = 1", "in_flight = 1", job.read_text(), privacy) as kits:
         kits.provision("--trial")
         kits.start(*kits.job.members, *kits.job.servers)
         kit, own = RunFolder(kits.kit(NAME)), kits.credentials(NAME)

@@ -117,7 +117,7 @@ class Fingerprint:
 
     def doubts_gradients(self) -> bool:
         """With no fingerprint, only computing a step again shows that its studies are the same."""
-        return self._may_recompute and not self._kept
+        return not self._kept
 
     def require_unchanged(self, batch: int) -> None:
         if self.changes:
