@@ -14,3 +14,7 @@ knew of that one already.
 
 **Cost.** That time leaves the hospital. If two machines' clocks differ by more than lay between their starts, the wrong
 copy may stop, and says how to start it again.
+
+**Tried and failed.** A tester of that fix stopped a lone, restored hospital whose earlier clock had been ahead, as it
+waited for a server until that time came. Now a start that once lay in the future never counts, and a copy that knows
+itself to be restored goes by no clock (`test_a_start_in_the_future_stops_no_copy_when_that_time_has_come`).

@@ -10,13 +10,14 @@ import pytest
 from msgspec.structs import replace
 
 from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.config.job import Disks
 from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError
 from splitledger.installation import commands, consent
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.duties import LostStartError
 from splitledger.protocol.messages import Recompute
-from splitledger.protocol.notices import Ended, Offer
+from splitledger.protocol.notices import Ended, LeftOut, Offer
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.queue import Queued
 from splitledger.storage.files import part_path
@@ -119,6 +120,36 @@ def test_a_site_that_declined_a_job_midway_needs_a_mirror_to_go_on_from_it(
         copy.config = replace(copy.config, mirror="/mnt/share")
         assert consent.may_approve(copy, heir, policy)
         assert (await commands.approve(copy, "another", None)).is_approved_by(SITE)
+
+
+def test_a_job_is_needed_through_a_later_one_that_the_site_was_left_out_of(lonely) -> None:
+    @played
+    async def _() -> None:
+        middle = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=False)
+        await node.hears(OPERATOR, LeftOut(middle.run, SITE))
+        assert not node.copy.queue.retired_heirs_of(node.copy.job(node.first))
+        await heir_of(node, middle.run)
+        first = node.copy.job(node.first)
+        assert node.copy.queue.retired_heirs_of(first) == [(SITE, 0)]
+        assert site_of(node)._only_keeps(first)
+
+
+def test_a_retired_site_gets_nothing_for_approving_a_job_of_other_sites(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        heir = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=False)
+        heir.job = replace(heir.job, studies={"another": 64})
+        assert not node.copy.queue.retired_heirs_of(node.copy.job(node.first))
+
+
+def test_it_needs_a_mirror_if_the_job_that_retired_it_prunes_by_itself(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        heir = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=False)
+        assert not consent.lacks_a_mirror_for(node.copy, heir)
+        first = node.copy.job(node.first)
+        first.job = replace(first.job, disks=Disks(history_mib=64))
+        assert consent.lacks_a_mirror_for(node.copy, heir)
 
 
 @pytest.mark.parametrize(

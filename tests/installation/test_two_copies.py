@@ -127,6 +127,20 @@ def test_a_lone_copy_goes_on_after_its_clock_was_ahead(twins: Twins, has_its_dis
         await site._announce()
 
 
+def test_a_start_in_the_future_stops_no_copy_when_that_time_has_come(twins: Twins) -> None:
+    @played
+    async def _() -> None:
+        old, new = twins
+        with mock.patch("time.time", return_value=(ahead_s := time.time() + 3600)):
+            await started(old)
+        site = serving._Site(new.copy, new.contacts, "text", None)
+        await tell(new, old)
+        site._stop_if_replaced()
+        site._began_s -= 7200
+        with mock.patch("time.time", return_value=ahead_s + 3600):
+            await site._announce()
+
+
 def test_a_renewed_certificate_signs_the_notice_again(twins: Twins, alliance: RunFolder) -> None:
     """So that `revoke` finds that certificate in the queue."""
 

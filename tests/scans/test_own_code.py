@@ -292,3 +292,30 @@ print(datasets(Scans(dataset="sites:make", path="site"), "", "")[0][2][0])
 """
     command, paths = [sys.executable, "-c", program], {"PYTHONPATH": str(tmp_path / "project")}
     assert subprocess.check_output(command, env=os.environ | paths, cwd=tmp_path) == b"site\n"
+
+
+@pytest.mark.parametrize("path", ["linked", "deep/../../site-packages"])
+def test_no_link_lets_unreviewed_code_past_the_gate(tmp_path: Path, path: str) -> None:
+    """The second is spelt like the site's own libraries, but leads into the kit."""
+    (code := tmp_path / "kit/site-packages").mkdir(parents=True)
+    (tmp_path / "kit/a/b").mkdir(parents=True)
+    (tmp_path / "kit/deep").symlink_to("a/b")
+    (tmp_path / "kit/linked").symlink_to("site-packages")
+    (code / "unreviewed.py").write_text("print('it runs')")
+    (code / "net.py").write_text(
+        "import pathlib, sys\nsys.path.insert(0, str(pathlib.Path(__file__).resolve().parent))\n"
+        "import unreviewed"
+    )
+    hospital = f"""
+from splitledger.config.job import Job
+from splitledger.config.network import NetworkChoice
+from splitledger.config.policy import Policy
+from splitledger.learning.network import approval, user_code
+network = NetworkChoice(build="net:build", path={f"{tmp_path}/kit/{path}"!r})
+policy = Policy(model_code=(user_code.code_digest(network),))
+approval.require_approved(Job(studies=(32,), network=network), policy)
+user_code.load_function(network)
+"""
+    environment = os.environ | {"PYTHONPATH": str(tmp_path / "site-packages")}
+    done = subprocess.run([sys.executable, "-c", hospital], env=environment, capture_output=True)
+    assert not done.stdout and re.search(rb"is not imported|is spelt like", done.stderr)

@@ -200,7 +200,7 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
             consent.require_acceptable(copy, job, policy := policy_of(copy))
             if not job.is_over and consent.lacks_a_mirror_for(copy, job):
                 raise BadInputError(
-                    f"Job {name} starts from this site's part of a job that it has declined, which "
+                    f"Job {name} starts from this site's part of a job that it has left, which "
                     f"it could not rebuild after a lost disk. Set `mirror` in {copy.node_file}, "
                     "start `serve` again, and then approve the job."
                 )
@@ -222,7 +222,8 @@ async def decline(copy: Copy, name: str) -> Queued:
     with _in_touch(copy) as contacts:
         await contacts.compare_with_all()
         job, own = _offered(copy, name), copy.config.name
-        taken = (each for each in copy.queue.jobs if each.takes_part(own) and not each.is_removed)
+        taken = (each for each in copy.queue.jobs if not each.is_removed)
+        taken = (each for each in taken if copy.queue.is_needed_by(each, own))
         # This rests on the site's own approval, so no server can make it refuse.
         heirs = [each.name for each in taken if consent.started_from(copy, each) is job]
         if heirs and own not in job.declined:

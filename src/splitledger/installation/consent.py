@@ -78,9 +78,12 @@ def started_from(copy: Copy, job: Queued) -> Queued | None:
 
 
 def lacks_a_mirror_for(copy: Copy, job: Queued) -> bool:
-    """It sends nothing for a job that it has declined, so it cannot rebuild its part of one."""
-    earlier = started_from(copy, job)
-    return bool(earlier and copy.config.name in earlier.declined and not copy.config.mirror)
+    """It sends nothing for a job that it has declined, and one that retired it may be pruned."""
+    if copy.config.mirror or not (earlier := started_from(copy, job)):
+        return False
+    name = copy.config.name
+    may_be_pruned = name not in earlier.hospitals and earlier.job.disks.history_mib is not None
+    return name in earlier.declined or may_be_pruned or lacks_a_mirror_for(copy, earlier)
 
 
 def require_within_total(copy: Copy, job: Queued, policy: Policy) -> None:

@@ -125,7 +125,10 @@ class _Site(Party):
         No clock can stop a copy for a notice that it had already, or for one from the future.
         """
         for each in self._copy.servings:
-            is_newer = self._started_s() < each.started_s <= time.time()
+            # To a restored copy, a forerunner whose clock was ahead looks like a newer one.
+            if each.started_s > time.time() or self._copy.may_be_restored:
+                self._not_newer.add(each.process)
+            is_newer = self._started_s() < each.started_s
             if self._process in each.replaces or (is_newer and each.process not in self._not_newer):
                 self._stop_for_good()
 
@@ -213,7 +216,7 @@ class _Site(Party):
             return False
         name, copy = self._name, self._copy
         is_admitted = name in job.job.hospitals and name not in job.job.founding
-        heirs = (each for each in copy.queue.heirs_of(job) if each.takes_part(name))
+        heirs = (each for each in copy.queue.heirs_of(job) if copy.queue.is_needed_by(each, name))
         return (
             consent.has_withdrawn_late(job, name)
             or any(consent.started_from(copy, each) for each in heirs)

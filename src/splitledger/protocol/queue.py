@@ -380,6 +380,17 @@ class Queue:
         kept = (each for each in self.jobs if not each.is_removed)
         return [e for e in kept if e.plan and e.plan.start and e.plan.start.run == job.run]
 
+    def is_needed_by(self, job: Queued, site: str) -> bool:
+        """The site takes part in it, or has left it and goes on from its part in a later job."""
+        later = (
+            e for e in self.heirs_of(job) if e.plan and e.plan.start and site in e.plan.start.parts
+        )
+        return job.takes_part(site) or (
+            job.is_approved_by(site)
+            and site not in job.declined
+            and any(self.is_needed_by(each, site) for each in later)
+        )
+
     def retired_heirs_of(self, job: Queued) -> list[tuple[str, int]]:
         """The sites that were retired from it, each with a snapshot of it that they go on from.
 
@@ -390,7 +401,8 @@ class Queue:
                 (site, start.snapshot)
                 for heir in self.heirs_of(job)
                 if heir.has_begun and heir.plan and (start := heir.plan.start)
-                for site in filter(heir.takes_part, start.parts)
+                for site in start.parts
+                if site in heir.job.hospitals and self.is_needed_by(heir, site)
                 if job.is_approved_by(site) and site not in (*job.hospitals, *job.declined)
             }
         )

@@ -45,8 +45,17 @@ def require_code(job: Job, policy: Policy | None) -> str:
     code = code_digest(network)
     covered = [] if network.build == STAND_IN else [str(path) for _, path in sources(network)]
     (policy or Policy()).require_code(job, code, [*covered, *network.files])
-    if job.network.path is not None and not _is_installed(folder := _absolute(job.network.path)):
-        _import_only(_approved_in(folder, job), folder)
+    if network.path is None:
+        return code
+    if not _is_installed(folder := _absolute(network.path)):
+        _import_only(approved := _approved_in(folder, job), folder)
+        if (real := Path(network.path).resolve()) != folder:  # which code may put on the path
+            _import_only({real / each.relative_to(folder) for each in approved}, real)
+    elif folder.resolve() != Path(network.path).resolve():  # by `..` after a link
+        raise BadInputError(
+            f"`network.path` is spelt like {folder}, but leads to {Path(network.path).resolve()}. "
+            "Give the code's folder without `..`."
+        )
     return code
 
 
