@@ -10,4 +10,5 @@ their disks.
 
 **Test.** `test_a_full_disk_is_freed_of_what_two_others_have_pruned` in `tests/trunk/test_keeper.py`.
 
-**Cost.** It needs two other machines to answer.
+**Cost.** It needs two other machines to answer, in the ledger's generation that it knows. While its disk stays full,
+its questions start their processes for that job again and again.

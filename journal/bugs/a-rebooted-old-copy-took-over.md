@@ -12,8 +12,8 @@ knew of that one already.
 **Test.** `test_an_old_copy_that_was_restarted_while_it_was_cut_off_stops_too` and the test after it, in
 `tests/installation/test_two_copies.py`.
 
-**Cost.** That time leaves the hospital. If two machines' clocks differ by more than lay between their starts, the wrong
-copy may stop, and says how to start it again.
+**Cost.** That time leaves the hospital. The rule needs clocks that agree. If they do not, or if the old machine was
+paused or itself restored, the wrong copy may stop, and says how to start it again. No step is lost either way.
 
 **Tried and failed.** A tester of that fix stopped a lone, restored hospital whose earlier clock had been ahead, as it
 waited for a server until that time came. Now a start that once lay in the future never counts, and a copy that knows
