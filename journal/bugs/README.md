@@ -35,5 +35,13 @@ about 0.7 s longer, on a machine whose cores were all busy, and we have not foun
 
 ## Suspected, and not yet reproduced
 
-No lead is open. [Another page](tried-and-not-found.md) has the suspicions that were tried and were not real. List a new lead
-here, with where it is and what may happen, until it has a reproduction and a fix, or an argument.
+Testers left these leads, all from reading the code. Each needs a reproduction, and then a fix or an argument.
+[Another page](tried-and-not-found.md) has the suspicions that were tried and were not real.
+
+| Where | What may happen |
+|---|---|
+| The import gate | Reviewed code that puts a subfolder of its own on Python's path, such as `vendor/`, may import files there that the digest does not cover. The Python interface starts its commands without `-P`, so they may import from a kit that is the working folder. |
+| A retired hospital's rebuild | If the servers refuse it for good, `serve` may start it again for ever. |
+| `recover` | For a job whose own servers have all left, it may wait for none of the later servers as it begins a new generation. |
+| `revoke --keep-newest` | From a backup that has only one of a node's certificates, it may say that there is none to revoke. |
+| `submit` | If it is repeated after the job's servers have left, it may ask for more servers. |

@@ -9,6 +9,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from splitledger.concurrency import now_s
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Disks
 from splitledger.config.policy import Policy
@@ -120,6 +121,15 @@ def test_a_site_that_declined_a_job_midway_needs_a_mirror_to_go_on_from_it(
         copy.config = replace(copy.config, mirror="/mnt/share")
         assert consent.may_approve(copy, heir, policy)
         assert (await commands.approve(copy, "another", None)).is_approved_by(SITE)
+
+
+def test_it_asks_the_servers_also_if_the_copying_has_failed(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        heir = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=False)
+        (site := site_of(node))._failed_s[node.first] = now_s()  # as its mirror is not mounted
+        assert await inherits(site, heir)
+        assert [duty.remakes for duty in site._duties()] == [((SITE, 0),)]
 
 
 def test_a_job_is_needed_through_a_later_one_that_the_site_was_left_out_of(lonely) -> None:

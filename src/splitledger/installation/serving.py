@@ -289,6 +289,7 @@ class _Site(Party):
                 await self._take_back_records(start, lost)
                 return await self._inherit(duty, start, heir)
             self._remaking.add(duty.run)  # so far, that job has only been copied
+            self._failed_s.pop(start.run, None)  # which may have failed for want of the mirror
             return await self._inherit(duty, start, heir)
         self._remaking.discard(duty.run)
         return ""
