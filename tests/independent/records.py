@@ -12,7 +12,7 @@ from tests.independent.retraining import Retraining
 
 _STATISTIC = re.compile(r"trunk\..*\.running_(mean|var)|optimiser\.studies")
 TRUNK_FILE = re.compile(
-    r"|lock|waiting|(owner|end)(\.draft)?|(damaged-\d+/)?records\.sqlite(-shm|-wal)?"
+    r"|lock|waiting(\.spare)?|(owner|end)(\.draft)?|(damaged-\d+/)?records\.sqlite(-shm|-wal)?"
     r"|(blobs/(gradient|sum|state|statistics)\.[^/]+|snapshots/\d+)\.(safetensors|draft)"
 )
 
