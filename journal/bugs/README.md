@@ -40,7 +40,6 @@ Testers left these leads, all from reading the code. Each needs a reproduction, 
 
 | Where | What may happen |
 |---|---|
-| The import gate | Reviewed code that puts a subfolder of its own on Python's path, such as `vendor/`, may import files there that the digest does not cover. The Python interface starts its commands without `-P`, so they may import from a kit that is the working folder. |
 | A retired hospital's rebuild | If the servers refuse it for good, `serve` may start it again for ever. |
 | `recover` | For a job whose own servers have all left, it may wait for none of the later servers as it begins a new generation. |
 | `revoke --keep-newest` | From a backup that has only one of a node's certificates, it may say that there is none to revoke. |

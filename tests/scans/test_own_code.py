@@ -12,6 +12,7 @@ import safetensors.torch
 import torch
 from msgspec.structs import replace
 
+from splitledger.cli import calls
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
@@ -319,3 +320,38 @@ user_code.load_function(network)
     environment = os.environ | {"PYTHONPATH": str(tmp_path / "site-packages")}
     done = subprocess.run([sys.executable, "-c", hospital], env=environment, capture_output=True)
     assert not done.stdout and re.search(rb"is not imported|is spelt like", done.stderr)
+
+
+def test_a_subfolder_that_the_code_puts_on_the_path_is_behind_the_gate(tmp_path: Path) -> None:
+    """The site's own libraries and `Dataset` may lie in the code's folder too."""
+    libraries = tmp_path / ".venv/site-packages"
+    modules = "vendor/unreviewed", "data/studies", libraries / "library", libraries / "inner/part"
+    for module in modules:
+        (file := tmp_path / f"{module}.py").parent.mkdir(parents=True)
+        file.write_text("print(__name__)")
+    (tmp_path / "net.py").write_text(
+        f"import sys\nsys.path += [{f'{libraries}/inner'!r}, {f'{tmp_path}/vendor'!r}]\n"
+        "import library, part, unreviewed"
+    )
+    hospital = f"""
+from splitledger.config.job import Job
+from splitledger.config.network import NetworkChoice
+from splitledger.learning.network import approval, user_code
+network = NetworkChoice(build="net:build", path={str(tmp_path)!r})
+policy = approval.Policy(model_code=(user_code.code_digest(network),))
+approval.require_approved(Job(studies=(32,), network=network), policy)
+user_code.imported("studies", {f"{tmp_path}/data"!r})
+user_code.load_function(network)
+"""
+    environment = os.environ | {"PYTHONPATH": str(libraries)}
+    done = subprocess.run([sys.executable, "-c", hospital], env=environment, capture_output=True)
+    assert done.stdout.split() == [b"studies", b"library", b"part"]
+    assert b"unreviewed.py is not imported" in done.stderr
+
+
+def test_evaluate_imports_nothing_from_the_working_folder(tmp_path: Path, monkeypatch) -> None:
+    (tmp_path / "typer.py").write_text("open('it-ran', 'w')")
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises((BadInputError, FatalError)):
+        calls.evaluate(".")
+    assert not (tmp_path / "it-ran").exists()

@@ -144,7 +144,9 @@ def _plain(value: Any, key: str) -> Any:
 
 def _run(arguments: list[Any], output: int | None = None) -> None:
     """Prints what the command says as it goes, but for what it writes to `output`."""
-    command = [sys.executable, "-u", "-m", "splitledger", *map(str, arguments)]
+    # The working folder may be a kit. Only `run` looks there, for the user's own network.
+    options = ["-u"] if arguments[0] == "run" else ["-u", "-P"]
+    command = [sys.executable, *options, "-m", "splitledger", *map(str, arguments)]
     out, errors = (output, subprocess.PIPE) if output else (subprocess.PIPE, subprocess.STDOUT)
     said: list[str] = []  # the error, with which a command ends
     # A notebook sets this, which would have the progress bar redrawn as on a terminal.

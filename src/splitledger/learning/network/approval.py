@@ -11,6 +11,7 @@ import logging
 import os
 import sys
 import tomllib
+from collections.abc import Iterable
 from importlib import machinery
 from pathlib import Path
 from types import CodeType, ModuleType
@@ -25,6 +26,7 @@ from splitledger.learning.network.user_code import (
     PIP_FOLDERS,
     code_digest,
     lies_in_its_path,
+    named_folders,
     sources,
 )
 from splitledger.whole_files import files_under
@@ -112,11 +114,19 @@ def _approved_in(folder: Path, job: Job) -> set[Path]:
 
 
 def _import_only(approved: set[Path], folder: Path) -> None:
-    """Other folders inside `folder`, such as a virtual environment, are left as they are."""
+    """The site's own folders inside `folder`, such as a virtual environment, are left alone."""
+    before = [*map(_absolute, sys.path)]
     packages = [place for place in approved if place.parent == folder]
 
+    def is_within(place: Path, entries: Iterable[str | Path]) -> bool:
+        inside = (each for each in map(_absolute, entries) if folder in each.parents)
+        return any(map(place.is_relative_to, inside))
+
     def is_confined(entry: str) -> bool:
-        return (place := _absolute(entry)) == folder or any(map(place.is_relative_to, packages))
+        if (place := _absolute(entry)) == folder or is_within(place, packages):
+            return True
+        # The code itself may have put a subfolder on the path.
+        return is_within(place, sys.path) and not is_within(place, [*before, *named_folders()])
 
     def finder_for(entry: str) -> _ApprovedFinder:
         if not is_confined(entry):

@@ -142,6 +142,11 @@ def _namesakes(folder: str | None) -> tuple[set[str], dict[str, ModuleType]]:
     }, {}
 
 
+def named_folders() -> list[str]:
+    """Those on Python's path that a job or a node file has named."""
+    return [*_added]
+
+
 def _add_to_path(folder: str | None) -> None:
     if folder is not None and folder not in sys.path:
         sys.path.append(folder)  # last, so that its other files replace nothing that is installed
