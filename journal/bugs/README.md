@@ -40,7 +40,6 @@ Testers left these leads, all from reading the code. Each needs a reproduction, 
 
 | Where | What may happen |
 |---|---|
-| A retired hospital's rebuild | If the servers refuse it for good, `serve` may start it again for ever. |
 | `recover` | For a job whose own servers have all left, it may wait for none of the later servers as it begins a new generation. |
 | `revoke --keep-newest` | From a backup that has only one of a node's certificates, it may say that there is none to revoke. |
 | `submit` | If it is repeated after the job's servers have left, it may ask for more servers. |

@@ -13,8 +13,9 @@ from splitledger.concurrency import now_s
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Disks
 from splitledger.config.policy import Policy
+from splitledger.config.timing import FAILED_APART_S
 from splitledger.errors import BadInputError
-from splitledger.installation import commands, consent
+from splitledger.installation import commands, consent, serving
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.duties import LostStartError
 from splitledger.protocol.messages import Recompute
@@ -181,3 +182,18 @@ def test_a_retired_hospital_gets_no_later_trunk_and_no_score(
     passes = Passes(**parts | own | {"remakes": [("mercy", 0)]})
     with pytest.raises(DeclinedError, match=reason):
         asyncio.run(passes.recompute(mock.Mock(peer=hospital), asked))
+
+
+def test_it_gives_up_a_rebuild_that_the_servers_keep_refusing(lonely, monkeypatch) -> None:
+    @played
+    async def _() -> None:
+        heir = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=False)
+        (site := site_of(node))._remaking.add(heir.run)
+        for waited_s in 0, FAILED_APART_S / 2, FAILED_APART_S + 1:  # they may only be behind
+            assert await inherits(site, heir)
+            [duty] = site._duties()
+            assert duty.remakes and duty not in site._given_up
+            monkeypatch.setattr(serving, "now_s", lambda ahead_s=waited_s: now_s() + ahead_s)
+            await site._finish(duty, is_retired=True)
+        with pytest.raises(LostStartError):
+            await inherits(site, heir)

@@ -96,6 +96,7 @@ class _Site(Party):
         self._mirror_due_s: dict[str, float] = {}  # by run: when it is next checked
         self._consulted_s: dict[str, float] = {}  # and when it was last asked for the job's start
         self._remaking: set[str] = set()  # the runs whose start no copy of the earlier job had
+        self._refused_s: dict[str, float] = {}  # since when, of the jobs that it remakes a part of
         self._has_caught_up = False
         self._replaced_note = copy.kit.queue / "replaced"
         self._last_errors: dict[str, str] = {}  # of each job's last process
@@ -354,6 +355,14 @@ class _Site(Party):
 
     async def _finish(self, duty: Duty, is_retired: bool) -> None:
         was_refill, duty = duty.is_closed, duty._replace(is_closed=False)
+        refused_s = self._refused_s.pop(duty.run, now_s())
+        if is_retired and duty.remakes:  # the servers may have yet to hear that it may do so
+            if now_s() < refused_s + FAILED_APART_S:
+                self._refused_s[duty.run] = refused_s
+            else:
+                log.warning("the trunk servers refuse to rebuild job %s", self._job(duty).name)
+                self._failed_s[duty.run] = now_s()
+            return
         if is_retired:
             self._given_up.add(duty)
             return
