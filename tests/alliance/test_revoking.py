@@ -20,7 +20,7 @@ from splitledger.cli import alliance as commands
 from splitledger.concurrency import Waits, race, stop
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
-from splitledger.errors import FatalError
+from splitledger.errors import BadInputError, FatalError
 from splitledger.identity import authorities, revocations
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.certificates import Certificate
@@ -357,3 +357,30 @@ def test_a_second_signature_does_not_make_the_newest_certificate_an_older_one(tm
     said = Serving(copy.config.run, 1, bytes(16), (), False, bytes(16))
     asyncio.run(copy.take([signed(said, twin, read_key(own.key))]))
     assert copy.held and not commands._also_doomed(folder, issuers.issued("hospital-0"), True)
+
+
+@pytest.mark.parametrize("is_renewed", [False, True])
+def test_a_backup_with_one_certificate_revokes_it_if_the_queue_has_a_newer(
+    tmp_path: Path, monkeypatch, is_renewed: bool
+) -> None:
+    async def hear(self: Operator, _: Revoked) -> dict[str, bool]:
+        return dict.fromkeys(self.network.servers, True)
+
+    async def compare_with_all(contacts: Contacts) -> list[str]:
+        await contacts._copy.take([notice] * is_renewed)
+        return [*SERVERS]
+
+    with Kits(tmp_path, "studies = [64]", "trunk_servers = 3") as kits:
+        kits.provision("--trial")
+    folder = RunFolder(kits.root)
+    own, said = Authorities(folder.authorities), Enrolled(folder.node("operator").run, "later:7443")
+    monkeypatch.setattr(authorities, "_BACKDATED", authorities._BACKDATED / 2)  # so it is later
+    newest = own.issue("trunk-2", tmp_path / "newest")
+    notice = signed(said, Certificate.read(newest.certificate).der, read_key(newest.key))
+    (folder.authorities / "issued/trunk-2.1.pem").unlink()
+    monkeypatch.setattr(Operator, "revoke", hear)
+    monkeypatch.setattr(Contacts, "compare_with_all", compare_with_all)
+    with contextlib.nullcontext() if is_renewed else pytest.raises(BadInputError, match="no such"):
+        commands.revoke(kits.root, "trunk-2", keep_newest=True)
+    revoked = [each.serial_number for each in x509.load_der_x509_crl(own.revoked().core)]
+    assert revoked == [own.issued("trunk-2")[0].serial] * is_renewed

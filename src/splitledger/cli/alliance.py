@@ -197,16 +197,17 @@ def revoke(
             "`--keep-newest`."
         )
     doomed = authorities.issued(node)[: -1 if keep_newest else None]
-    if not doomed:
-        raise BadInputError(
-            f"{node} has no such certificate. See `splitledger certificate list {root}`."
-        )
+    has_none = f"{node} has no such certificate. See `splitledger certificate list {root}`."
+    if not doomed and (folder.is_on_one_machine or not authorities.issued(node)):
+        raise BadInputError(has_none)
     with authorities.changing:  # so that an older list overtakes no newer one
         has_heard, servers = revoke_all(doomed)
         # Only now is the queue up to date. To ask for it first would let a thief hold this up.
         if more := _also_doomed(folder, authorities.issued(node), keep_newest):
             doomed += more
             has_heard, servers = revoke_all(more)
+    if not doomed:
+        raise BadInputError(has_none)
     if not any(has_heard.values()):
         raise FatalError(
             f"The revocation is recorded in {folder.authorities}, but no trunk server has stored "
