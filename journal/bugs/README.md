@@ -41,4 +41,3 @@ Testers left these leads, all from reading the code. Each needs a reproduction, 
 | Where | What may happen |
 |---|---|
 | `recover` | For a job whose own servers have all left, it may wait for none of the later servers as it begins a new generation. |
-| `submit` | If it is repeated after the job's servers have left, it may ask for more servers. |

@@ -7,7 +7,7 @@ import pytest
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.errors import BadInputError
 from splitledger.installation import offers
-from splitledger.protocol.notices import Dismissed, Enrolled
+from splitledger.protocol.notices import Dismissed, Enrolled, Offer
 from tests.clusters import write_job
 from tests.installation.test_duties import SERVERS, Lonelies, alliance, lonely, played
 
@@ -32,3 +32,17 @@ def test_a_job_gets_the_servers_that_the_node_file_lacks(
             await node.hears(name, Enrolled(node.first, address))
         plan = await offers.plan_of(node.copy, path, "second", job, digest, draft)
         assert (plan.job.trunk_servers, plan.servers) == (4, alliance.node(OPERATOR).servers)
+
+
+def test_a_job_whose_servers_have_left_is_not_told_to_take_more(lonely: Lonelies, tmp_path) -> None:
+    node, path = lonely("trunk-0"), write_job(tmp_path, "studies = [64]", "trunk_servers = 2")
+    job, digest = offers.read_job(node.copy, path, "second", draft := tmp_path / "draft")
+
+    @played
+    async def _() -> None:
+        plan = await offers.plan_of(node.copy, path, "second", job, digest, draft)
+        await node.hears(OPERATOR, Offer(plan.run, node.copy.queue.next_attempt, plan))
+        await node.hears(OPERATOR, Dismissed(node.first, "trunk-1", has_left=True))
+        for name, advice in ("second", "second already"), ("third", "Raise it"):
+            with pytest.raises(BadInputError, match=advice):
+                await offers.plan_of(node.copy, path, name, job, digest, draft)

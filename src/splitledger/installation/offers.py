@@ -86,12 +86,18 @@ def _check_fit(copy: Copy, path: Path, job: Job) -> None:
         )
 
 
-def _check_machines(copy: Copy, path: Path, job: Job) -> None:
+def _check_machines(copy: Copy, path: Path, name: str, job: Job) -> None:
     """Only with a queue that is up to date, which says which servers have come and left."""
     if job.trunk_servers > (count := _count_servers(copy)):
         raise BadInputError(
             f"{path}: `trunk_servers` is {job.trunk_servers}, but the alliance has {count}. "
             "Lower it, or remove it to use them all."
+        )
+    if not copy.survive_a_loss(job.servers) and copy.named(name):
+        raise BadInputError(
+            f"There is a job {name} already, which `splitledger jobs` shows. It cannot be offered "
+            "again, as these servers have left or are on one machine. For a new job, give `--name` "
+            "a new name."
         )
     if not copy.survive_a_loss(job.servers) and job.trunk_servers == count < len(copy.enrolled):
         raise BadInputError(
@@ -114,7 +120,7 @@ async def fetch_earlier_code(copy: Copy, contacts: Contacts, path: Path, job: Jo
 
 
 async def plan_of(copy: Copy, path: Path, name: str, job: Job, digest: str, draft: Path) -> Plan:
-    _check_machines(copy, path, job := _with_servers(copy, path, name, job))
+    _check_machines(copy, path, name, job := _with_servers(copy, path, name, job))
     if warning := length_warning(job.total_steps, job.trunk_servers):
         log.warning(warning)
     start = None
