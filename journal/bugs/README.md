@@ -35,9 +35,4 @@ about 0.7 s longer, on a machine whose cores were all busy, and we have not foun
 
 ## Suspected, and not yet reproduced
 
-Testers left these leads, all from reading the code. Each needs a reproduction, and then a fix or an argument.
-[Another page](tried-and-not-found.md) has the suspicions that were tried and were not real.
-
-| Where | What may happen |
-|---|---|
-| `recover` | For a job whose own servers have all left, it may wait for none of the later servers as it begins a new generation. |
+No lead is left. [Another page](tried-and-not-found.md) has the suspicions that were tried and were not real.

@@ -31,3 +31,4 @@ Each of these came from reading the code. Those that turned out to be real have 
 | A hospital whose starting model is never rebuilt, or whose disk is full before its first message, holds a job until it is retired by hand. | That is so while it only waits, and it is meant: `test_a_site_shows_the_job_that_it_is_there_until_its_process_can` shows both waits. We ran nothing else. Such a hospital is there, its log says what it waits for, and it trains once the servers or the disk are mended. Retiring is final, so we leave that to the operator, and the runbook says so. If the rebuild fails instead, the hospital reports the job as failing, and the job makes way for the next. |
 | A `retire` after `StopWaiting` does not choose the best epoch again. | That is so, and it is meant: `test_the_best_epoch_is_open_to_change_until_the_log_says_otherwise` shows that the entry fixes it. By then hospitals may have shared their evaluations of that epoch, and only some servers need have what follows the job's end. We ran nothing else. |
 | A record of checks that was begun with a wrong secret makes `serve` repeat `evaluate` for ever, and in silence. | We read the code, and ran nothing. Only the command's output is discarded. Its error, which names the record and the fix, goes to the log of `serve` at each try. The tries end with the job, which waits two minutes for them at most. |
+| For a job whose own servers have all left, `recover` waits for none of the later servers as it begins a new generation. | It never succeeds with nobody to wait for. It asks again until the new ledger has enlisted a later server and that server is ready, and otherwise fails after a minute. `test_a_later_server_is_awaited_if_the_servers_of_the_log_have_left` shows both in virtual time. We ran no real processes. |

@@ -287,3 +287,21 @@ def test_a_ledger_is_not_said_to_work_because_the_servers_of_its_log_have_left(t
     alliance = Alliance(tmp_path, None, None, *keepers)
     with pytest.raises(FatalError, match="trunk-2 waits for the ledger"):
         alliance.recover("trunk-0", "trunk-1")
+
+
+@pytest.mark.parametrize("is_enlisted", [False, True])
+def test_a_later_server_is_awaited_if_the_servers_of_the_log_have_left(tmp_path, is_enlisted):
+    alliance = Alliance(tmp_path, None, None, keeper := Server("abc"), Server("abc"))
+    survey = alliance.survey
+
+    async def enlisting() -> dict[str, mock.Mock | None]:
+        if is_enlisted and keeper.generation.number > PRESENT.number:
+            keeper.stages = {"trunk-2": "serving"}
+        return await survey()
+
+    alliance.survey = enlisting
+    if is_enlisted:
+        assert alliance.recover("trunk-0", "trunk-1").ready
+    else:
+        with pytest.raises(FatalError, match="has not reached the new ledger yet"):
+            alliance.recover("trunk-0", "trunk-1")
