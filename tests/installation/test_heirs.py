@@ -200,6 +200,19 @@ def test_only_a_site_that_has_trained_needs_its_record(lonely: Lonelies, has_tra
         assert record.exists() != has_trained
 
 
+def test_a_finished_job_is_rebuilt_without_it_but_no_later_one_begins(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        _, heir = await heir_without_a_part(node := lonely(SITE), has_trained=True)
+        heir = await node.hears("trunk-0", Ended(heir.run, heir.attempt, "", (SITE,), 9))
+        assert await inherits(site_of(node), heir) == ""
+
+        own = folder_of(node.copy, heir).credentials(SITE)
+        sides.own_path(own).write_bytes(PAPERS["studies.sides"])
+        start = replace(heir.plan.start, run=heir.run)
+        assert not await folders.inherit(node.copy, start, Credentials(own.with_name("later")))
+
+
 def test_a_retired_site_takes_its_record_back_once_its_mirror_answers(node: Lonely) -> None:
     @played
     async def _() -> None:

@@ -206,7 +206,9 @@ def _write(path: Path, content: bytes) -> None:
         write_durably(path, content, is_shared=True)
 
 
-async def inherit(copy: Copy, start: Inheritance, heir: Credentials) -> bool:
+async def inherit(
+    copy: Copy, start: Inheritance, heir: Credentials, needs_record: bool = True
+) -> bool:
     """Gives a job the node's part of the snapshot. Returns False if that cannot be had just now."""
     if role_of(name := copy.config.name) != "hospital":
         return await _inherit_part(copy, start, heir)
@@ -214,7 +216,9 @@ async def inherit(copy: Copy, start: Inheritance, heir: Credentials) -> bool:
 
     path = sides.inherited_path(heir.folder)
     if not (record := await _inherited_sides(copy, start, path, heir.spare(path))):
-        return False
+        if needs_record:
+            return False
+        record = sides.Sides().encoded()  # past which a later job looks, and so still refuses
     if name in start.parts and not await _inherit_part(copy, start, heir):  # or it begins afresh
         return False
     await asyncio.to_thread(_keep, path, record)  # only now, as its mirror may have a fuller one
@@ -263,7 +267,7 @@ async def _inherited_sides(copy: Copy, start: Inheritance, *kept: Path) -> bytes
     name = copy.config.name
     for path in kept:
         with contextlib.suppress(BadInputError):  # a damaged one is made again
-            if record := await asyncio.to_thread(sides.read, path):
+            if (record := await asyncio.to_thread(sides.read, path)) and record != sides.Sides():
                 return record.encoded()
     records, link = list[sides.Sides](), cast(Inheritance | None, start)
     while link:

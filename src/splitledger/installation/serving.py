@@ -287,7 +287,13 @@ class _Site(Party):
             retired = queue.retired_heirs_of(queue.by_run[start.run])
             if duty.run in self._remaking or (self._name, start.snapshot) not in retired:
                 self._remaking.discard(duty.run)
-                await self._take_back_records(start, lost)
+                try:
+                    await self._take_back_records(start, lost)
+                except LostStartError:  # a finished job can be rebuilt only as it was divided
+                    needs_record = not self._job(duty).has_final_snapshot
+                    if await inherit(self._copy, start, heir, needs_record):
+                        return ""
+                    raise
                 return await self._inherit(duty, start, heir)
             self._remaking.add(duty.run)  # so far, that job has only been copied
             self._failed_s.pop(start.run, None)  # which may have failed for want of the mirror
