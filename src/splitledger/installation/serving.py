@@ -100,7 +100,7 @@ class _Site(Party):
         self._has_caught_up = False
         self._replaced_note = copy.kit.queue / "replaced"
         self._last_errors: dict[str, str] = {}  # of each job's last process
-        self._process, self._began_s = secrets.token_bytes(16), now_s()
+        self._process, self._began_s = secrets.token_bytes(16), time.monotonic()
         self._not_newer = {self._process, *(each.process for each in copy.servings)}
 
     async def run(self, *beside: Work) -> None:
@@ -135,7 +135,7 @@ class _Site(Party):
 
     def _started_s(self) -> int:
         """By the clock as it is now, which may have been set since."""
-        return max(0, int(time.time() - (now_s() - self._began_s)))
+        return max(0, int(time.time() - (time.monotonic() - self._began_s)))
 
     def _serving(self) -> Serving:
         """It takes over from the copy that spoke last.
