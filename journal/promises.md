@@ -222,3 +222,10 @@ and X7 held in such scenarios. S12, R7, L8, B7, B8, B9, X4, X5, X6 and V5 were n
 
 Those scenarios also showed two limits of the judge. It wrongly flags N1, N2 and N5 for a hospital that is admitted
 after a snapshot, and Q5 for one that is retired from a later job. No scenario of the checker does either.
+
+## 6d3c898, seeds 801 and 802
+
+With seed 801, someone who wrote none of the code ran all 23 scenarios but `partitions`, with 23,881 saved steps and 124
+faults, on a busy machine. Of 78 rows, 76 held, and **R3 and P10 were broken** in `prune`, as before. All 24 kinds of
+forged record were caught. With seed 802, nothing was broken in `partitions`. No saved step was lost, and no weight was
+wrong. The checker has no scenario for O7, or for the open bugs of L1 and L7.

@@ -39,7 +39,8 @@ def on_state_disk(disk: Disk) -> Holding:
 
 
 def in_mirror(disk: Disk, run: str, hospital: str) -> Holding:
-    holding = Holding()
+    """It also holds a snapshot that lies between two of its checkpoints, as that can be remade."""
+    holding, passed = Holding(), list[frozenset[int]]()
     for name, sealed in _whole(disk.parts.visible).items():
         seal = private_digest(
             secret_of(hospital), encode(("mirror", run, hospital, name, sealed[16:]))
@@ -50,7 +51,8 @@ def in_mirror(disk: Disk, run: str, hospital: str) -> Holding:
             holding |= (
                 Holding(int(number)) if is_checkpoint else Holding(0, frozenset([int(number)]))
             )
-    return holding
+            passed += [frozenset(_decode(sealed[16:]).parts)] if is_checkpoint else []
+    return holding | Holding(0, max(passed, key=len) - min(passed, key=len)) if passed else holding
 
 
 @dataclass

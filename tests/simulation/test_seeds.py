@@ -99,7 +99,7 @@ def test_every_seed_keeps_the_promises_and_every_recovery_runs() -> None:
 
 
 def test_seeds_with_mirrors_and_a_bounded_history_keep_the_promises() -> None:
-    results = list(map(simulate, MIRRORED_SEEDS[:60]))
+    results = list(map(simulate, [*MIRRORED_SEEDS[:60], 13_700_844]))  # which once failed
     assert {result.seed: result.failure for result in results if result.failure} == {}
     seen = sum((result.seen for result in results), collections.Counter[str]())
     assert seen["history pruned by the coordinator"]
