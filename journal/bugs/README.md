@@ -35,4 +35,10 @@ about 0.7 s longer, on a machine whose cores were all busy, and we have not foun
 
 ## Suspected, and not yet reproduced
 
-No lead is left. [Another page](tried-and-not-found.md) has the suspicions that were tried and were not real.
+Testers left these leads, from reading the code. Each needs a reproduction, and then a fix or an argument.
+[Another page](tried-and-not-found.md) has the suspicions that were tried and were not real.
+
+| Where | What may happen |
+|---|---|
+| `[start]` on one machine | A retired hospital's lost record is noted under its name, so the same studies under a new name may get past the note. The error's advice to copy that record may drop those of still earlier runs. |
+| Corrected studies | If the fingerprint and the studies are both restored from before a correction, the gradients on the disk may be trusted for steps that read the corrected study. |

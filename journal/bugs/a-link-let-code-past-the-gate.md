@@ -11,3 +11,7 @@ put its own real folder on Python's path got files that the digest does not cove
 **Test.** `test_no_link_lets_unreviewed_code_past_the_gate` in `tests/scans/test_own_code.py`.
 
 **Cost.** None.
+
+**Tried and failed.** A tester of that fix got past it with a reviewed file that was itself a link out of the folder,
+which is now refused. The fix had also shut out a site's `Dataset` in the folder to which `network/` was linked, which
+is now let in. The last two tests of that file show both.

@@ -3,9 +3,9 @@
 **How it showed.** Seed 13700844 failed, as a hospital waived a snapshot that its mirror lacked.
 
 **Cause.** The check was wrong. The mirror had not got that snapshot yet, and kept an older checkpoint from which it
-could be remade. One fault damaged that checkpoint, and another wiped the state disk 3 s later, with the mirror cut off
-from a tenth of a second after the first. The check looked only at the mirror's newest checkpoint, and so saw no loss
-there.
+could be remade. One fault damaged that checkpoint while the state disk lacked the snapshot too. The hospital remade it,
+but the mirror failed, the hospital was stopped, and its disk was wiped before it could copy that. The check looked only
+at the mirror's newest checkpoint, and so saw no loss there.
 
 **Fix.** A mirror counts as holding a snapshot that lies between two of its checkpoints. The system is unchanged.
 

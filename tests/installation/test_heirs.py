@@ -1,6 +1,7 @@
 """A hospital that has lost its disk gets back a job that starts from another."""
 
 import asyncio
+import contextlib
 import shutil
 from pathlib import Path
 from unittest import mock
@@ -8,9 +9,11 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from splitledger.cli import results
 from splitledger.concurrency import Waits, race
 from splitledger.config.folder import OPERATOR
 from splitledger.data import sides
+from splitledger.errors import BadInputError
 from splitledger.hospital.keeping import keep_model, records_of
 from splitledger.hospital.mirror import Mirror
 from splitledger.hospital.state import HospitalState
@@ -211,6 +214,23 @@ def test_a_finished_job_is_rebuilt_without_it_but_no_later_one_begins(lonely: Lo
         sides.own_path(own).write_bytes(PAPERS["studies.sides"])
         start = replace(heir.plan.start, run=heir.run)
         assert not await folders.inherit(node.copy, start, Credentials(own.with_name("later")))
+
+
+@pytest.mark.parametrize("has_trained", [False, True])
+def test_nor_are_its_held_out_studies_listed(lonely: Lonelies, has_trained: bool) -> None:
+    async def laid_out() -> Path:
+        _, heir = await heir_without_a_part(node := lonely(SITE), has_trained)
+        lay_out(node.copy, heir)
+        return folder_of(node.copy, heir).root
+
+    with (
+        mock.patch("splitledger.results.places.held_out_in", return_value=[]),
+        mock.patch("splitledger.learning.numerics.pin"),
+        pytest.raises(BadInputError, match="no record")
+        if has_trained
+        else contextlib.nullcontext(),
+    ):
+        results.held_out(asyncio.run(laid_out()), None)
 
 
 def test_a_retired_site_takes_its_record_back_once_its_mirror_answers(node: Lonely) -> None:

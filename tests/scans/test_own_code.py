@@ -14,15 +14,16 @@ from msgspec.structs import replace
 
 from splitledger.cli import calls
 from splitledger.config.folder import RunFolder
-from splitledger.config.job import Job
+from splitledger.config.job import Data, Job
 from splitledger.config.network import NetworkChoice
+from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.crashes import in_child
 from splitledger.data.sources import datasets
 from splitledger.errors import BadInputError, FatalError
-from splitledger.learning.network import own_files
+from splitledger.learning.network import approval, own_files
 from splitledger.learning.network.building import listing_files
-from splitledger.learning.network.user_code import load_function
+from splitledger.learning.network.user_code import code_digest, load_function
 from splitledger.protocol.entries import Begin
 from splitledger.results import export
 from splitledger.results.export import export_warning
@@ -355,3 +356,23 @@ def test_evaluate_imports_nothing_from_the_working_folder(tmp_path: Path, monkey
     with pytest.raises((BadInputError, FatalError)):
         calls.evaluate(".")
     assert not (tmp_path / "it-ran").exists()
+
+
+def test_nor_may_a_reviewed_file_be_a_link_out_of_its_folder(tmp_path: Path) -> None:
+    (tmp_path / "network").mkdir()
+    (tmp_path / "outside.py").touch()
+    (tmp_path / "network/linked_net.py").symlink_to("../outside.py")
+    network = NetworkChoice(build="linked_net:build", path=str(tmp_path / "network"))
+    job, policy = Job(studies=(32,), network=network), Policy(model_code=(code_digest(network),))
+    with pytest.raises(BadInputError, match="is a link out of"):
+        in_child(lambda job: approval.require_code(job, policy), job)
+
+
+def test_a_dataset_may_lie_in_the_folder_to_which_the_network_is_linked(tmp_path: Path) -> None:
+    (code := tmp_path / "code").mkdir()
+    (code / "linked_net.py").touch()
+    (link := tmp_path / "network").symlink_to(code)
+    network = NetworkChoice(build="linked_net:build", path=str(link))
+    scans = Scans(dataset="studies:make", path=str(code.resolve()))
+    job = Job(studies=(32,), network=network, scans=scans, data=Data(findings=("mass",)))
+    assert link / "studies.py" in approval._approved_in(link, job)

@@ -152,8 +152,11 @@ def held_out(
 ) -> None:
     """List a hospital's held-out studies and their patients as CSV. The list is patient data."""
     numerics.pin()
+    from splitledger.installation.folders import require_record
     from splitledger.results.places import held_out_in
 
+    if place.is_dir():
+        require_record(place)
     with prints_aside():
         identities = held_out_in(place, hospital)
     csv.writer(sys.stdout, lineterminator="\n").writerows(

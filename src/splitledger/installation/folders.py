@@ -233,6 +233,27 @@ def _keep(path: Path, content: bytes) -> None:
         write_private(path, content)
 
 
+def require_record(place: Path) -> None:
+    """In a later job's folder. Without it, studies that trained the start would seem held out."""
+    from splitledger.data import sides  # which a trunk server must not import
+
+    config = RunFolder(place).lone_node()
+    if not (config and config.policy_from):
+        return
+    kits = RunFolder(place.resolve().parent.parent).node_file(config.name)
+    if sides.past_in(Path(config.credentials)) != sides.Past() or not kits.exists():
+        return
+    copy = Copy(kits)
+    job = copy.find(config.run)
+    while job and job.plan and (start := job.plan.start) and (job := copy.find(start.run)):
+        if job.job.data.is_real and start.was_trained_by(config.name):
+            raise BadInputError(
+                f"This hospital has trained the weights that the job starts from, but {place} has "
+                "no record of the studies. `serve` writes that when the job begins. If the job has "
+                "begun, restore the hospital's mirror, or `jobs/` from a backup."
+            )
+
+
 async def _inherit_part(copy: Copy, start: Inheritance, heir: Credentials) -> bool:
     name, earlier = copy.config.name, copy.queue.by_run.get(start.run)
     is_hospital = role_of(name) == "hospital"

@@ -53,6 +53,13 @@ def require_code(job: Job, policy: Policy | None) -> str:
         _import_only(approved := _approved_in(folder, job), folder)
         if (real := Path(network.path).resolve()) != folder:  # which code may put on the path
             _import_only({real / each.relative_to(folder) for each in approved}, real)
+        reviewed = approved & {_absolute(folder / each) for each in (*covered, *network.files)}
+        for name in (each.relative_to(folder) for each in reviewed if each.suffix == ".py"):
+            if not (real / name).resolve().is_relative_to(real):
+                raise BadInputError(
+                    f"{folder / name} is a link out of the code's folder, to where code may lie "
+                    "that the digest does not cover. Put a copy of the file in its place."
+                )
     elif folder.resolve() != Path(network.path).resolve():  # by `..` after a link
         raise BadInputError(
             f"`network.path` is spelt like {folder}, but leads to {Path(network.path).resolve()}. "
@@ -107,7 +114,8 @@ def _approved_in(folder: Path, job: Job) -> set[Path]:
     if job.network.build != STAND_IN:  # whose digest covers no file
         files |= {_absolute(path) for _, path in sources(job.network)}
         files |= {folder / name for name in job.network.files if lies_in_its_path(job.network)}
-    if (scans := job.scans) and scans.dataset and scans.path and folder == _absolute(scans.path):
+    both = folder, Path(str(job.network.path)).resolve()
+    if (scans := job.scans) and scans.dataset and scans.path and _absolute(scans.path) in both:
         own = scans.dataset.partition(":")[0].partition(".")[0]  # which the site itself has named
         files |= {folder / f"{own}.py", *files_under(folder / own, "*.py")}
     return {place for file in files for place in (file, *file.parents) if folder in place.parents}
