@@ -162,9 +162,13 @@ class Census:
         if not any(short):
             return short, answers
         await asyncio.sleep(LOOK_S)
+        seen = {*answers}
         if (answers := await self._look()) is None:
             return None
-        still = filter(short.blobs.__contains__, await self._needed(answers))
+        # A server that the first look missed may long have had the only replica of an open step.
+        unseen = {blob for name in answers.keys() - seen for blob in answers[name].blobs}
+        needed = await self._needed(answers)
+        still = (blob for blob in needed if blob in short.blobs or blob in unseen)
         return await self._short(still, parts, position, trusted(answers)), answers
 
     async def _look(self) -> Answers | None:
