@@ -15,3 +15,6 @@ put its own real folder on Python's path got files that the digest does not cove
 **Tried and failed.** A tester of that fix got past it with a reviewed file that was itself a link out of the folder,
 which is now refused. The fix had also shut out a site's `Dataset` in the folder to which `network/` was linked, which
 is now let in. The last two tests of that file show both.
+
+The next tester did the same with a link inside the folder, which moves the file's parents. So no reviewed Python file
+may be a link at all. That also refuses a folder of links, as Kubernetes mounts one.

@@ -233,6 +233,16 @@ def test_nor_are_its_held_out_studies_listed(lonely: Lonelies, has_trained: bool
         results.held_out(asyncio.run(laid_out()), None)
 
 
+def test_nor_are_those_of_an_ended_job_whose_own_record_is_lost(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        _, job = await heir_without_a_part(node := lonely(SITE), has_trained=False)
+        job = await node.hears("trunk-0", Ended(job.run, job.attempt, "", (SITE,), 9))
+        lay_out(node.copy, job)
+        with pytest.raises(BadInputError, match="has taken part in the job"):
+            folders.require_record(folder_of(node.copy, job).root)
+
+
 def test_a_retired_site_takes_its_record_back_once_its_mirror_answers(node: Lonely) -> None:
     @played
     async def _() -> None:

@@ -358,10 +358,11 @@ def test_evaluate_imports_nothing_from_the_working_folder(tmp_path: Path, monkey
     assert not (tmp_path / "it-ran").exists()
 
 
-def test_nor_may_a_reviewed_file_be_a_link_out_of_its_folder(tmp_path: Path) -> None:
+@pytest.mark.parametrize("target", ["../outside.py", "inside"])
+def test_nor_may_a_reviewed_file_be_a_link(tmp_path: Path, target: str) -> None:
     (tmp_path / "network").mkdir()
-    (tmp_path / "outside.py").touch()
-    (tmp_path / "network/linked_net.py").symlink_to("../outside.py")
+    (tmp_path / "network" / target).touch()
+    (tmp_path / "network/linked_net.py").symlink_to(target)
     network = NetworkChoice(build="linked_net:build", path=str(tmp_path / "network"))
     job, policy = Job(studies=(32,), network=network), Policy(model_code=(code_digest(network),))
     with pytest.raises(BadInputError, match="is a link out of"):

@@ -241,10 +241,18 @@ def require_record(place: Path) -> None:
     if not (config and config.policy_from):
         return
     kits = RunFolder(place.resolve().parent.parent).node_file(config.name)
-    if sides.past_in(Path(config.credentials)) != sides.Past() or not kits.exists():
+    if (past := sides.past_in(Path(config.credentials))).own != sides.Sides() or not kits.exists():
         return
     copy = Copy(kits)
     job = copy.find(config.run)
+    ended = job.last_ended if job and job.job.data.is_real else None
+    if ended and config.name in (*ended.hospitals, *ended.known):
+        raise BadInputError(
+            f"This hospital has taken part in the job, but {place} has no record of the studies. "
+            "Restore the hospital's mirror, or `jobs/` from a backup."
+        )
+    if past.inherited != sides.Sides():
+        return
     while job and job.plan and (start := job.plan.start) and (job := copy.find(start.run)):
         if job.job.data.is_real and start.was_trained_by(config.name):
             raise BadInputError(

@@ -55,10 +55,10 @@ def require_code(job: Job, policy: Policy | None) -> str:
             _import_only({real / each.relative_to(folder) for each in approved}, real)
         reviewed = approved & {_absolute(folder / each) for each in (*covered, *network.files)}
         for name in (each.relative_to(folder) for each in reviewed if each.suffix == ".py"):
-            if not (real / name).resolve().is_relative_to(real):
+            if (real / name).resolve() != real / name:  # even one inside shifts its parents
                 raise BadInputError(
-                    f"{folder / name} is a link out of the code's folder, to where code may lie "
-                    "that the digest does not cover. Put a copy of the file in its place."
+                    f"{folder / name} is a link out of its place, and may lead to code that the "
+                    "digest does not cover. Put a copy of the file in its place."
                 )
     elif folder.resolve() != Path(network.path).resolve():  # by `..` after a link
         raise BadInputError(
