@@ -42,3 +42,4 @@ Testers left these leads, from reading the code. Each needs a reproduction, and 
 |---|---|
 | `[start]` on one machine | A retired hospital's lost record is noted under its name, so the same studies under a new name may get past the note. The error's advice to copy that record may drop those of still earlier runs. |
 | Corrected studies | If the fingerprint and the studies are both restored from before a correction, the gradients on the disk may be trusted for steps that read the corrected study. |
+| The count of replicas | A server that is silent at both looks may save a step between them whose last replica it has, and the job may then be called whole. Only a test with stubs has shown this. |

@@ -11,5 +11,5 @@ had lost `jobs/` while its mirror was away. The command listed 68 studies, of wh
 
 **Cost.** Such a hospital cannot see that list before the job begins. The list was not sure to be right then.
 
-**Twin.** A tester of that fix found the same for an ended job whose own record was lost, which is now refused too
-(`test_nor_are_those_of_an_ended_job_whose_own_record_is_lost`).
+**Twins.** A tester of that fix found the same for a job whose own record was lost, which is now refused too
+(`test_nor_are_those_of_a_job_whose_own_record_is_lost`), and for a kit whose `jobs/` is a link.

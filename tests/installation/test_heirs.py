@@ -218,29 +218,28 @@ def test_a_finished_job_is_rebuilt_without_it_but_no_later_one_begins(lonely: Lo
 
 @pytest.mark.parametrize("has_trained", [False, True])
 def test_nor_are_its_held_out_studies_listed(lonely: Lonelies, has_trained: bool) -> None:
-    async def laid_out() -> Path:
+    async def offered() -> Path:
         _, heir = await heir_without_a_part(node := lonely(SITE), has_trained)
-        lay_out(node.copy, heir)
-        return folder_of(node.copy, heir).root
+        plan = replace(heir.plan, name="offered")
+        lay_out(node.copy, job := await node.hears(OPERATOR, Offer(plan.run, 9, plan)))
+        return folder_of(node.copy, job).root
 
+    refusal = pytest.raises(BadInputError, match="has trained the weights")
     with (
         mock.patch("splitledger.results.places.held_out_in", return_value=[]),
         mock.patch("splitledger.learning.numerics.pin"),
-        pytest.raises(BadInputError, match="no record")
-        if has_trained
-        else contextlib.nullcontext(),
+        refusal if has_trained else contextlib.nullcontext(),
     ):
-        results.held_out(asyncio.run(laid_out()), None)
+        results.held_out(asyncio.run(offered()), None)
 
 
-def test_nor_are_those_of_an_ended_job_whose_own_record_is_lost(lonely: Lonelies) -> None:
+def test_nor_are_those_of_a_job_whose_own_record_is_lost(lonely: Lonelies) -> None:
     @played
     async def _() -> None:
-        _, job = await heir_without_a_part(node := lonely(SITE), has_trained=False)
-        job = await node.hears("trunk-0", Ended(job.run, job.attempt, "", (SITE,), 9))
-        lay_out(node.copy, job)
-        with pytest.raises(BadInputError, match="has taken part in the job"):
-            folders.require_record(folder_of(node.copy, job).root)
+        for job in await heir_without_a_part(node := lonely(SITE), has_trained=False):
+            lay_out(node.copy, job)
+            with pytest.raises(BadInputError, match="has taken part in the job"):
+                folders.require_record(folder_of(node.copy, job).root)
 
 
 def test_a_retired_site_takes_its_record_back_once_its_mirror_answers(node: Lonely) -> None:

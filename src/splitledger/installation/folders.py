@@ -240,16 +240,18 @@ def require_record(place: Path) -> None:
     config = RunFolder(place).lone_node()
     if not (config and config.policy_from):
         return
-    kits = RunFolder(place.resolve().parent.parent).node_file(config.name)
-    if (past := sides.past_in(Path(config.credentials))).own != sides.Sides() or not kits.exists():
+    above = (each.parent.parent for each in (place.absolute(), place.resolve()))  # if it is linked
+    kits = next(
+        filter(Path.exists, (RunFolder(each).node_file(config.name) for each in above)), None
+    )
+    if (past := sides.past_in(Path(config.credentials))).own != sides.Sides() or not kits:
         return
     copy = Copy(kits)
     job = copy.find(config.run)
-    ended = job.last_ended if job and job.job.data.is_real else None
-    if ended and config.name in (*ended.hospitals, *ended.known):
+    if job and job.job.data.is_real and job.has_begun and job.is_approved_by(config.name):
         raise BadInputError(
             f"This hospital has taken part in the job, but {place} has no record of the studies. "
-            "Restore the hospital's mirror, or `jobs/` from a backup."
+            "Wait until `serve` has written it, or restore the mirror or a backup of `jobs/`."
         )
     if past.inherited != sides.Sides():
         return
