@@ -33,13 +33,6 @@ about 0.7 s longer, on a machine whose cores were all busy, and we have not foun
 | e50d3e7 | 93.9, 106.0 and 109.0 | 0.851, 0.854 and 0.852 | 3.5, 2.3 and 2.2 s |
 | 1dde1b1 | 102.0, 105.0 and 104.5 | 0.853, 0.853 and 0.850 | 3.9, 3.0 and 3.0 s |
 
-## Suspected, and not yet reproduced
+## Suspicions
 
-Testers left these leads, from reading the code. Each needs a reproduction, and then a fix or an argument.
 [Another page](tried-and-not-found.md) has the suspicions that were tried and were not real.
-
-| Where | What may happen |
-|---|---|
-| `[start]` on one machine | A retired hospital's lost record is noted under its name, so the same studies under a new name may get past the note. The error's advice to copy that record may drop those of still earlier runs. |
-| Corrected studies | If the fingerprint and the studies are both restored from before a correction, the gradients on the disk may be trusted for steps that read the corrected study. |
-| The count of replicas | A server that is silent at both looks may save a step between them whose last replica it has, and the job may then be called whole. Only a test with stubs has shown this. |

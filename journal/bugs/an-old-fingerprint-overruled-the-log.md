@@ -14,5 +14,4 @@ asks for a new backup after a correction.
 
 **Cost.** Checkpoints have one more field. A rebuild may send one batch with a study that was wrongly changed before it
 refuses that study. It does not if the job protects labels, as two versions of a label could undo that protection. In
-such a job, or if that step's gradient is still on the disk, the hospital still stops, and the error says which file to
-delete.
+such a job, the hospital still stops if it has lost that step's gradient, and the error says which file to delete.

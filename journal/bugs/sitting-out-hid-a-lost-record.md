@@ -5,8 +5,9 @@ and 17 of the 25 studies that it held out had trained the trunk.
 
 **Cause.** `run` looked only at the hospitals of the new job, and only one run back.
 
-**Fix.** Each run passes on a note of the lost record. `run` and `admit` refuse that hospital.
+**Fix.** At first, each run passed on a note of the lost record. [A new name got past it](a-new-name-got-past-a-lost-record.md),
+so `run` now refuses the second run already.
 
-**Test.** `test_nor_can_it_after_it_has_sat_a_run_out` in `tests/scans/test_inherited_models.py`.
+**Test.** `test_nor_can_others_as_they_may_have_its_studies` in `tests/scans/test_inherited_models.py`.
 
 **Cost.** None.

@@ -222,9 +222,14 @@ cli.main()
 """
 
 
-@pytest.mark.parametrize("change", ["window", "label", "later label", "later protected label"])
+@pytest.mark.parametrize(
+    "change", ["window", "label", "later label", "later protected label", "later restored label"]
+)
 def test_a_lost_fingerprint_lets_no_change_to_a_trained_study_through(tmp_path, change) -> None:
-    """A later label is one that only a step since the checkpoint has read."""
+    """A later label is one that only a step since the checkpoint has read.
+
+    A restored one comes with the fingerprint that agrees with it, as from an older backup.
+    """
     job = make_scans(tmp_path, "--hospitals", 1, "--studies", 96, "--epochs", 1)
     privacy = "[privacy]\nlabel_epsilon = 8.0" if "protected" in change else ""
     with Kits(tmp_path, "trunk_servers = 1", "in_flight = 1", job.read_text(), privacy) as kits:
@@ -243,6 +248,9 @@ def test_a_lost_fingerprint_lets_no_change_to_a_trained_study_through(tmp_path, 
             kits.edit(NAME, "[scans]", "[scans]\nwindow = [-2000, 6000]")
         else:
             flip_label(table, taken.names_in(0)[0])
+        if "restored" in change:
+            _, older = open_held(kit.node(NAME).own_job(), NAME, own.secret(), own.studies)
+            older.accept(Batches(0))
         said = splitledger("start", kit.root, status=None).stderr
         assert "not the studies that the job was trained on" in said or "different result" in said
 

@@ -9,7 +9,6 @@ import torch
 from msgspec.structs import replace
 
 from splitledger.audit.log import read_facts
-from splitledger.cli import change
 from splitledger.cluster import from_snapshot
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Data, Job, Privacy
@@ -219,19 +218,16 @@ def test_a_retired_hospital_cannot_go_on_without_its_record_of_studies(
         prepare(job_file(home, start="first"), home / "second")
 
 
-def test_nor_can_it_after_it_has_sat_a_run_out(home: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_nor_can_others_as_they_may_have_its_studies(
+    home: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     log = read_facts(first := RunFolder(home / "first"))
     log.state.retired.append(NAME)
     monkeypatch.setattr(from_snapshot, "read_facts", lambda _: log)
     (first.credentials(NAME) / "studies.sides").unlink()
-    write_scans(home / "other", range(100, 120))
-    prepare(job_file(home, start="first", studies="{ other = 20 }"), home / "second")
-    with pytest.raises(BadInputError, match=r"studies\.sides was lost"):
-        change.admit(home / "second", NAME, 20)
-    log.state.accounts.clear()  # as the second run's log would not name it
-    monkeypatch.setattr(from_snapshot, "load_snapshot", lambda *_: {})
-    with pytest.raises(BadInputError, match=r"studies\.sides was lost"):
-        prepare(job_file(home, start="second"), home / "third")
+    write_scans(home / "other", range(20))
+    with pytest.raises(BadInputError, match=r"studies\.sides is missing"):
+        prepare(job_file(home, start="first", studies="{ other = 20 }"), home / "second")
 
 
 def test_a_hospital_that_is_admitted_later_has_its_secret_and_its_part(home: Path) -> None:

@@ -78,9 +78,6 @@ def admit(
     elif studies is None:
         raise BadInputError(f"Say how many studies {hospital} has, with `--studies`.")
     else:
-        from splitledger.cluster.from_snapshot import require_recorded
-
-        require_recorded(folder, hospital)
         check_hospital(folder.job(), orders.give(folder, Operator.newest), hospital, studies)
     orders.give(folder, orders.admit, hospital, studies)
     print(f"{hospital} is admitted, with {studies:,} studies. {_how_to_start(folder)}")

@@ -22,8 +22,6 @@ from splitledger.protocol.entries import TRUNK
 from splitledger.protocol.snapshots import usual_snapshot
 from splitledger.whole_files import files_in
 
-_UNRECORDED = "start.sides-lost"  # names the lost record of a hospital that has sat a run out
-
 
 def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, bytes]:
     """What to write where. A hospital that has no part in the snapshot starts from its secret.
@@ -39,11 +37,9 @@ def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, b
         number = usual_snapshot(log.state.snapshots) if number is None else number
         parts = load_snapshot(earlier, log, number)
         have_trained = {name for name, each in log.state.accounts.items() if each.batches.saved}
-        for name in (parts.keys() - {TRUNK}) | (have_trained & {*job.hospitals}):  # retired or not
+        # Also of one that is retired or left out, as its studies may come back under another name.
+        for name in (parts.keys() - {TRUNK}) | have_trained:
             _require_records(log.job, earlier.credentials(name))
-        for name in job.hospitals:
-            require_recorded(earlier, name)
-        unrecorded = _unrecorded(earlier, log)
         parts |= _parts_of_the_retired(earlier, log, number)
         trained = dict.fromkeys(parts.keys() - {TRUNK}, sides.Sides()) | inherited_sides(job)
     except (BadInputError, FatalError) as error:
@@ -59,30 +55,7 @@ def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, b
         files[Credentials(folder.credentials(name)).secret_file] = secret.hex().encode()
     for name, record in trained.items():
         files[sides.inherited_path(folder.credentials(name))] = record.encoded()
-    for name, path in unrecorded.items():
-        files[folder.credentials(name) / _UNRECORDED] = path.encode()
     return files
-
-
-def require_recorded(folder: RunFolder, hospital: str) -> None:
-    if (note := folder.credentials(hospital) / _UNRECORDED).exists():
-        raise BadInputError(
-            f"{hospital} has trained the starting weights, but {note.read_text()} was lost, so it "
-            "could hold out studies that it has trained on. Leave that hospital out. If you have "
-            f"the file, copy it to {sides.inherited_path(note.parent)}, and delete {note}."
-        )
-
-
-def _unrecorded(earlier: RunFolder, log: Log) -> dict[str, str]:
-    """The lost records of retired hospitals, also of those that have sat out the runs since."""
-    every = files_in(earlier.credentials(OPERATOR).parent, "*")
-    notes = (each / _UNRECORDED for each in every)
-    lost = {note.parent.name: note.read_text() for note in notes if note.exists()}
-    for name, account in log.state.accounts.items():
-        own = earlier.credentials(name)
-        if log.job.data.is_real and account.batches.saved and not sides.read(sides.own_path(own)):
-            lost[name] = str(sides.own_path(own))
-    return lost
 
 
 def _parts_of_the_retired(earlier: RunFolder, log: Log, number: int) -> dict[str, bytes]:

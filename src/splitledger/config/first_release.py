@@ -11,7 +11,7 @@ from pathlib import Path
 
 from splitledger.errors import BadInputError
 
-FOLDER_FORMAT = 4  # raised with every change to what a run or a kit keeps on its disks
+FOLDER_FORMAT = 5  # raised with every change to what a run or a kit keeps on its disks
 RENAMED_KEYS = {
     f"training.{part}_rate": f"{part}_learning_rate" for part in ("bottom", "trunk", "head")
 }

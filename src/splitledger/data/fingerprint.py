@@ -12,8 +12,9 @@ correction is accepted once the hospital has heard of its own `Join`, which deci
 step, and before it submits another. Until then no new step may read the study.
 
 A fingerprint from a backup may lack a correction that was accepted and trained. So it does not
-overrule better evidence: a checkpoint that has the `digest` of the studies as they are now, or a
-saved step that is computed again from them with the same result.
+overrule better evidence: a checkpoint that has the `digest` of the studies as they are now, a
+gradient that has their stamp, or a saved step that is computed again from them with the same
+result.
 
 Beside the fingerprint lies a note of batches that are known to be saved. It may lag or be lost, and
 never lets a change through. It lets most be refused before the hospital speaks to anyone.
@@ -84,7 +85,7 @@ class Fingerprint:
         return dataclasses.replace(studies, training=read)
 
     def follow_from(self, saved: Batches, digest: bytes, may_recompute: bool) -> None:
-        """Each saved step after that checkpoint must be computed again, or `require_unchanged`."""
+        """Each saved step after that checkpoint must be computed again, or have the same stamp."""
         if digest != self.digest:
             self.require_unread(saved)
         self._is_followed, self._may_recompute = True, may_recompute
@@ -98,26 +99,23 @@ class Fingerprint:
                 "file's folder from a backup."
             )
 
-    def stamp_of(self, batch: int) -> int:
+    def stamp_of(self, batch: int) -> bytes:
         """Stands for what a batch reads. Only the early ones need it, as they read every study."""
         if batch >= len(self._now):
-            return 0
+            return b""
         read = (self._now[place] for place in self._places_in(batch).tolist())
         content = batch.to_bytes(8) + b"".join(at.picture + at.labels for at in read)
-        return int.from_bytes(digest(content)[:_STAMP_BYTES])
+        return digest(content)[:_STAMP_BYTES]
 
     def require_as_trained(self, saved: Batches, trained: int) -> None:
         """The fingerprint may be lost or old, but a checkpoint knows what its steps have read."""
-        if functools.reduce(operator.xor, map(self.stamp_of, self._early(saved)), 0) != trained:
+        stamps = (int.from_bytes(self.stamp_of(batch)) for batch in self._early(saved))
+        if functools.reduce(operator.xor, stamps, 0) != trained:
             raise BadInputError(
                 f"{self.own.origin}: these are not the studies that the job was trained on, and "
                 f"{self._path} is missing or too old to say which have changed. Put the studies "
                 "and `scans.window` back as they were, or restore that file's folder from a backup."
             )
-
-    def doubts_gradients(self) -> bool:
-        """With no fingerprint, only computing a step again shows that its studies are the same."""
-        return not self._kept
 
     def require_unchanged(self, batch: int) -> None:
         if self.changes:

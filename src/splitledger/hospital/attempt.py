@@ -39,6 +39,7 @@ _SERVERS_FAULT: tuple[Reason, ...] = (
 @dataclass
 class Attempt:
     step: Step
+    stamp: bytes  # stands for the studies that it reads
     weights: bytes  # the hospital's, when it was submitted
     private_version: int  # how many saved steps those hold
     lease_s: float
@@ -173,7 +174,7 @@ class Attempts:
         computing_s = head_s + now_s() - downloaded_s
         attempt.longest_stage_s = max(exchange.upload_s, exchange.download_s, computing_s)
         attempt.loss = own.loss
-        await self._store.record(attempt.step.id, gradient)
+        await self._store.record(attempt.step.id, gradient, attempt.stamp)
         reach("hospital.recorded")
         digest = self._store.digest(gradient)
         read = exchange.said.version, attempt.private_version

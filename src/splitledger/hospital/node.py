@@ -37,7 +37,7 @@ from splitledger.hospital.scoring import Scorer
 from splitledger.hospital.servers import Servers
 from splitledger.hospital.snapshots import LostPartError, OwnParts
 from splitledger.hospital.state import HospitalState
-from splitledger.hospital.store import Store
+from splitledger.hospital.store import OtherStudiesError, Store
 from splitledger.protocol.accounts import Batches, recount_problem
 from splitledger.protocol.entries import (
     Admitted,
@@ -79,10 +79,6 @@ T = TypeVar("T")
 _TURN_BYTES = 3
 
 
-class OtherStudiesError(FatalError):
-    """The log shows that the hospital's studies are not those that it has trained on."""
-
-
 @dataclass(frozen=True)
 class HospitalPorts:
     network: Network
@@ -101,8 +97,7 @@ class HospitalPorts:
     papers: Papers | None = None
     # Raises if this batch has a study that has changed, and that is not accepted yet.
     require_unchanged: Callable[[int], None] = lambda batch: None
-    stamp_of: Callable[[int], int] = lambda batch: 0  # stands for the studies in that batch
-    doubts_gradients: Callable[[], bool] = lambda: False  # if their studies may have changed unseen
+    stamp_of: Callable[[int], bytes] = lambda batch: b""  # stands for the studies in that batch
     # Is called before it shares a score that counts towards the best epoch.
     note_judged: Callable[[], bytes] = lambda: b""  # returns the held-out studies' digest
     # Is called whenever it finds that the log has taken its secret.
@@ -344,7 +339,8 @@ class Hospital:
                 await self._overruns.run_trial(self._next_batch(), self._trunk_version)
                 await self._changed.until(self._may_submit)
             step = Step(StepId(self._name, state.incarnation, sequence), self._next_batch())
-            attempt = Attempt(step, state.states[-1], state.applied, self._gauge.lease_s)
+            stamp = self._ports.stamp_of(step.batch)
+            attempt = Attempt(step, stamp, state.states[-1], state.applied, self._gauge.lease_s)
             self._history.submitted(step)
             reach("hospital.submitted")
             task = self._tasks.create_task(self._make(attempt, next_may_ask))
@@ -470,13 +466,10 @@ class Hospital:
         """The one place where a hospital's weights change."""
         state, save, apply = self.state, saved.save, self._model.apply
         reach("hospital.told")
-        if not self._ports.doubts_gradients() and (gradient := self._store.gradient(save)):
-            self._ports.require_unchanged(save.step.batch)
-        else:
-            gradient = await self._recompute(save)
+        gradient = self._stored_gradient(save) or await self._recompute(save)
         weights = await self._ports.updates.run(apply, state.states[-1], gradient, saved.progress)
         state.add_step(save.step.batch, weights, self._job.in_flight)
-        state.trained ^= self._ports.stamp_of(save.step.batch)
+        state.trained ^= int.from_bytes(self._ports.stamp_of(save.step.batch))
         reach("hospital.applied")
         if attempt := self._close(save.step, cancel=False):
             self._ports.metrics.note_loss(saved.index, attempt.loss)
@@ -485,6 +478,13 @@ class Hospital:
             self._link.note_saved(took_s, attempt.longest_stage_s, self._gauge.lease_s)
             self._overruns.note_saved()
             self._scorer.note_step(save.version, self._to_measure())
+
+    def _stored_gradient(self, save: Save) -> bytes | None:
+        try:
+            return self._store.gradient(save, self._ports.stamp_of(save.step.batch))
+        except OtherStudiesError:
+            self._ports.require_unchanged(save.step.batch)  # whose error names the study
+            raise
 
     def _to_measure(self) -> list[int]:
         if not self._model.has_trunk_statistics:
@@ -516,7 +516,7 @@ class Hospital:
     async def _recompute(self, save: Save) -> bytes:
         told = itertools.filterfalse(self._is_forged, self._unheard)
         later = (item.fact.save for item in told if isinstance(item.fact, Saved))
-        lost = (each for each in later if not self._store.gradient(each))
+        lost = (each for each in later if not self._stored_gradient(each))
         if not (self._rebuilder.is_under_way or self._has_joined):
             await self._report_ahead()  # a rebuild is long, and may turn out to be impossible
         try:

@@ -27,10 +27,11 @@ from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.history_file import HistoryWriter
 from splitledger.hospital.keeping import keep_model, mirror_of, records_of
 from splitledger.hospital.metrics import MetricsFiles
-from splitledger.hospital.node import Hospital, HospitalPorts, OtherStudiesError
+from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.hospital.papers import PaperFiles
 from splitledger.hospital.refusals import UntrainableError
 from splitledger.hospital.showing import Readings, show_itself_if_full, showing_itself
+from splitledger.hospital.store import OtherStudiesError
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.approval import require_approved
@@ -185,7 +186,6 @@ async def _take_part(
             if fingerprint:
                 ports = replace(ports, require_unchanged=fingerprint.require_unchanged)
                 ports = replace(ports, note_judged=note_judged, stamp_of=fingerprint.stamp_of)
-                ports = replace(ports, doubts_gradients=fingerprint.doubts_gradients)
             hospital = Hospital(
                 config.name, config.run, job, terms, model, secret, voucher, ports, policy
             )

@@ -27,6 +27,10 @@ CHECKPOINT_FACTS = 32
 TABLES = ("checkpoint", "gradients", "snapshots", "scores")
 
 
+class OtherStudiesError(FatalError):
+    """The log shows that the hospital's studies are not those that it has trained on."""
+
+
 class Store:
     def __init__(
         self, name: str, run: str, job: Job, model: HospitalModel, secret: bytes, records: Records
@@ -77,14 +81,28 @@ class Store:
         """Keyed by the hospital's secret, so it may leave."""
         return private_digest(self._secret, data)
 
-    async def record(self, step: StepId, gradient: bytes) -> None:
-        await self._records.write([("gradients", _key(step.incarnation, step.sequence), gradient)])
+    async def record(self, step: StepId, gradient: bytes, stamp: bytes = b"") -> None:
+        """The `stamp` stands for the studies from which the gradient was computed."""
+        key = _key(step.incarnation, step.sequence)
+        await self._records.write([("gradients", key, gradient + stamp)])
 
-    def gradient(self, save: Save) -> bytes | None:
-        """None unless the disk has the very gradient that was saved."""
+    def gradient(self, save: Save, stamp: bytes = b"") -> bytes | None:
+        """None unless the disk has the very gradient that was saved.
+
+        Raises `OtherStudiesError` if it has, but with another stamp.
+        """
         step = save.step.id
-        stored = self._read("gradients", _key(step.incarnation, step.sequence))
-        return stored if stored and self.digest(stored) == save.private_digest else None
+        stored = self._read("gradients", _key(step.incarnation, step.sequence)) or b""
+        gradient = stored[: len(stored) - len(stamp)]
+        if not gradient or self.digest(gradient) != save.private_digest:
+            return None
+        if not stored.endswith(stamp):
+            raise OtherStudiesError(
+                f"Batch {save.step.batch} was saved with other studies, so these are not the "
+                "studies that the job was trained on. Put the studies and `scans.window` back as "
+                "they were then."
+            )
+        return gradient
 
     async def first_score(self, turn: int, score: Score) -> Score:
         """Returns the score that was first given for this turn, which is durable by then."""

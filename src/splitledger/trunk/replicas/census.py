@@ -73,11 +73,13 @@ class Census:
 
     async def shortfall(self) -> str:
         """Why the job is not whole, in words, or none if it is. It is counted afresh each time."""
+        # A step that is saved during the count may be left out of it, though it is over by the end.
+        doubted = {*filter(self._may_hide_a_step, self._peers.holders)}
         if not (counted := await self._count(only_checked=True)):
             return "no count can be made, as the server that was asked is behind the log"
         short, answers = counted
         silent = [name for name in self._peers.holders if name not in answers]
-        hiding = list(filter(self._may_hide_a_step, silent))
+        hiding = any(name in doubted or self._may_hide_a_step(name) for name in silent)
         if not (any(short) or hiding):
             return ""
         unchecked = [name for name, holdings in answers.items() if not holdings.is_checked]
@@ -166,7 +168,8 @@ class Census:
         if (answers := await self._look()) is None:
             return None
         # A server that the first look missed may long have had the only replica of an open step.
-        unseen = {blob for name in answers.keys() - seen for blob in answers[name].blobs}
+        late = (answers[name] for name in answers.keys() - seen)
+        unseen = {blob for each in late for blob in (*each.blobs, *each.placing)}
         needed = await self._needed(answers)
         still = (blob for blob in needed if blob in short.blobs or blob in unseen)
         return await self._short(still, parts, position, trusted(answers)), answers
