@@ -12,5 +12,9 @@ is now another, and no longer asks the fingerprint whether to trust a gradient.
 **Test.** `test_a_lost_fingerprint_lets_no_change_to_a_trained_study_through[later restored label]` in
 `tests/scans/test_corrections.py`.
 
-**Cost.** The folder format is now 5. An early step costs one more small digest, and its gradient is 8 bytes longer on
-the disk.
+**Cost.** The folder format is now 5. A step on a hospital's own studies costs two small digests, and its gradient is 8
+bytes longer on the disk.
+
+**Tried and failed.** At first only early batches had a stamp. A tester of the fix showed that a late batch can be saved
+while the early one is refused, and a change then went through. So every batch has one
+(`test_a_late_batch_stands_for_its_studies_too`).

@@ -341,6 +341,29 @@ def test_revoke_finds_in_the_queue_a_certificate_that_the_folder_lacks(
     assert own.in_force()[node] == [newest] * keep_newest
 
 
+def test_nor_need_the_folder_know_any_certificate_of_the_node(tmp_path: Path, monkeypatch) -> None:
+    """Outside a trial, no hospital has one yet when `provision` ends."""
+
+    async def hear(self: Operator, lists: Revoked) -> dict[str, bool]:
+        told.append(lists)
+        return dict.fromkeys(self.network.servers, True)
+
+    async def compare_with_all(contacts: Contacts) -> list[str]:
+        await contacts._copy.take([signed(serving, unknown.der, read_key(lost.key))])
+        return [*SERVERS]
+
+    with Kits(tmp_path, "studies = [64]", "trunk_servers = 3") as kits:
+        kits.provision("--trial")
+    folder, told, lost = RunFolder(kits.root), list[Revoked](), kits.credentials("hospital-0")
+    unknown = Certificate.read(lost.certificate)
+    serving = Serving(folder.node("operator").run, 1, bytes(16), (), False, bytes(16))
+    (folder.authorities / "issued/hospital-0.0.pem").unlink()
+    monkeypatch.setattr(Operator, "revoke", hear)
+    monkeypatch.setattr(Contacts, "compare_with_all", compare_with_all)
+    commands.revoke(kits.root, "hospital-0", False)
+    assert unknown.serial in {each.serial_number for each in x509.load_der_x509_crl(told[-1].edge)}
+
+
 def test_a_second_signature_does_not_make_the_newest_certificate_an_older_one(tmp_path) -> None:
     """Anybody can turn the signature (r, s) into (r, -s)."""
     with Kits(tmp_path, "studies = [64]", "trunk_servers = 2") as kits:

@@ -2,6 +2,7 @@
 
 import csv
 import json
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -13,7 +14,7 @@ from splitledger.audit.log import read_facts
 from splitledger.config.folder import RunFolder
 from splitledger.protocol.entries import Evaluation, decode_entry
 from tests.alliance.kits import Kits
-from tests.clusters import splitledger, train
+from tests.clusters import splitledger, train, write_job
 from tests.console.conftest import page  # noqa: F401
 from tests.evaluation.sites import HELD_OUT, JOB, write_sites
 
@@ -102,3 +103,12 @@ def test_on_separate_machines_only_what_a_policy_allows_leaves(finished: Kits) -
     left = {(e.hospital, e.findings[1]) for e in entries if isinstance(e, Evaluation)}
     assert left == {("hospital-0", None), ("hospital-2", None)}
     splitledger("verify", kits.root)
+
+
+def test_a_hospital_whose_state_is_lost_is_not_left_out_in_silence(tmp_path: Path) -> None:
+    job = write_job(tmp_path, "studies = [64, 64]", "trunk_servers = 1")
+    splitledger("run", job, "--dir", run := tmp_path / "run")
+    shutil.rmtree(RunFolder(run).state("hospital-1"))
+    refusal = splitledger("evaluate", run, status=None)
+    assert refusal.returncode and "hospital-1" in refusal.stderr
+    assert [*json.loads(splitledger("evaluate", run, "--hospital", "hospital-0", "--json").stdout)]

@@ -242,6 +242,20 @@ def test_nor_are_those_of_a_job_whose_own_record_is_lost(lonely: Lonelies) -> No
                 folders.require_record(folder_of(node.copy, job).root)
 
 
+def test_that_holds_however_the_jobs_folder_is_reached(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        _, job = await heir_without_a_part(node := lonely(SITE), has_trained=False)
+        lay_out(node.copy, job)
+        place = folder_of(node.copy, job).root
+        (moved := place.parents[2] / "moved").mkdir()
+        place.rename(moved / place.name)
+        place.symlink_to(moved / place.name)
+        for spelt in place, place / "credentials/..":
+            with pytest.raises(BadInputError, match="has taken part in the job"):
+                folders.require_record(spelt)
+
+
 def test_a_retired_site_takes_its_record_back_once_its_mirror_answers(node: Lonely) -> None:
     @played
     async def _() -> None:

@@ -129,6 +129,8 @@ class Awkward(nn.Module):
                 self.centre = 0.9 * self.centre + 0.1 * maps.detach().mean()
             case "clips a weight":
                 self.out.bias.data.clamp_(-0.01, 0.01)
+            case "bounds a weight":
+                self.out.weight.data.renorm_(2, 0, 50.0)
             case "large batches" if self.training and len(maps) > 4:
                 maps = -maps
             case "five studies" if self.training and len(maps) == 5:

@@ -164,6 +164,7 @@ def test_only_what_the_trunk_needs_is_sent(kind, values) -> None:
         ("branch", PLAIN, "`Plain.forward` cannot be traced, as it reads .* a layer of its own"),
         ("loop", PLAIN, "`Plain.forward` cannot be traced, as it does something else"),
         ("own gradient", PLAIN, "the three parts give other gradients of .* a layer of its own"),
+        ("own gradient behind zeros", PLAIN, "the three parts give other gradients of"),
         ("full batch", PLAIN, "the three parts give other logits .* on a batch of 32"),
         ("random", PLAIN, "draws from `random`"),
         ("tokens", ("patches", "last"), "not float32 with a row for each study"),

@@ -56,6 +56,8 @@ class Plain(nn.Module):
         self.wide = nn.Linear(4 * 16 * 16, 8)
         self.last = nn.Linear(8, findings)
         self.spare = nn.Linear(3, 3)
+        if habit == "own gradient behind zeros":
+            nn.init.zeros_(self.last.weight)
 
     def train(self, mode=True):
         super().train(mode)
@@ -85,7 +87,7 @@ class Plain(nn.Module):
                 maps = -maps
             case "loop":
                 maps = torch.stack([each - each.mean() for each in maps])
-            case "own gradient":
+            case "own gradient" | "own gradient behind zeros":
                 maps = Halved.apply(maps)
             case "full batch" if studies > 16:
                 maps = -maps

@@ -77,6 +77,14 @@ def test_only_the_batches_that_are_saved_hold_their_studies(tmp_path: Path) -> N
     open_unchanged(job, NAME, b"secret", kept)
 
 
+def test_a_late_batch_stands_for_its_studies_too(tmp_path: Path) -> None:
+    """It may be saved while every earlier batch that reads them is refused."""
+    job, kept = small_site(tmp_path), tmp_path / "studies.fingerprint"
+    _, first = open_held(job, NAME, b"secret", kept)
+    flip_label(tmp_path / "scans/labels.csv", max(first.names_in(20)))
+    assert open_held(job, NAME, b"secret", kept)[1].stamp_of(20) != first.stamp_of(20)
+
+
 def test_a_change_to_what_is_noted_as_read_is_refused_at_once(tmp_path: Path) -> None:
     job, kept = small_site(tmp_path), tmp_path / "studies.fingerprint"
     _, fingerprint = open_held(job, NAME, b"secret", kept)

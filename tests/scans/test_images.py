@@ -136,6 +136,14 @@ def test_a_tiff_of_which_only_a_part_would_be_read_is_refused(tmp_path: Path) ->
         read_scan(path, GREY)
 
 
+def test_a_deep_tiff_in_which_zero_is_white_is_refused(tmp_path: Path) -> None:
+    Image.fromarray(BYTES.astype(np.uint16)).save(path := tmp_path / "negative.tif")
+    shades = b"\x06\x01\x03\0\x01\0\0\0"
+    path.write_bytes(path.read_bytes().replace(shades + b"\x01", shades + b"\0", 1))
+    with pytest.raises(BadInputError, match="0 is white"):
+        read_scan(path, GREY)
+
+
 def write_dicom(path: Path, pixels: np.ndarray, **tags: object) -> Path:
     study = pydicom.Dataset()
     study.SOPClassUID = pydicom.uid.ComputedRadiographyImageStorage

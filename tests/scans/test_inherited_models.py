@@ -2,6 +2,7 @@
 
 import shutil
 from pathlib import Path
+from unittest import mock
 
 import pytest
 import safetensors.torch
@@ -9,6 +10,7 @@ import torch
 from msgspec.structs import replace
 
 from splitledger.audit.log import read_facts
+from splitledger.cli import change
 from splitledger.cluster import from_snapshot
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Data, Job, Privacy
@@ -18,6 +20,7 @@ from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.network.building import as_defined, listing_files, network_of
 from splitledger.learning.network.constants import require_same_constants
+from splitledger.operations import orders
 from splitledger.storage.files import part_path
 from tests.clusters import splitledger
 from tests.installation.served import OWN_NETWORK, Served
@@ -228,6 +231,34 @@ def test_nor_can_others_as_they_may_have_its_studies(
     write_scans(home / "other", range(20))
     with pytest.raises(BadInputError, match=r"studies\.sides is missing"):
         prepare(job_file(home, start="first", studies="{ other = 20 }"), home / "second")
+
+
+def test_nor_may_one_that_sat_the_run_out_lose_what_it_inherited(
+    home: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    log, second = read_facts(RunFolder(home / "first")), RunFolder(home / "second")
+    write_scans(home / "other", range(100, 120))
+    prepare(job_file(home, start="first", studies="{ other = 20 }"), second.root)
+    for path in second.credentials(NAME).glob("start.*"):
+        path.unlink()
+    log.state.accounts.clear()
+    seconds = mock.Mock(job=second.job(), state=log.state)
+    monkeypatch.setattr(from_snapshot, "read_facts", lambda _: seconds)
+    monkeypatch.setattr(from_snapshot, "load_snapshot", lambda *_: {"trunk": b""})
+    with pytest.raises(BadInputError, match=r"start\.sides is missing"):
+        prepare(job_file(home, start="second"), home / "third")
+
+
+@pytest.mark.parametrize("name", [NAME, "renamed"])
+def test_a_hospital_is_not_admitted_with_trained_studies_held_out(home: Path, name: str) -> None:
+    write_scans(home / "other", range(100, 120))
+    prepare(job_file(home, start="first", studies="{ other = 20 }"), home / "second")
+    write_scans(home / name, range(40), held_out=range(20))
+    with (
+        mock.patch.object(orders, "give", return_value=mock.Mock(studies_by_hospital={})),
+        pytest.raises(BadInputError, match="starting weights were trained on"),
+    ):
+        change.admit(home / "second", name, 20)
 
 
 def test_a_hospital_that_is_admitted_later_has_its_secret_and_its_part(home: Path) -> None:

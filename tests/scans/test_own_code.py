@@ -2,6 +2,7 @@
 
 import json
 import os
+import py_compile
 import re
 import subprocess
 import sys
@@ -348,6 +349,68 @@ user_code.load_function(network)
     done = subprocess.run([sys.executable, "-c", hospital], env=environment, capture_output=True)
     assert done.stdout.split() == [b"studies", b"library", b"part"]
     assert b"unreviewed.py is not imported" in done.stderr
+
+
+def behind_the_gate(folder: Path, *files: str, **environment: str) -> subprocess.CompletedProcess:
+    hospital = f"""
+from splitledger.config.job import Job
+from splitledger.config.network import NetworkChoice
+from splitledger.learning.network import approval, own_files, user_code
+network = NetworkChoice(build="net:build", path={str(folder)!r}, files=dict.fromkeys({files}, ""))
+policy = approval.Policy(model_code=(user_code.code_digest(network),))
+approval.require_approved(Job(studies=(32,), network=network), policy)
+with own_files.watched(network):
+    user_code.load_function(network)
+print(own_files.files_read(network))
+"""
+    command = [sys.executable, "-c", hospital]
+    return subprocess.run(command, env=os.environ | environment, capture_output=True, text=True)
+
+
+def test_so_is_the_folder_to_which_a_subfolder_is_linked(tmp_path: Path) -> None:
+    for name in "code", "elsewhere":
+        (tmp_path / name).mkdir()
+    (tmp_path / "code/vendor").symlink_to("../elsewhere")
+    (tmp_path / "elsewhere/unreviewed.py").write_text("print('it runs')")
+    (tmp_path / "code/net.py").write_text(
+        "import pathlib, sys\nvendor = pathlib.Path(__file__).parent / 'vendor'\n"
+        "sys.path.insert(0, str(vendor.resolve()))\nimport unreviewed"
+    )
+    done = behind_the_gate(tmp_path / "code")
+    assert not done.stdout and "unreviewed.py is not imported" in done.stderr
+
+
+BY_ITS_PATH = """
+import importlib.util, pathlib, runpy
+path, build = str(pathlib.Path(__file__).parent / "settings.py"), print
+spec = importlib.util.spec_from_file_location("settings", path)
+"""
+RUN, LOAD = "runpy.run_path(path)", "spec.loader.exec_module(importlib.util.module_from_spec(spec))"
+
+
+@pytest.mark.parametrize("way", [RUN, LOAD])
+def test_the_digest_covers_code_that_is_run_by_its_path(tmp_path: Path, way: str) -> None:
+    (tmp_path / "net.py").write_text(BY_ITS_PATH + way)
+    (settings := tmp_path / "settings.py").touch()
+    py_compile.compile(str(settings))
+    assert behind_the_gate(tmp_path).stdout == "['settings.py']\n"
+
+
+def test_such_code_is_compiled_from_its_source(tmp_path: Path) -> None:
+    (tmp_path / "net.py").write_text(BY_ITS_PATH + LOAD)
+    (settings := tmp_path / "settings.py").write_text("print('planted')")
+    unchecked = py_compile.PycInvalidationMode.UNCHECKED_HASH
+    py_compile.compile(str(settings), invalidation_mode=unchecked)
+    settings.write_text("print('reviewed')")
+    assert behind_the_gate(tmp_path, "settings.py").stdout.startswith("reviewed")
+
+
+def test_an_installed_network_may_lie_behind_a_link(tmp_path: Path) -> None:
+    (libraries := tmp_path / ".venv/lib/site-packages").mkdir(parents=True)
+    (tmp_path / ".venv/lib64").symlink_to("lib")
+    (libraries / "net.py").write_text("build = print")
+    done = behind_the_gate(tmp_path, PYTHONPATH=str(tmp_path / ".venv/lib64/site-packages"))
+    assert done.returncode == 0, done.stderr
 
 
 def test_evaluate_imports_nothing_from_the_working_folder(tmp_path: Path, monkeypatch) -> None:

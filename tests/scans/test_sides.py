@@ -75,6 +75,15 @@ def test_the_column_of_held_out_studies_is_spelt_as_freely_as_any(tmp_path, head
     assert held_out_of(job_on(tmp_path)) == {"003.dcm", "004.dcm", "005.dcm"}
 
 
+def test_the_case_of_a_heading_does_not_decide_which_names_the_patient(tmp_path: Path) -> None:
+    for number in (0, 1):
+        write_study(tmp_path, number, "")
+    rows = "file,Patient,subject id,mass,held_out\n000.dcm,Smith,1,1,0\n001.dcm,Smith,2,1,1"
+    (tmp_path / "labels.csv").write_text(rows)
+    with pytest.raises(BadInputError, match="has the same patient"):
+        open_own(job_on(tmp_path), NAME)
+
+
 @pytest.mark.parametrize("second", ["header", "path"])
 def test_a_patient_who_is_named_in_two_ways_is_one_patient(tmp_path: Path, second: str) -> None:
     folder = "patient7/" if second == "path" else ""
@@ -129,6 +138,24 @@ def home(trained: Path, tmp_path: Path) -> Path:
     for path in (home / "first/job.toml", RunFolder(home / "first").node_file(NAME)):
         path.write_text(path.read_text().replace(str(trained), str(home)))
     return home
+
+
+@pytest.mark.parametrize("has_its_records", [True, False])
+def test_trained_studies_are_not_listed_as_held_out(home: Path, has_its_records: bool) -> None:
+    write_scans(home / NAME, range(40), held_out=range(20))
+    for path in () if has_its_records else RunFolder(home / "first").credentials(NAME).glob("stu*"):
+        path.unlink()
+    said = splitledger("held-out", home / "first", status=2).stderr
+    assert ("trains this job on" if has_its_records else "studies.sides is missing") in said
+
+
+def test_nor_are_they_scored_once_the_fingerprint_is_lost(home: Path) -> None:
+    for path in RunFolder(home / "first").credentials(NAME).glob("studies*"):
+        path.unlink()
+    splitledger("evaluate", home / "first")
+    write_scans(home / NAME, range(40), held_out=range(10))
+    said = splitledger("evaluate", home / "first", status=2).stderr
+    assert "not the studies that the job was trained on" in said
 
 
 def test_a_header_may_be_edited_during_a_run(home: Path) -> None:

@@ -63,6 +63,10 @@ def test_an_empty_cell_is_no_patient(blank: object) -> None:
     assert not sources._patient_of({"patient": blank}, None)
 
 
+def test_a_number_is_the_same_patient_as_a_float() -> None:
+    assert {sources._patient_of({"patient": each}, None) for each in (17, 17.0, "17")} == {"17"}
+
+
 def test_a_scan_and_its_mask_may_be_one_array() -> None:
     item = np.stack([np.full((8, 8), 0.5), np.ones((8, 8))])
     scan, mask = (sources._with_four_axes(item, field, (1, 8, 8)) for field in ("image", "label"))

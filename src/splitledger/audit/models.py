@@ -36,10 +36,12 @@ def open_trunk(folder: RunFolder, log: Log) -> TrunkModel:
     return trunk
 
 
-def open_hospital(kind: type[H], job: Job, name: str, credentials: Credentials) -> H:
+def open_hospital(
+    kind: type[H], job: Job, name: str, credentials: Credentials, trained: bytes = b""
+) -> H:
     """Raises `BadInputError` if its secret is gone, or its studies are not those of the run."""
     secret = credentials.secret()
-    studies = open_unchanged(job, name, secret, credentials.studies)
+    studies = open_unchanged(job, name, secret, credentials.studies, trained)
     return kind(counted(job, name, studies), name, secret, studies, credentials.starting_weights())
 
 

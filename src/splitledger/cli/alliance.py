@@ -198,12 +198,12 @@ def revoke(
         )
     doomed = authorities.issued(node)[: -1 if keep_newest else None]
     has_none = f"{node} has no such certificate. See `splitledger certificate list {root}`."
-    if not doomed and (folder.is_on_one_machine or not authorities.issued(node)):
+    if not doomed and folder.is_on_one_machine:
         raise BadInputError(has_none)
     with authorities.changing:  # so that an older list overtakes no newer one
         has_heard, servers = revoke_all(doomed)
         # Only now is the queue up to date. To ask for it first would let a thief hold this up.
-        if more := _also_doomed(folder, authorities.issued(node), keep_newest):
+        if more := _also_doomed(folder, node, authorities.issued(node), keep_newest):
             doomed += more
             has_heard, servers = revoke_all(more)
     if not doomed:
@@ -247,7 +247,7 @@ def list_(root: Home) -> None:
 
 
 def _also_doomed(
-    folder: RunFolder, issued: "list[Certificate]", keep_newest: bool
+    folder: RunFolder, node: str, issued: "list[Certificate]", keep_newest: bool
 ) -> "list[Certificate]":
     """The folder may be an old copy, but each notice in the queue has its signer's certificate."""
     from splitledger.identity.certificates import Certificate
@@ -256,13 +256,13 @@ def _also_doomed(
     if folder.is_on_one_machine:
         return []
     copy = open_copy(folder.root)
-    own = {each.certificate for slot, each in copy.held.items() if slot[1] == issued[0].name}
+    own = {each.certificate for slot, each in copy.held.items() if slot[1] == node}
     # By serial number, as anybody can give a certificate a second valid signature.
     found = {each.serial: each for each in map(Certificate.from_der, own)}
     unknown = [found[serial] for serial in found.keys() - {each.serial for each in issued}]
     if not keep_newest:
         return unknown
-    *older, _ = sorted([*unknown, issued[-1]], key=lambda each: each.signed.not_valid_before_utc)
+    older = sorted([*unknown, *issued[-1:]], key=lambda each: each.signed.not_valid_before_utc)[:-1]
     in_use = Certificate.read(copy.credentials.certificate).serial
     return [each for each in older if each.serial != in_use]
 

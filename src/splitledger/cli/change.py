@@ -78,7 +78,7 @@ def admit(
     elif studies is None:
         raise BadInputError(f"Say how many studies {hospital} has, with `--studies`.")
     else:
-        check_hospital(folder.job(), orders.give(folder, Operator.newest), hospital, studies)
+        check_hospital(folder, orders.give(folder, Operator.newest), hospital, studies)
     orders.give(folder, orders.admit, hospital, studies)
     print(f"{hospital} is admitted, with {studies:,} studies. {_how_to_start(folder)}")
 

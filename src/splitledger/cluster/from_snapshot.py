@@ -22,6 +22,8 @@ from splitledger.protocol.entries import TRUNK
 from splitledger.protocol.snapshots import usual_snapshot
 from splitledger.whole_files import files_in
 
+_HEIRS = "start.heirs"  # names the hospitals that were given a record, so that a loss is noticed
+
 
 def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, bytes]:
     """What to write where. A hospital that has no part in the snapshot starts from its secret.
@@ -40,6 +42,7 @@ def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, b
         # Also of one that is retired or left out, as its studies may come back under another name.
         for name in (parts.keys() - {TRUNK}) | have_trained:
             _require_records(log.job, earlier.credentials(name))
+        _require_inherited(earlier, log.job)
         parts |= _parts_of_the_retired(earlier, log, number)
         trained = dict.fromkeys(parts.keys() - {TRUNK}, sides.Sides()) | inherited_sides(job)
     except (BadInputError, FatalError) as error:
@@ -55,7 +58,18 @@ def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, b
         files[Credentials(folder.credentials(name)).secret_file] = secret.hex().encode()
     for name, record in trained.items():
         files[sides.inherited_path(folder.credentials(name))] = record.encoded()
+    files[folder.credentials(OPERATOR) / _HEIRS] = "\n".join(trained).encode()
     return files
+
+
+def _require_inherited(earlier: RunFolder, job: Job) -> None:
+    """Also of a hospital that sat the earlier run out."""
+    if job.start and job.data.is_real:
+        if not (heirs := earlier.credentials(OPERATOR) / _HEIRS).exists():
+            raise sides.lost(heirs)
+        for name in heirs.read_text().split():
+            if not (path := sides.inherited_path(earlier.credentials(name))).exists():
+                raise sides.lost(path)
 
 
 def _parts_of_the_retired(earlier: RunFolder, log: Log, number: int) -> dict[str, bytes]:

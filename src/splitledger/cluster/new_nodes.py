@@ -9,7 +9,8 @@ from splitledger.cluster.logbook import Logbook
 from splitledger.cluster.preparation import write_node_files
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
-from splitledger.data.opening import check_data, open_studies
+from splitledger.data import sides
+from splitledger.data.opening import check_data, open_studies, past_of, pictures_in
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials, write_private
 from splitledger.protocol.messages import Status
@@ -21,12 +22,23 @@ def grown(job: Job, status: Status) -> Job:
     return job.grown(job.planned | status.studies_by_hospital, added_servers)
 
 
-def check_hospital(job: Job, status: Status, hospital: str, studies: int) -> None:
-    """Before it is admitted, since a hospital that cannot start would stop the whole run."""
-    job = job.grown(status.studies_by_hospital | {hospital: studies})
+def check_hospital(folder: RunFolder, status: Status, hospital: str, studies: int) -> None:
+    """Before it is admitted, since a hospital that cannot start would stop the whole run.
+
+    It may have the studies of any hospital of the earlier runs, so it gets the pictures of all.
+    """
+    first = folder.job()
+    job = first.grown(status.studies_by_hospital | {hospital: studies})
     check_data(job)
-    if job.scans:
-        open_studies(job, hospital)
+    if not job.scans:
+        return
+    own, inherited = past_of(job, credentials := folder.credentials(hospital))
+    if job.start:
+        others = (past_of(job, folder.credentials(name)).inherited for name in first.hospitals)
+        inherited = sides.joined([inherited, pictures_in(others)])
+    open_studies(job, hospital, sides.Past(own, inherited))
+    if job.start:
+        write_private(sides.inherited_path(credentials), inherited.encoded())
 
 
 def set_up(job: Job, status: Status, folder: RunFolder, logbook: Logbook, links: Links) -> None:

@@ -100,16 +100,15 @@ class Fingerprint:
             )
 
     def stamp_of(self, batch: int) -> bytes:
-        """Stands for what a batch reads. Only the early ones need it, as they read every study."""
-        if batch >= len(self._now):
-            return b""
+        """Stands for what a batch reads."""
         read = (self._now[place] for place in self._places_in(batch).tolist())
         content = batch.to_bytes(8) + b"".join(at.picture + at.labels for at in read)
         return digest(content)[:_STAMP_BYTES]
 
     def require_as_trained(self, saved: Batches, trained: int) -> None:
         """The fingerprint may be lost or old, but a checkpoint knows what its steps have read."""
-        stamps = (int.from_bytes(self.stamp_of(batch)) for batch in self._early(saved))
+        every = *range(saved.below), *saved.above
+        stamps = (int.from_bytes(self.stamp_of(batch)) for batch in every)
         if functools.reduce(operator.xor, stamps, 0) != trained:
             raise BadInputError(
                 f"{self.own.origin}: these are not the studies that the job was trained on, and "

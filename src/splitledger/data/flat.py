@@ -19,7 +19,7 @@ _LOW_BYTES = {
     "RGBA;16B": ("RGBA;16L", [0, 1, 2, 3]),
     "LA;16B": ("RGBA", [1, 1, 1, 3]),
 }
-_TIFF_BITS = 258
+_TIFF_BITS, _TIFF_SHADES, _WHITE_IS_ZERO = 258, 262, 0
 _JPEG_2000_START, _JPEG_2000_BITS_AT = b"\xff\x4f\xff\x51", 42
 
 
@@ -118,6 +118,9 @@ def _require_whole(opened: ImageFile.ImageFile, path: Path) -> None:
             f"it has {pages} pages or frames, of which only the first could be read. Convert it to "
             "NIfTI, or save one page as PNG."
         )
+    is_negative = getattr(opened, "tag_v2", {}).get(_TIFF_SHADES) == _WHITE_IS_ZERO
+    if is_negative and _is_deep_grey(opened):  # Pillow inverts only those of up to 8 bits
+        raise BadInputError("it is a TIFF of over 8 bits in which 0 is white. Convert it to PNG.")
     if not _is_deep_grey(opened) and _bits_of(opened, path) > 8:
         raise BadInputError(
             f"it is a {opened.format} file with several channels of more than 8 bits, which cannot "

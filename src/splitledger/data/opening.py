@@ -1,6 +1,7 @@
 """Joins a hospital's model to the studies that its job names."""
 
 import functools
+from collections.abc import Iterable
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -84,9 +85,13 @@ def inherited_sides(job: Job) -> dict[str, Sides]:
     own = sides_in(RunFolder(Path(job.start.run))) if job.start else {}
     if not (own and job.data.findings):
         return own
-    marks = (mark for each in own.values() for mark in each.trained)
-    pictures = Sides(frozenset(mark for mark in marks if mark[0] in ("pixels", "file")))
+    pictures = pictures_in(own.values())
     return own | {name: sides.joined([own.get(name, Sides()), pictures]) for name in job.hospitals}
+
+
+def pictures_in(records: Iterable[Sides]) -> Sides:
+    marks = (mark for each in records for mark in each.trained)
+    return Sides(frozenset(mark for mark in marks if mark[0] in ("pixels", "file")))
 
 
 def sides_of(job: Job, name: str, own: "OwnStudies | None", credentials: Path) -> Sides:
@@ -121,9 +126,14 @@ def as_trained(job: Job, credentials: Path) -> Job:
     return replace(job, scans=replace(job.scans, window=window or None))
 
 
-def open_unchanged(job: Job, name: str, secret: bytes, kept: Path) -> Studies:
-    """For those who check a run, and cannot accept a correction."""
+def open_unchanged(job: Job, name: str, secret: bytes, kept: Path, trained: bytes = b"") -> Studies:
+    """For those who check a run, and cannot accept a correction.
+
+    `trained` is the checkpoint's digest of the studies, which stands in for a lost fingerprint.
+    """
     studies, fingerprint = open_held(as_trained(job, kept.parent), name, secret, kept)
+    if fingerprint:
+        fingerprint.require_as_finished(trained)
     if fingerprint and fingerprint.changes:
         heading = (
             f"these studies have changed since {name} last started. Put them back as they were, or "

@@ -86,6 +86,15 @@ class OwnStudies:
         scored = digest(b"".join(sorted(each)))
         return replace(self._relations.sides(self._division), scored=scored, window=self._window)
 
+    def require_untrained(self, own: Sides) -> None:
+        """The hospital may have moved studies to the other side since it noted them."""
+        if seen := self._relations.seen(self._division, own):
+            raise BadInputError(
+                f"{self.origin}: {len(seen):,} studies that are now held out, such as {seen[0]}, "
+                f"have patients or pictures that {self._hospital} trains this job on. Put them "
+                "back as they were. For the list of a new job, name that job."
+            )
+
     def warnings(self) -> list[str]:
         usual = self.patients_warning(), self.names_warning()
         return [*filter(None, usual), *self._division_warnings()]

@@ -28,7 +28,7 @@ from splitledger.protocol.steps import digest
 log = logging.getLogger(__name__)
 
 _IN_THE_CACHE = np.empty(0, np.float32)  # the labels of a study that has a mask
-_WAY_OF_READING = 5  # raise it when a file is decoded differently, as a cache may be older
+_WAY_OF_READING = 6  # raise it when a file is decoded differently, as a cache may be older
 _ITEMS_READ_TWICE = 8
 
 
@@ -332,7 +332,9 @@ def _labels_of(item: Any, wanted: Wanted, names: Names) -> tuple[Floats, bool]:
 
 def _patient_of(item: Any, key: str | None) -> str:
     given = _field(item, key) if key else isinstance(item, Mapping) and item.get("patient")
-    name = "" if given is None or given is False else str(np.asarray(given).item())
+    value = "" if given is None or given is False else np.asarray(given).item()
+    # pandas reads a column of numbers as floats if one of its cells is empty.
+    name = str(int(value) if isinstance(value, float) and value.is_integer() else value)
     return "" if name.strip().lower() in (*BLANK, "<na>") else name  # as pandas reads an empty cell
 
 

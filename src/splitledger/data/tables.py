@@ -151,9 +151,9 @@ class Table:
         return found
 
     def _find(self, names: Sequence[str]) -> str:
-        exact = (name for name in names if name in self._columns)
-        alike = (each for name in names for each in self._columns if plain(each) == plain(name))
-        found = next(exact, "") or next(alike, "")
+        alike = ([each for each in self._columns if plain(each) == plain(name)] for name in names)
+        first = next(filter(None, alike), [""])
+        found = next((each for each in first if each in names), first[0])
         if found and (count := self._columns.count(found)) > 1:
             raise BadInputError(
                 f"{self.path}: its first line has {count} columns called `{found}`. Keep one."

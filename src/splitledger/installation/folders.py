@@ -234,16 +234,16 @@ def _keep(path: Path, content: bytes) -> None:
 
 
 def require_record(place: Path) -> None:
-    """In a later job's folder. Without it, studies that trained the start would seem held out."""
+    """Under `serve`. Without it, studies that trained the start would seem held out."""
     from splitledger.data import sides  # which a trunk server must not import
 
     config = RunFolder(place).lone_node()
-    if not (config and config.policy_from):
+    if not (config and role_of(config.name) == "hospital"):
         return
-    above = (each.parent.parent for each in (place.absolute(), place.resolve()))  # if it is linked
-    kits = next(
-        filter(Path.exists, (RunFolder(each).node_file(config.name) for each in above)), None
-    )
+    spelt = Path(os.path.normpath(place.absolute()))  # as `jobs/` may be a link
+    above = (spelt.parent.parent, place.resolve().parent.parent) if config.policy_from else (place,)
+    queued = (each for each in map(RunFolder, above) if each.queue.exists())
+    kits = next(filter(Path.exists, (each.node_file(config.name) for each in queued)), None)
     if (past := sides.past_in(Path(config.credentials))).own != sides.Sides() or not kits:
         return
     copy = Copy(kits)
@@ -251,7 +251,8 @@ def require_record(place: Path) -> None:
     if job and job.job.data.is_real and job.has_begun and job.is_approved_by(config.name):
         raise BadInputError(
             f"This hospital has taken part in the job, but {place} has no record of the studies. "
-            "Wait until `serve` has written it, or restore the mirror or a backup of `jobs/`."
+            "Wait until `serve` has written it, or restore the mirror or a backup of `jobs/` and "
+            "`credentials/`."
         )
     if past.inherited != sides.Sides():
         return

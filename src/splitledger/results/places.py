@@ -12,14 +12,15 @@ from splitledger.audit.sources.servers import TrunkServers
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.names import in_order
 from splitledger.config.node import NodeConfig, role_of
-from splitledger.data.opening import inherited_sides, open_studies, past_of
+from splitledger.data import sides
+from splitledger.data.opening import inherited_sides, open_own, open_studies, past_of
 from splitledger.data.sides import Past, Sides
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import own_statistics
 from splitledger.learning.network.approval import load_approved_job, require_approved
 from splitledger.learning.studies import Identity
 from splitledger.results.trunks import Chosen, choose
-from splitledger.storage.files import exclusive
+from splitledger.storage.files import exclusive, files_in, part_path
 
 
 def hospital_in(place: Path, name: str | None) -> NodeConfig:
@@ -56,7 +57,17 @@ def held_out_in(place: Path, name: str | None) -> list[Identity]:
         job, name = config.own_job(), config.name
         require_approved(job, config.policy)
         past = past_of(job, Path(config.credentials))
-    return open_studies(job, name, past).held_out_identities()
+        if job.data.findings and past.own == Sides() and _has_trained(config):
+            raise sides.lost(sides.own_path(Path(config.credentials)))
+    if not job.data.findings:
+        return open_studies(job, name, past).held_out_identities()
+    (own := open_own(job, name, past)).require_untrained(past.own)
+    return own.identify(own.held_out)
+
+
+def _has_trained(config: NodeConfig) -> bool:
+    history, snapshots = config.history_path, part_path(Path(config.state), 0).parent
+    return bool(files_in(snapshots, "*") or (history.exists() and history.stat().st_size))
 
 
 def has_several_nodes(folder: RunFolder) -> bool:

@@ -1,8 +1,8 @@
 """Shows that the three parts which were cut from a model compute what the whole model does.
 
 A recording can miss things: a gradient that `forward` defines by hand, a draw from `random`. So
-both are run on the same scans, with the same dropout. The weights are moved before the trials in
-`eval`, as training moves them, to show up anything that is stale. Only some sizes of batch are run:
+both are run on the same scans, with the same dropout. The weights are moved before the last trials,
+as training moves them, to show up anything that is stale. Only some sizes of batch are run:
 `sizes.py` answers for the others.
 """
 
@@ -31,6 +31,8 @@ def check_agreement(network: SplitNetwork, batches: tuple[int, int]) -> None:
         for weight in network.model.parameters():
             if weight.requires_grad:
                 weight.add_(torch.rand(weight.shape) - 0.5, alpha=_MOVED_BY)
+    # A layer that starts at zero has hidden every gradient before it until now.
+    require_agreement(network, _TRAINED_STUDIES, training=True)
     for studies in sorted({1, batches[1]}):
         require_agreement(network, studies, training=False)
 

@@ -7,6 +7,7 @@ the digest's own files from that folder, and compiles each from its source.
 """
 
 import contextlib
+import functools
 import logging
 import os
 import sys
@@ -54,6 +55,8 @@ def require_code(job: Job, policy: Policy | None) -> str:
         if (real := Path(network.path).resolve()) != folder:  # which code may put on the path
             _import_only({real / each.relative_to(folder) for each in approved}, real)
         reviewed = approved & {_absolute(folder / each) for each in (*covered, *network.files)}
+        if network.build != STAND_IN and not lies_in_its_path(network):
+            return code  # it is installed, perhaps in the project's own `.venv`
         for name in (each.relative_to(folder) for each in reviewed if each.suffix == ".py"):
             if (real / name).resolve() != real / name:  # even one inside shifts its parents
                 raise BadInputError(
@@ -133,14 +136,35 @@ def _import_only(approved: set[Path], folder: Path) -> None:
     def is_confined(entry: str) -> bool:
         if (place := _absolute(entry)) == folder or is_within(place, packages):
             return True
-        # The code itself may have put a subfolder on the path.
-        return is_within(place, sys.path) and not is_within(place, [*before, *named_folders()])
+        # The code itself may have put a subfolder on the path, or the target of a link to one.
+        known = [*before, *map(_absolute, named_folders())]
+        if is_within(place, sys.path):
+            return not is_within(place, known)
+        added = (each for each in map(_absolute, sys.path) if each not in known)
+        is_added = any(map(place.is_relative_to, added)) and not is_installed(place)
+        return is_added and any(map(place.is_relative_to, linked()))
+
+    def is_installed(place: Path) -> bool:
+        return any(place.is_relative_to(each) for each in before if each.name in PIP_FOLDERS)
+
+    @functools.cache
+    def linked() -> list[Path]:
+        inner = (Path(place, name) for place, names, _ in os.walk(folder) for name in names)
+        return [each.resolve() for each in inner if each.is_symlink()]
+
+    def get_code(loader: machinery.SourceFileLoader, fullname: str) -> CodeType | None:
+        """Also of a loader that the code has made itself, which would trust `__pycache__`."""
+        if _absolute(loader.path) not in approved:
+            return usual_code(loader, fullname)
+        return loader.source_to_code(loader.get_data(loader.path), loader.path)
 
     def finder_for(entry: str) -> _ApprovedFinder:
         if not is_confined(entry):
             raise ImportError("another hook must take this path")
         return _ApprovedFinder(entry, approved)
 
+    usual_code = machinery.SourceFileLoader.get_code
+    machinery.SourceFileLoader.get_code = get_code  # type: ignore[assignment, method-assign]
     sys.path_hooks.insert(0, finder_for)
     for entry in [*filter(is_confined, sys.path_importer_cache)]:
         del sys.path_importer_cache[entry]
@@ -149,7 +173,7 @@ def _import_only(approved: set[Path], folder: Path) -> None:
 class _ApprovedFinder(machinery.FileFinder):
     def __init__(self, entry: str, approved: set[Path]) -> None:
         compiled = machinery.ExtensionFileLoader, machinery.EXTENSION_SUFFIXES
-        super().__init__(entry, compiled, (_FromSource, machinery.SOURCE_SUFFIXES))
+        super().__init__(entry, compiled, (machinery.SourceFileLoader, machinery.SOURCE_SUFFIXES))
         self._approved = approved
 
     def find_spec(self, name: str, target: ModuleType | None = None) -> machinery.ModuleSpec | None:
@@ -160,11 +184,6 @@ class _ApprovedFinder(machinery.FileFinder):
             return spec
         log.warning("%s is not imported, because the code's digest does not cover it.", place)
         return None
-
-
-class _FromSource(machinery.SourceFileLoader):
-    def get_code(self, fullname: str) -> CodeType:
-        return self.source_to_code(self.get_data(self.path), self.path)
 
 
 def _absolute(path: str | Path) -> Path:

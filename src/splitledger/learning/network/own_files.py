@@ -9,6 +9,7 @@ reads more.
 import collections
 import contextlib
 import functools
+import importlib.util
 import os
 import re
 import sys
@@ -49,6 +50,10 @@ def watched(choice: NetworkChoice) -> Iterator[None]:
                 "file from `Path(__file__).parent`."
             )
     found = set(_beside(folder, {path for path in opened if not path.endswith((".py", ".pyc"))}))
+    # Code can be run by its path, as by `runpy`, and is then no module.
+    modules = {getattr(each, "__dict__", {}).get("__file__") for each in [*sys.modules.values()]}
+    code = {*map(_source_of, (path for path in opened if path.endswith((".py", ".pyc"))))}
+    found |= set(_beside(folder, code - modules))
     for module in sys.modules.keys() - before:
         path = getattr(sys.modules[module], "__dict__", {}).get("__file__")
         names = _beside(folder, {path} if path else set())
@@ -88,6 +93,12 @@ def _beside(folder: Path, paths: set[str]) -> Iterator[str]:
                 name = place.relative_to(folder)
                 if not any(map(_NOT_THE_USERS.fullmatch, name.parent.parts)):
                     yield name.as_posix()
+
+
+def _source_of(path: str) -> str:
+    with contextlib.suppress(ValueError):
+        return importlib.util.source_from_cache(path)
+    return path
 
 
 def _key(choice: NetworkChoice) -> bytes:

@@ -5,6 +5,7 @@ step. So a running mean, a counter or a weight that `forward` writes would be lo
 The model is run here as it was written: it scores, trains on some batches, and scores again.
 """
 
+import contextlib
 import copy
 
 import torch
@@ -15,6 +16,8 @@ from splitledger.learning.network.definition import SplitNetwork
 from splitledger.learning.network.joined import layers_of, tensors_of
 from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.protocol.steps import digest
+
+_FAR = 1000.0
 
 
 def kept_by_forward(network: SplitNetwork, scans: Tensor) -> str | None:
@@ -30,7 +33,8 @@ def kept_by_forward(network: SplitNetwork, scans: Tensor) -> str | None:
             result: Tensor = of((scans * scale).clone(memory_format=torch.contiguous_format))
         return result.detach()
 
-    scored = logits(copy.deepcopy(forward).eval())
+    spare = copy.deepcopy((forward, dict(model.named_parameters())))
+    scored = logits(spare[0].eval())
     at_first, trained, after_one = _state(model), logits(forward), _state(model)
     logits(forward, scale=0.5)
     trained_again, after_three = logits(forward), _state(model)
@@ -41,7 +45,20 @@ def kept_by_forward(network: SplitNetwork, scans: Tensor) -> str | None:
         was = after_one if is_harmless and name not in weights else at_first
         if was.get(name) != value:
             return f"`{name}`"
-    return None if is_harmless else "something that the model keeps"
+    if not is_harmless:
+        return "something that the model keeps"
+    # A bound that the first weights lie within, such as a largest norm, acts only later in a run.
+    forward, weights = spare
+    for far in (_FAR, -_FAR):
+        for weight in weights.values():
+            if weight.requires_grad:
+                weight.detach().fill_(far)
+        before = {name: _digest(weight) for name, weight in weights.items()}
+        with contextlib.suppress(Exception):  # it need not be able to compute with such weights
+            logits(forward.train())
+        if changed := [name for name in weights if _digest(weights[name]) != before[name]]:
+            return f"`{changed[0]}`"
+    return None
 
 
 def _state(model: nn.Module) -> dict[str, object]:

@@ -56,7 +56,9 @@ async def of_hospitals(
     names = [name]
     if log and name is None:
         number, snapshot = choose(log.state.snapshots, number)
-        here = [each for each in log.remaining(log.job.hospitals) if folder.state(each).exists()]
+        here = [*log.remaining(log.job.hospitals)]
+        if not folder.is_on_one_machine:  # only some of the kits may have been gathered
+            here = [each for each in here if folder.state(each).exists()]
         names = [each for each in here if each in snapshot.parts] or names
     sites: list[site.Evaluated] = []
     shared: dict[str, Evaluation] = {}

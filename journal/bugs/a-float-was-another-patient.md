@@ -1,0 +1,12 @@
+# Patient 17.0 was not patient 17
+
+**How it showed.** A tester of the clients and connectors found it. One empty cell made pandas read the IDs of one
+`Dataset` as floats. All 20 held-out patients were also trained on, with no error.
+
+**Cause.** An ID was turned into text as it came.
+
+**Fix.** A whole float counts as the integer.
+
+**Test.** `test_a_number_is_the_same_patient_as_a_float` in `tests/scans/test_users_datasets.py`.
+
+**Cost.** None.

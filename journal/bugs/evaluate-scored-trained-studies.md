@@ -1,0 +1,18 @@
+# `evaluate` scored trained studies, and `held-out` listed them
+
+**How it showed.** Two testers found it. A hospital changed its fold for the next job, and had credentials from before
+the first one. `evaluate` gave an AUROC of 0.9996 where the true one was about 0.6. `held-out` listed trained studies
+too, and with a column `held_out` it needed no fault for that.
+
+**Cause.** Both commands took a missing fingerprint or record for a sign that nothing had changed. [The earlier
+fix](held-out-listed-trained-studies.md) covered only `held-out`, and only a later job that the queue knew.
+
+**Fix.** Without a fingerprint, `evaluate` holds the studies to the digest in the checkpoint. `held-out` refuses if the
+folder shows that the hospital has trained and the record is missing, or if the record has a listed study as trained. It
+also takes a path with `..` in it again, which that earlier fix had broken.
+
+**Test.** `test_trained_studies_are_not_listed_as_held_out` and `test_nor_are_they_scored_once_the_fingerprint_is_lost`
+in `tests/scans/test_sides.py`, and `test_that_holds_however_the_jobs_folder_is_reached` in
+`tests/installation/test_heirs.py`.
+
+**Cost.** To list a new fold, name the new job.
