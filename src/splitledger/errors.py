@@ -31,6 +31,10 @@ class FatalError(Exception):
     """The run cannot go on safely, and starting it again will not help. The message says why."""
 
 
+class OtherTermsError(FatalError):
+    """This machine would compute other bits than the run, as after an upgrade of PyTorch."""
+
+
 class DrainedError(FatalError):
     """A trunk server has left the run as it was asked to, so its command succeeds."""
 

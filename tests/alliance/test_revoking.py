@@ -379,7 +379,8 @@ def test_a_second_signature_does_not_make_the_newest_certificate_an_older_one(tm
     copy = Copy(folder.node_file("operator"))
     said = Serving(copy.config.run, 1, bytes(16), (), False, bytes(16))
     asyncio.run(copy.take([signed(said, twin, read_key(own.key))]))
-    assert copy.held and not commands._also_doomed(folder, issuers.issued("hospital-0"), True)
+    issued = issuers.issued("hospital-0")
+    assert copy.held and not commands._also_doomed(folder, "hospital-0", issued, True)
 
 
 @pytest.mark.parametrize("is_renewed", [False, True])

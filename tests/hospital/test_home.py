@@ -8,7 +8,7 @@ import pytest
 from splitledger.concurrency import Signal, Waits
 from splitledger.hospital.home import HomeServer
 from splitledger.protocol.messages import Follow
-from splitledger.protocol.ports import LinkError
+from splitledger.protocol.ports import DeclinedError, LinkError
 
 
 @pytest.mark.parametrize("turns", range(4))
@@ -35,3 +35,13 @@ def test_a_hospital_can_stop_just_as_it_turns_to_all_servers(turns: int) -> None
         assert (await asyncio.wait([asking], timeout=10))[0]
 
     asyncio.run(stop_meanwhile())
+
+
+@pytest.mark.parametrize("is_served", [True, False])
+def test_a_score_is_not_dropped_on_the_word_of_a_server_that_missed_a_retry(is_served) -> None:
+    propose = mock.AsyncMock(side_effect=[DeclinedError("closed"), None])
+    home = HomeServer(mock.Mock(propose=propose), mock.Mock(), Signal(), Waits())
+    home._is_served = is_served
+    with mock.patch("splitledger.hospital.home.ANSWER_S", 0):
+        asyncio.run(home.share(mock.Mock()))
+    assert propose.call_count == 1 + is_served

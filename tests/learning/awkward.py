@@ -93,6 +93,8 @@ class Awkward(nn.Module):
         self.deep = nn.Sequential(nn.Conv2d(4, 4, 3, padding=1), nn.Tanh())
         self.norm = nn.BatchNorm2d(8) if habit == "batch norm" else nn.Identity()
         self.out, self.is_five = nn.Conv2d(8, findings, 1), IsFive()
+        if habit == "keeps its first mean":  # which hides that from the first logits
+            nn.init.zeros_(self.out.weight)
         self.floor = nn.Hardtanh(-9.0, 9.0)
 
     def forward(self, scans):
@@ -127,6 +129,9 @@ class Awkward(nn.Module):
                 maps = maps - self.centre
             case "running mean for training" if self.training:
                 self.centre = 0.9 * self.centre + 0.1 * maps.detach().mean()
+            case "keeps its first mean":
+                self.centre.add_((self.centre == 0) * maps.detach().mean())
+                maps = maps - self.centre
             case "clips a weight":
                 self.out.bias.data.clamp_(-0.01, 0.01)
             case "bounds a weight":

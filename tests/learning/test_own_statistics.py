@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import safetensors.numpy
 import safetensors.torch
 import torch
 from torch import nn
@@ -136,7 +137,18 @@ def test_a_hospital_that_has_finished_early_gets_its_own_statistics_of_the_final
         assert {finding: each["auroc"] for finding, each in figures.items()} == pytest.approx(own)
         splitledger("replay", early.root)
 
+        weights = model.with_suffix(".safetensors")
+        export = "export", early.root, "--trunk", trunk, "--out", weights
+        splitledger(*export)
+        with_servers = safetensors.numpy.load(weights.read_bytes())
         folder = kits.gather()
+        for server in kits.job.servers:  # as when the job has been removed
+            kits.processes[server].kill()
+        splitledger(*export)
+        np.testing.assert_equal(safetensors.numpy.load(weights.read_bytes()), with_servers)
+        run = early.node(EARLY).run.encode()
+        trunk.write_bytes(trunk.read_bytes().replace(run, run[::-1], 1))
+        assert "Give `--trunk` a file of that run" in splitledger(*export, status=2).stderr
         assert_own_and_fresh(model, folder, EARLY)
         splitledger("export", folder.root, "--hospital", LATE, "--out", model)
         assert_own_and_fresh(model, folder, LATE)

@@ -176,6 +176,7 @@ def test_every_way_to_a_prediction_gives_the_same(
         ("running mean for training", True, "`forward` changes `centre`"),
         ("clips a weight", True, "`forward` changes `out.bias`"),
         ("bounds a weight", True, "`forward` changes `out.weight`"),
+        ("keeps its first mean", True, "`forward` changes `centre`"),
         ("counts its calls", True, "`forward` changes `gain.calls`"),
         ("remembers a batch", True, "`forward` changes `gain.mean`"),
         ("remembers a batch", False, "`forward` changes `trunk.mean`"),

@@ -34,6 +34,7 @@ class Server:
     log: str  # a letter for each entry
     waits: str = AWAITED_RECOVERY
     ready: bool = False
+    has_yet_to_notice: bool = False  # that the ledger is lost
     closed: bool = False
     stages: dict[str, Stage] = field(default_factory=dict)  # as its log has them
     generation: Generation = PRESENT
@@ -121,6 +122,12 @@ class Alliance:
         if len(server.log) >= seen[0] and server.log[: seen[0]] != seen[1]:
             raise FatalError("forked")
         return server.status()
+
+    async def reaches_the_ledger(self, name: str) -> bool:
+        """One that finds it gone says so from then on."""
+        if (server := self.servers[name]).has_yet_to_notice:
+            server.ready, server.waits, server.has_yet_to_notice = False, AWAITED_RECOVERY, False
+        return server.ready
 
     def close(self) -> None:
         pass
@@ -305,3 +312,10 @@ def test_a_later_server_is_awaited_if_the_servers_of_the_log_have_left(tmp_path,
     else:
         with pytest.raises(FatalError, match="has not reached the new ledger yet"):
             alliance.recover("trunk-0", "trunk-1")
+
+
+def test_a_ledger_is_not_said_to_work_just_after_it_was_lost(tmp_path: Path) -> None:
+    servers = (Server("abc", waits="", ready=True, has_yet_to_notice=True) for _ in range(2))
+    alliance = Alliance(tmp_path, *servers)
+    alliance.recover()
+    assert alliance.declared

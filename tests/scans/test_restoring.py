@@ -111,6 +111,27 @@ def test_a_finished_model_comes_back_from_its_mirror_after_a_study_has_changed(
     splitledger("hospital", kit.root, "--ended", status=2)
 
 
+AFTER_AN_UPGRADE = """
+import runpy
+from msgspec.structs import replace
+from splitledger.hospital import process
+
+own_terms = process.own_terms
+process.own_terms = lambda *given: replace(own_terms(*given), numerics="torch 3.0.0")
+runpy.run_module("splitledger", run_name="__main__")
+"""
+
+
+def test_a_finished_model_is_still_kept_after_an_upgrade(kit: RunFolder, finished: Path) -> None:
+    command = [sys.executable, "-c", AFTER_AN_UPGRADE, "hospital", kit.root, "--ended"]
+    subprocess.run(command, check=True, timeout=200)
+    assert has_its_model(kit, finished)
+    [copies] = kit.mirror.iterdir()
+    shutil.rmtree(copies)
+    subprocess.run(command, check=True, timeout=200)
+    assert (copies / "snapshot-0").exists()
+
+
 @pytest.mark.parametrize("change", ["count", "label"])
 def test_a_slow_mirror_restores_a_model_whose_studies_have_changed_and_lost_their_record(
     kit: RunFolder, finished: Path, change: str

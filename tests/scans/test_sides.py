@@ -158,6 +158,13 @@ def test_nor_are_they_scored_once_the_fingerprint_is_lost(home: Path) -> None:
     assert "not the studies that the job was trained on" in said
 
 
+def test_a_name_that_is_not_utf_8_does_not_end_predict(home: Path) -> None:
+    (home / "new").mkdir()
+    shutil.copy(home / NAME / "000.dcm", home / "new/M\udcfcller.dcm")
+    splitledger("predict", home / "first", home / "new", "--out", home / "scores.csv")
+    assert r"M\xfcller.dcm" in (home / "scores.csv").read_text()
+
+
 def test_a_header_may_be_edited_during_a_run(home: Path) -> None:
     before = listed(home / "first")
     training = sorted(set(range(40)) - before)

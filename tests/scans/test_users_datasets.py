@@ -67,6 +67,16 @@ def test_a_number_is_the_same_patient_as_a_float() -> None:
     assert {sources._patient_of({"patient": each}, None) for each in (17, 17.0, "17")} == {"17"}
 
 
+def test_the_cache_tells_apart_two_files_with_the_same_size_and_times(tmp_path: Path) -> None:
+    """As when two patients' folders change places, on a file system with a coarse clock."""
+    stamps = set()
+    for number in (1, 2):
+        status = mock.Mock(st_ino=number, st_size=9, st_mtime_ns=0, st_ctime_ns=0, st_mode=0o100644)
+        with mock.patch.object(Path, "stat", return_value=status):
+            stamps.add(sources._stamp([tmp_path / "0.dcm"], None))
+    assert len(stamps) == 2
+
+
 def test_a_scan_and_its_mask_may_be_one_array() -> None:
     item = np.stack([np.full((8, 8), 0.5), np.ones((8, 8))])
     scan, mask = (sources._with_four_axes(item, field, (1, 8, 8)) for field in ("image", "label"))

@@ -130,7 +130,8 @@ def predict(
                         unread += 1
                         _say(f"{name}: {found}")
                         continue
-                    row: list[object] = [name, *scoring.cells(model, found)]
+                    spelt = name.encode(errors="surrogateescape").decode(errors="backslashreplace")
+                    row: list[object] = [spelt, *scoring.cells(model, found)]
                     if masks:
                         row.append(scoring.write_mask(masks, name, new[name], found, shape))
                     table.writerow(row)
@@ -190,7 +191,7 @@ def export(
     config, from_disks = places.hospital_in(place, hospital), places.has_several_nodes(folder)
 
     async def write() -> None:
-        async with open_model(folder, config, snapshot, from_disks) as model:
+        async with open_model(folder, config, snapshot, from_disks, trunk_file=trunk) as model:
             stem = f"{model.config.name}-snapshot-{model.chosen.number}"
             path, content = _exported(model, model.trunk_part(trunk), out, stem)
             with _writing(path, "wb") as file:

@@ -176,7 +176,8 @@ def _stamp(paths: list[Path], asked: object) -> bytes:
         statuses = [(str(file), file.stat()) for each in listed for file in each if file.is_file()]
     except PermissionError:  # its decoder will say so, among the other studies' problems
         return b""
-    stamps = [(name, each.st_size, each.st_mtime_ns, each.st_ctime_ns) for name, each in statuses]
+    # Files that were written together may have the same times, and keep them if their folder moves.
+    stamps = [(name, s.st_ino, s.st_size, s.st_mtime_ns, s.st_ctime_ns) for name, s in statuses]
     return repr((_WAY_OF_READING, stamps, asked)).encode()
 
 

@@ -39,6 +39,7 @@ class HomeServer:
     _servers: Servers
     _changed: Signal
     _waits: Waits
+    _is_served: bool = False  # for the running job, so `serve` ends this process when that ends
 
     def __post_init__(self) -> None:
         self._stranded, self._stranded_until_s = "", -math.inf
@@ -128,13 +129,21 @@ class HomeServer:
                 await self._changed.until(is_settled, ANSWER_S)
 
     async def share(self, score: Score | NoScore) -> None:
-        what = "the ledger to accept its score"
-        with contextlib.suppress(ClosedError):
-            await self.insist(what, lambda server: self._boundary.propose(server, score))
+        await self._unless_ended("the ledger to accept its score", score)
 
     async def waive(self, waive: Waive) -> None:
-        with contextlib.suppress(ClosedError):
-            await self.offer(waive)
+        await self._unless_ended("the ledger to accept an entry", waive)
+
+    async def _unless_ended(self, what: str, entry: Score | NoScore | Waive) -> None:
+        with self._waits.on(what):
+            while True:
+                try:
+                    return await self.insist(what, lambda at: self._boundary.propose(at, entry))
+                except ClosedError:  # that server may have yet to hear that the job goes on
+                    if not self._is_served:
+                        return None
+                self._servers.leave_home()
+                await asyncio.sleep(ANSWER_S)
 
     async def offer(self, entry: Join | Waive) -> None:
         """Returns once a server has taken it, whether or not it counts."""

@@ -104,6 +104,7 @@ class HospitalPorts:
     note_joined: Callable[[], None] = lambda: None
     note_ready: Callable[[], None] = lambda: None  # once it lacks nothing but a server
     turn: int = 0  # of its `serve` among the hospital's copies, if it has one
+    is_served: bool = False  # as the running job's hospital
 
 
 class Hospital:
@@ -142,7 +143,7 @@ class Hospital:
         self.boundary = boundary = Boundary(
             name, network, ports.egress, model.cut, job.usual_lease_s, policy
         )
-        self._home = home = HomeServer(boundary, servers, changed, waits)
+        self._home = home = HomeServer(boundary, servers, changed, waits, ports.is_served)
         waits.cause = home.missing_machine
         self._link = link = Link(job.in_flight)
         self._attempts = Attempts(

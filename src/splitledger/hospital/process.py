@@ -22,7 +22,7 @@ from splitledger.data.opening import (
     sides_of,
     warnings_of,
 )
-from splitledger.errors import BadInputError, FatalError, is_passing
+from splitledger.errors import BadInputError, FatalError, OtherTermsError, is_passing
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.history_file import HistoryWriter
 from splitledger.hospital.keeping import keep_model, mirror_of, records_of
@@ -76,11 +76,11 @@ async def run_hospital(
     """
     try:
         await _take_part(config, metrics_file, has_ended, turn, remakes)
-    except (BadInputError, OtherStudiesError) as error:
+    except (BadInputError, OtherStudiesError, OtherTermsError) as error:
         if is_passing(error) or not (config.mirror or has_ended):
             raise
         if not await keep_model(config):
-            if has_ended and config.scans:
+            if has_ended and config.scans and not isinstance(error, OtherTermsError):
                 raise BadInputError(f"{_FOR_A_LATER_JOB} {error}") from None
             raise
         log.info("its finished model is whole, although it cannot compute it again")
@@ -181,6 +181,7 @@ async def _take_part(
             )
             ports = replace(ports, accept_studies=accept_studies, mirror=mirror_of(config))
             ports = replace(ports, note_joined=credentials.note_joined, turn=turn or 0)
+            ports = replace(ports, is_served=turn is not None and not (has_ended or remakes))
             ports = replace(ports, note_ready=lambda: Readings.forget(config))
             ports = replace(ports, papers=PaperFiles(credentials.folder))
             if fingerprint:

@@ -195,6 +195,8 @@ class Operator:
         async def ask(server: str) -> Status:
             while True:
                 status = await self.ask(server, Inspect(reads_on=True), Status)
+                if status and status.closed and not (await self.newest()).closed:
+                    status = None  # it has yet to hear that the job goes on
                 if status and status.ready:
                     self._position = max(self._position, status.position)
                     return status
@@ -202,6 +204,10 @@ class Operator:
 
         await self.until(lambda _: True)  # which learns of the servers that were added
         return await race(*map(ask, self.network.servers))
+
+    async def reaches_the_ledger(self, server: str) -> bool:
+        status = await self.ask(server, Inspect(reads_on=True), Status)
+        return bool(status and status.ready)
 
     async def snapshot_numbered(self, number: int) -> Snapshot:
         """As it stands now."""

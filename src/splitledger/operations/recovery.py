@@ -134,7 +134,9 @@ class _Recovery:
             if all(statuses[server].ready for server in counted):
                 if any(status.closed for status in statuses.values()):  # ready without a ledger
                     raise ClosedError(JOB_HAS_ENDED)
-                return False
+                # A server stays ready for some seconds without the ledger.
+                if all(await asyncio.gather(*map(self._operator.reaches_the_ledger, counted))):
+                    return False
             if now_s() >= until_s:
                 waits = "".join(
                     f"\n{name} waits for {words}" for name, words in sorted(said.items())

@@ -12,7 +12,7 @@ import msgspec
 
 from splitledger.config.job import difference
 from splitledger.config.node import Address
-from splitledger.errors import FatalError
+from splitledger.errors import FatalError, OtherTermsError
 from splitledger.protocol.models import RoundFacts
 from splitledger.protocol.release import RELEASE
 from splitledger.protocol.steps import (
@@ -73,7 +73,7 @@ class Begin(Tagged, frozen=True):
                 "this node the same job file."
             )
         if own.code != self.code:
-            raise FatalError(
+            raise OtherTermsError(
                 f"The run's network has the code digest {self.code}, but this machine's has "
                 f"{own.code}. Install the same version of the package that `network.build` names, "
                 "and of the files that it reads."
@@ -89,7 +89,7 @@ class Begin(Tagged, frozen=True):
                 "`edge-authority.pem` from another server's credentials."
             )
         if own.numerics != self.numerics:
-            raise FatalError(
+            raise OtherTermsError(
                 f"The run's numerics are {self.numerics}, but this node's are {own.numerics}. "
                 + self._to_match_numerics(own)
             )

@@ -1,12 +1,15 @@
 """A hospital's trained model: its own part of a complete snapshot, and a way to the trunk's.
 
-Each part is used only if it has the digest that the log has for it.
+Each part is used only if it has the digest that the log has for it. Once no server has the job, the
+operator's file and the hospital's checkpoint say what the log had.
 """
 
 import contextlib
 from collections.abc import AsyncIterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from splitledger.audit import disks
 from splitledger.audit.log import Log
@@ -16,15 +19,16 @@ from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
 from splitledger.data.opening import findings_of
 from splitledger.errors import BadInputError, FatalError
+from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import own_statistics
 from splitledger.learning.network.approval import require_approved
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.parts import Part
 from splitledger.learning.terms import own_terms
-from splitledger.protocol.entries import TRUNK
+from splitledger.protocol.entries import TRUNK, Begin
 from splitledger.protocol.steps import digest, private_digest
-from splitledger.results.trunks import Chosen, FromTheDisks, OverTheWire, choose
+from splitledger.results.trunks import Chosen, FromTheDisks, NoServerError, OverTheWire, choose
 from splitledger.storage.files import part_path
 
 
@@ -83,6 +87,7 @@ async def open_model(
     number: int | None,
     from_disks: bool,
     log: Log | None = None,  # the folder's, if it has been read already
+    trunk_file: Path | None = None,  # from an operator
 ) -> AsyncIterator[TrainedModel]:
     """As of snapshot `number`, or of the one that `choose` takes by default."""
     job = config.own_job()
@@ -97,10 +102,16 @@ async def open_model(
         else OverTheWire(config, job, network.cut)
     )
     with contextlib.closing(trunk):
-        terms, snapshots = await trunk.read_log()
+        try:
+            terms, snapshots = await trunk.read_log()
+        except NoServerError:
+            if not (trunk_file and (noted := _as_noted(config, trunk_file, number))):
+                raise
+            terms, chosen = noted
+        else:
+            chosen = choose(snapshots, number)
         if terms:
             terms.require(own_terms(job))
-        chosen = choose(snapshots, number)
         part = _own_part(folder, config, secret, chosen)
         if network.trunk.momenta and config.name not in chosen.snapshot.statistics:
             raise BadInputError(
@@ -111,6 +122,25 @@ async def open_model(
         yield TrainedModel(
             job, secret, findings, network, part, origin, config, bottom, chosen, trunk
         )
+
+
+def _as_noted(
+    config: NodeConfig, trunk_file: Path, number: int | None
+) -> tuple[Begin | None, Chosen] | None:
+    origin = own_statistics.origin_of(disks.read_file(trunk_file) or b"")
+    state = disks.read_hospital_state(Path(config.state))
+    if not (origin and isinstance(state, HospitalState)):
+        return None
+    if origin.run != config.run or number not in (None, origin.number):
+        raise BadInputError(
+            f"{trunk_file} is the trunk of snapshot {origin.number} of run {origin.run}, and no "
+            f"trunk server of run {config.run} answers. Give `--trunk` a file of that run, and "
+            "leave out `--snapshot`."
+        )
+    number, name = origin.number, config.name
+    parts = origin.snapshot.parts | ({name: state.parts[number]} if number in state.parts else {})
+    own = {name: state.statistics[number]} if state.statistics.get(number) else {}
+    return state.terms, Chosen(number, replace(origin.snapshot, parts=parts, statistics=own))
 
 
 def _own_part(folder: RunFolder, config: NodeConfig, secret: bytes, chosen: Chosen) -> bytes:

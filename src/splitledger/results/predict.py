@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import os
 import re
 import tempfile
 from collections.abc import AsyncIterator, Iterator
@@ -93,7 +94,7 @@ def cells(model: TrainedModel, prediction: Floats) -> list[str]:
 def write_mask(folder: Path, name: str, scan: Decode, chances: Floats, shape: Shape) -> Path:
     """Named after the scan's whole path, since many scans have the same last part."""
     stem = folder / re.sub(r"[^\w-]+", "_", name).strip("_")[-150:]
-    stem = stem.with_name(f"{stem.name}-{digest(name.encode()).hex()[:8]}")
+    stem = stem.with_name(f"{stem.name}-{digest(os.fsencode(name)).hex()[:8]}")
     try:
         with tempfile.TemporaryDirectory(DRAFT, ".", make_folder(folder)) as place:
             source = scan.at_its_own_size() if isinstance(scan, sources.Item) else Path(name)

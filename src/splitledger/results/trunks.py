@@ -40,6 +40,10 @@ T = TypeVar("T")
 _PATIENCE_S = 10.0  # for a server that is ready, beyond trying each once
 
 
+class NoServerError(FatalError):
+    """No trunk server answers for the job."""
+
+
 class Chosen(NamedTuple):
     number: int
     snapshot: Snapshot
@@ -136,7 +140,7 @@ class OverTheWire:
                 self._servers.append(self._servers.pop(0))
                 await asyncio.sleep(0.1)
         needed = self._links.trust.obstacle or "a trunk server that is ready"
-        raise FatalError(
+        raise NoServerError(
             f"This command needs {needed}. `splitledger preflight KIT` tests the connections."
         )
 

@@ -27,14 +27,18 @@ def check_agreement(network: SplitNetwork, batches: tuple[int, int]) -> None:
     assert network.model is not None
     for studies in sorted({*batches, _TRAINED_STUDIES}):
         require_agreement(network, studies, training=True)
-    with KeyedDraws("moved weights"), torch.no_grad():
-        for weight in network.model.parameters():
-            if weight.requires_grad:
-                weight.add_(torch.rand(weight.shape) - 0.5, alpha=_MOVED_BY)
+    move_weights(network.model)
     # A layer that starts at zero has hidden every gradient before it until now.
     require_agreement(network, _TRAINED_STUDIES, training=True)
     for studies in sorted({1, batches[1]}):
         require_agreement(network, studies, training=False)
+
+
+def move_weights(model: nn.Module) -> None:
+    with KeyedDraws("moved weights"), torch.no_grad():
+        for weight in model.parameters():
+            if weight.requires_grad:
+                weight.add_(torch.rand(weight.shape) - 0.5, alpha=_MOVED_BY)
 
 
 def require_agreement(network: SplitNetwork, studies: int, training: bool) -> None:

@@ -12,6 +12,7 @@ import torch
 from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _NormBase
 
+from splitledger.learning.network.agreement import move_weights
 from splitledger.learning.network.definition import SplitNetwork
 from splitledger.learning.network.joined import layers_of, tensors_of
 from splitledger.learning.network.torch_draws import KeyedDraws
@@ -33,29 +34,35 @@ def kept_by_forward(network: SplitNetwork, scans: Tensor) -> str | None:
             result: Tensor = of((scans * scale).clone(memory_format=torch.contiguous_format))
         return result.detach()
 
+    move_weights(model)  # as a last layer of zeros would hide all that comes before it
     spare = copy.deepcopy((forward, dict(model.named_parameters())))
     scored = logits(spare[0].eval())
+    # It may keep something of the first batch that it sees, and of no later one.
+    other, its_model = copy.deepcopy((forward, model))
+    logits(other, scale=0.5)
+    begun_otherwise, its_state = logits(other), _state(its_model)
     at_first, trained, after_one = _state(model), logits(forward), _state(model)
     logits(forward, scale=0.5)
     trained_again, after_three = logits(forward), _state(model)
     # Whatever is only the last batch's, as a map that is kept for a picture is, may do no harm.
     is_harmless = _is_close(trained, trained_again) and _is_close(scored, logits(forward.eval()))
+    is_harmless &= _is_close(trained, begun_otherwise)
     weights = dict(model.named_parameters())
     for name, value in after_three.items():
         was = after_one if is_harmless and name not in weights else at_first
-        if was.get(name) != value:
+        if was.get(name) != value or its_state.get(name) != value:
             return f"`{name}`"
     if not is_harmless:
         return "something that the model keeps"
     # A bound that the first weights lie within, such as a largest norm, acts only later in a run.
-    forward, weights = spare
+    forward, weights = spare[0].train(), spare[1]
     for far in (_FAR, -_FAR):
         for weight in weights.values():
             if weight.requires_grad:
                 weight.detach().fill_(far)
         before = {name: _digest(weight) for name, weight in weights.items()}
         with contextlib.suppress(Exception):  # it need not be able to compute with such weights
-            logits(forward.train())
+            logits(forward)
         if changed := [name for name in weights if _digest(weights[name]) != before[name]]:
             return f"`{changed[0]}`"
     return None

@@ -1,0 +1,14 @@
+# A layer that kept something of its first batch passed the check before training
+
+**How it showed.** A tester of the clients and connectors found it. `predict` gave one scan 0.456 alone and 0.371 in its
+folder. `replay` failed, and the hospital could not rebuild its model.
+
+**Cause.** [The check](state-of-forward-was-dropped.md) gave every copy of the model the same first batch.
+
+**Fix.** A copy that began with another batch must end with the same state and logits. The weights are moved first, so
+that a last layer of zeros hides nothing.
+
+**Test.** The case `keeps its first mean` of `test_a_model_that_cannot_be_trained_rightly_is_refused` in
+`tests/learning/test_same_answers.py`.
+
+**Cost.** The check takes two more passes.
