@@ -9,6 +9,7 @@ import subprocess
 import threading
 from collections.abc import Iterator
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -16,10 +17,13 @@ from splitledger.concurrency import race
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.node import split_address
 from splitledger.identity.authorities import Authorities
+from splitledger.operations import preflight as checks
+from splitledger.operations import probe
 from splitledger.process import dying_with_us
-from splitledger.protocol.ports import LinkError
+from splitledger.protocol.ports import DeclinedError, LinkError
 from splitledger.storage.files import exclusive
 from splitledger.transport import routes
+from splitledger.transport.network import OtherJobError
 from tests.alliance.kits import Kits
 from tests.alliance.links import blocked_port, thin_link
 from tests.clusters import splitledger, wait_until
@@ -64,6 +68,17 @@ def test_a_member_that_serves_a_later_job_may_use_its_own_ports(tmp_path: Path) 
         with exclusive(kit.queue):  # as `serve` does, while the first job's state is at rest
             assert preflight(kits, "ledger-0")["ports"].startswith("ok: in use by this node")
         assert preflight(kits, "ledger-0")["ports"].startswith("failed: Cannot listen")
+
+
+@pytest.mark.parametrize("answer", [OtherJobError("it is removed"), DeclinedError("not-ready")])
+def test_a_server_that_no_longer_computes_for_the_job_is_reached(tmp_path: Path, answer) -> None:
+    with Kits(tmp_path, "studies = [64]", "trunk_servers = 2") as kits:
+        kits.provision("--trial")
+    with mock.patch.object(probe, "_echo", side_effect=answer):
+        results = [*checks.preflight(load_kit(kits.kit(SITE)))]
+    verdicts = {each.check: each.verdict for each in results}
+    assert (verdicts["connections"], verdicts["link"]) == ("ok", "warning")
+    assert "failed" not in verdicts.values()
 
 
 def test_preflight_names_each_fix(tmp_path: Path) -> None:

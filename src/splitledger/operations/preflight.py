@@ -314,8 +314,8 @@ class _Machine:
             terms.require(own)
         if not self._probed.terms:
             raise DoubtError(
-                f"{numerics}. No trunk server answers, so this could not be compared with the "
-                "servers."
+                f"{numerics}. No trunk server answers for this job, so this could not be compared "
+                "with the servers."
             )
         return f"{numerics}, the same as at the trunk servers"
 
@@ -323,6 +323,8 @@ class _Machine:
         from splitledger.learning.network.building import network_of
 
         job, name, bytes_per_s = self._job, self._config.name, self._probed.bytes_per_s
+        if not self._probed.terms:
+            raise DoubtError("No trunk server answers for this job, so the link was not timed.")
         if bytes_per_s is None:
             raise BadInputError(
                 "The connection broke during the speed test. Check the VPN and its MTU."
@@ -375,6 +377,8 @@ class _Machine:
     def _in_flight(self) -> str:
         """A step's upload is the only part of it that keeps the uplink busy."""
         link_s, in_flight = self._sent_share * self._link_s, self._job.in_flight
+        if not link_s:
+            raise DoubtError(f"`in_flight` is {in_flight}, and the link was not timed.")
         needed = math.ceil((link_s + self._computing_s + _WAITING_S) / (link_s / 2))
         advised = min(needed, _MOST_IN_FLIGHT)
         if advised <= in_flight:

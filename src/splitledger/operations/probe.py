@@ -15,9 +15,9 @@ from splitledger.hospital.egress import EgressFile
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import Begin, encode
 from splitledger.protocol.messages import MAX_PROBE_PIECES, PROBE_PIECE_BYTES, Content, Probe, Terms
-from splitledger.protocol.ports import Departure, Egress, LinkError
+from splitledger.protocol.ports import DeclinedError, Departure, Egress, LinkError
 from splitledger.protocol.steps import digest
-from splitledger.transport.network import TlsNetwork
+from splitledger.transport.network import OtherJobError, TlsNetwork
 from splitledger.transport.routes import Routes
 
 _ENOUGH_S = 1.0  # to tell a link's speed from its delay
@@ -25,7 +25,7 @@ _ENOUGH_S = 1.0  # to tell a link's speed from its delay
 
 @dataclass
 class Probed:
-    terms: dict[str, Begin] = field(default_factory=dict)  # of each server that answered
+    terms: dict[str, Begin] = field(default_factory=dict)  # of each server that runs the job
     reached: list[str] = field(default_factory=list)
     failures: dict[str, str] = field(default_factory=dict)
     bytes_per_s: float | None = None  # of a payload that goes there, and then comes back
@@ -38,7 +38,11 @@ async def probe(config: NodeConfig) -> Probed:
         try:
             found.terms[server], _ = await _echo(network, egress, server, pieces=0)
             found.reached.append(server)
+        except OtherJobError:  # the job may have been removed
+            found.reached.append(server)
         except LinkError as error:
+            if isinstance(error, DeclinedError) and error.reason == "not-ready":
+                return found.reached.append(server)  # it may only keep the job, as after an upgrade
             found.failures[server] = str(error)
 
     async def knock(member: str, address: str) -> None:

@@ -65,7 +65,11 @@ log = logging.getLogger(__name__)
 _MAX_IDLE = 8  # connections kept to each peer
 
 
-class _OpeningError(LinkError):
+class OtherJobError(LinkError):
+    """The server has accepted this node's certificate, but does not run its job."""
+
+
+class _OpeningError(OtherJobError):
     """The server is starting the process of a job that has ended."""
 
 
@@ -219,7 +223,7 @@ class TlsNetwork:
                 raise _OpeningError(f"{peer} has not reopened this job yet. See its log")
             case OtherRelease(own=theirs) if job_in(theirs) is None:
                 raise LinkError(_other_release(peer, theirs))
-        raise LinkError(
+        raise OtherJobError(
             f"{peer} accepts no message for this job, as it is starting or runs another job. See "
             "`splitledger jobs DIR`"
         )
