@@ -10,3 +10,5 @@
 **Test.** `test_a_number_is_the_same_patient_as_a_float` in `tests/scans/test_users_datasets.py`.
 
 **Cost.** None.
+
+**Twin.** A tester of the fix found the same for a cell of a table, which is mended too (`test_so_it_is_in_a_table`).

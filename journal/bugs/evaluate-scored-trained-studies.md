@@ -16,3 +16,7 @@ in `tests/scans/test_sides.py`, and `test_that_holds_however_the_jobs_folder_is_
 `tests/installation/test_heirs.py`.
 
 **Cost.** To list a new fold, name the new job.
+
+**What the fix broke.** A tester of the fix found that `held-out` then refused a hospital that had never started, once
+it had a copy of the queue. That is mended (`test_a_site_that_has_never_started_may_list_the_first_jobs_studies`). A kit
+with no state, history or record at all passes for such a one while the first job runs.

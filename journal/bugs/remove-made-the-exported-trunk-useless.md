@@ -13,3 +13,6 @@ goes by that, and holds its own part and statistics to the digests in its checkp
 
 **Cost.** The file has a header, so its own digest is no longer the log's. Without a server, the command first waits 10
 s for one, and takes the operator's word for the trunk.
+
+**Twin.** A tester of the fix found that the checkpoint may be too old to name the statistics. The file now names them
+too (`test_without_a_server_the_file_names_statistics_that_the_checkpoint_lacks`).

@@ -12,3 +12,6 @@ that a last layer of zeros hides nothing.
 `tests/learning/test_same_answers.py`.
 
 **Cost.** The check takes two more passes.
+
+**What the fix broke.** A tester of the fix found that it refused a hook which keeps the last batch's maps, as a copy's
+hook wrote to the original. The second model is now built afresh (`test_a_hook_may_keep_the_last_batchs_maps`).

@@ -1,13 +1,18 @@
 """Damage to one of a hospital's records costs no other."""
 
+import asyncio
+from pathlib import Path
 from unittest import mock
 
 import pytest
 
+from splitledger.concurrency import Waits
+from splitledger.hospital.keeping import records_of
 from splitledger.hospital.store import CHECKPOINT_FACTS, Store
 from splitledger.protocol.entries import Score
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import StepId
+from splitledger.storage import records as storage
 from tests.contracts.benches import Bench, on_both
 
 
@@ -128,3 +133,17 @@ async def test_a_first_score_that_cannot_be_read_is_not_taken_for_none(bench: Be
     bench.garble_record("scores", 0)
     with pytest.raises(DamagedError):
         await store.first_score(0, Score("hospital-0", 1, 600))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It checks all that it has kept.")
+def test_a_restart_does_not_read_every_snapshot(tmp_path: Path) -> None:
+    async def restart() -> None:
+        config = mock.Mock(state=str(tmp_path), run="run")
+        config.name = "hospital-0"
+        async with records_of(config, Waits()) as records:
+            await records.write([("snapshots", number, b"weights") for number in range(100)])
+        with mock.patch.object(storage, "_is_whole", wraps=storage._is_whole) as checked:
+            async with records_of(config, Waits()):
+                assert checked.call_count < 100
+
+    asyncio.run(restart())

@@ -754,3 +754,44 @@ def test_a_site_looks_for_the_first_job_at_the_servers_that_came_after_its_node_
         assert Copy(path).config.servers == own  # or the queue could never take an address back
         kit.known_servers.write_bytes(b"\xff damaged")
         assert load_kit(kit.root).servers == own
+
+
+def test_a_removed_jobs_model_is_still_mirrored(lonely: Lonelies, tmp_path: Path) -> None:
+    @played
+    async def _() -> None:
+        node = lonely(SITE)
+        node.copy.config = replace(node.copy.config, mirror=str(tmp_path / "share"))
+        await node.hears_that_first_has_finished()
+        await node.hears(OPERATOR, Removed(node.first, 0))
+        site = serving._Site(node.copy, node.contacts, "text", None)
+        assert [site._arguments(site._keeping(job)) for job in site._kept()] == [["--unfinished"]]
+
+
+def test_no_process_is_started_with_an_expired_certificate(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        server = (node := lonely("trunk-0")).as_server()
+        has_expired = mock.PropertyMock(side_effect=[True, True, False])  # each wait asks twice
+        with (
+            mock.patch.object(server, "_prepare", return_value=""),
+            mock.patch.object(Certificate, "has_expired", has_expired),
+        ):
+            await server._until_prepared(duties.Duty(node.first, 0))
+        assert has_expired.call_count == 3
+
+
+def test_a_wish_lasts_until_the_job_is_noted_as_whole(lonely: Lonelies) -> None:
+    """The task ends with the wish, and a note that it had not finished would seem an old disk's."""
+
+    @played
+    async def _() -> None:
+        async def note_whole(duty: duties.Duty) -> None:
+            wished.append(server._wishes.granted({duty.run}))
+
+        server, wished = (node := lonely("trunk-0")).as_server(), list[set[str]]()
+        await node.hears_that_first_has_finished()
+        server._wishes.note("trunk-1", node.first)
+        server._was_whole[node.first] = False
+        with mock.patch.multiple(server, _note_whole=note_whole, _tell_of_log=mock.AsyncMock()):
+            await server._finish(server._keeping(node.copy.job(node.first)), is_retired=False)
+        assert wished == [{node.first}] and not server._wishes.granted({node.first})

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from splitledger.cli import results
 from splitledger.concurrency import Waits, race
 from splitledger.config.folder import OPERATOR
+from splitledger.config.job import Data
 from splitledger.data import sides
 from splitledger.errors import BadInputError
 from splitledger.hospital.keeping import keep_model, records_of
@@ -240,6 +241,14 @@ def test_nor_are_those_of_a_job_whose_own_record_is_lost(lonely: Lonelies) -> No
             lay_out(node.copy, job)
             with pytest.raises(BadInputError, match="has taken part in the job"):
                 folders.require_record(folder_of(node.copy, job).root)
+
+
+def test_a_site_that_has_never_started_may_list_the_first_jobs_studies(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        await (node := lonely(SITE)).hears("trunk-0", Began(node.first, 0, 0))
+        with mock.patch.object(Data, "is_real", True):
+            folders.require_record(node.copy.kit.root)
 
 
 def test_that_holds_however_the_jobs_folder_is_reached(lonely: Lonelies) -> None:

@@ -2,6 +2,7 @@
 
 import json
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -19,13 +20,18 @@ from splitledger.config.training import Optimiser, Training
 from splitledger.console.report.scores import final_scores, read_notes
 from splitledger.data.opening import open_hospital
 from splitledger.errors import BadInputError
+from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
+from splitledger.learning import own_statistics
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
 from splitledger.learning.studies import Batch, Studies
 from splitledger.learning.tensors import decode
 from splitledger.learning.trunk import Trunk
+from splitledger.protocol.accounts import Batches
 from splitledger.protocol.models import RoundFacts
+from splitledger.protocol.snapshots import Snapshot
+from splitledger.results.model import _as_noted
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger, wait_until
 from tests.learning import normed
@@ -153,6 +159,18 @@ def test_a_hospital_that_has_finished_early_gets_its_own_statistics_of_the_final
         splitledger("export", folder.root, "--hospital", LATE, "--out", model)
         assert_own_and_fresh(model, folder, LATE)
         splitledger("replay", folder.root)
+
+
+def test_without_a_server_the_file_names_statistics_that_the_checkpoint_lacks(tmp_path) -> None:
+    """The hospital's last checkpoint may be from before the log had its part."""
+    logged = Snapshot(9, False, 3, [], {"trunk": b"t", EARLY: b"own"}, statistics={EARLY: b"s"})
+    origin = own_statistics.Origin("run", 0, logged.as_told_to(EARLY))
+    part = safetensors.numpy.save({"weight": np.zeros(1)})
+    (path := tmp_path / "trunk").write_bytes(own_statistics.side_by_side(part, b"", origin))
+    state = HospitalState(Batches(9), [], b"", parts={0: b"own"}, unfiled=[0])
+    (config := mock.Mock(run="run", state=str(tmp_path))).name = EARLY
+    with mock.patch("splitledger.audit.disks.read_hospital_state", return_value=state):
+        assert _as_noted(config, path, None)[1].snapshot.statistics == {EARLY: b"s"}
 
 
 def striped(seed: int, share_ill: float, gain: float, offset: float) -> Studies:

@@ -13,7 +13,7 @@ import torch
 from msgspec.structs import replace
 from torch import nn
 
-from splitledger import Setting, load_model
+from splitledger import Setting, SplitNetwork, load_model
 from splitledger.audit.models import held_out_results, train_step
 from splitledger.config.job import Data, Job
 from splitledger.config.network import CutFormat, NetworkChoice
@@ -24,6 +24,7 @@ from splitledger.learning.adding import MISSING, Adding
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.check import check_last_batch, check_network
+from splitledger.learning.network.stateless import kept_by_forward
 from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.optimisers import Rule, update
 from splitledger.learning.studies import Batch, Studies
@@ -367,3 +368,14 @@ def test_predict_prints_enough_digits_to_compare_with_a_threshold() -> None:
     assert trained.predicted().dtype == trained.evaluated().dtype
     sure = np.array([1 - 3e-9, 1 - 2e-9, 1e-12])
     assert [*map(float, predict.cells(trained.model(), sure))] == [*sure]
+
+
+def test_a_hook_may_keep_the_last_batchs_maps() -> None:
+    def build() -> SplitNetwork:
+        with KeyedDraws("hooked"):
+            trunk = nn.Sequential(nn.Conv2d(1, 2, 3), nn.BatchNorm2d(2), nn.Flatten())
+            head = nn.Linear(8, 1)
+        trunk[1].register_forward_hook(lambda _, __, maps: setattr(trunk, "maps", maps.detach()))
+        return SplitNetwork(bottom=nn.Identity(), trunk=trunk, head=head, input_shape=(1, 4, 4))
+
+    assert kept_by_forward(build, torch.rand(2, 1, 4, 4)) is None

@@ -15,6 +15,7 @@ from splitledger import Findings
 from splitledger.cli.calls import _plain
 from splitledger.config.scans import Scans
 from splitledger.data import sources
+from splitledger.data.sides import patient_digest
 from splitledger.errors import BadInputError
 from splitledger.learning.hospital import HeldOut
 from splitledger.results.evaluation.site import Evaluated
@@ -65,6 +66,10 @@ def test_an_empty_cell_is_no_patient(blank: object) -> None:
 
 def test_a_number_is_the_same_patient_as_a_float() -> None:
     assert {sources._patient_of({"patient": each}, None) for each in (17, 17.0, "17")} == {"17"}
+
+
+def test_so_it_is_in_a_table() -> None:
+    assert patient_digest("17.0") == patient_digest("17") != patient_digest("1.2.17.0")
 
 
 def test_the_cache_tells_apart_two_files_with_the_same_size_and_times(tmp_path: Path) -> None:

@@ -5,6 +5,7 @@ so it outlasts the state folder, and it never leaves. A run that starts from an 
 that run's record with its weights, joined to whatever that run had inherited itself.
 """
 
+import re
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
@@ -52,7 +53,9 @@ class Past(NamedTuple):
 
 
 def patient_digest(given: str) -> bytes | None:
-    return digest(given.strip().casefold().encode()) if given.strip() else None
+    # pandas writes a column of numbers as floats if one of its cells is empty.
+    name = re.sub(r"^(\d+)\.0$", r"\1", given.strip().casefold())
+    return digest(name.encode()) if name else None
 
 
 def own_path(credentials: Path) -> Path:

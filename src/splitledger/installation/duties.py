@@ -235,8 +235,13 @@ class Node:
     async def _until_prepared(self, duty: Duty) -> None:
         awaited = ""
         with self._waits.on(lambda: awaited):
-            while awaited := await self._prepare(duty):
+            while awaited := self._awaited_certificate() or await self._prepare(duty):
                 await asyncio.sleep(2 * LOOK_S)
+
+    def _awaited_certificate(self) -> str:
+        """A process would stop at once, and that would fail the job as soon as it is renewed."""
+        trust = self._contacts.network.trust
+        return (trust.own.has_expired and trust.certificate_obstacle) or ""
 
     async def _run_process(self, duty: Duty) -> Exit:
         job, copy = self._job(duty), self._copy

@@ -39,6 +39,7 @@ from splitledger.storage.files import (
     write_durably,
 )
 from splitledger.storage.mirror import MirrorDisk, MirrorFolder
+from splitledger.storage.records import records_path
 from splitledger.transport.network import TlsNetwork
 
 _UP = RunFolder(Path(".."))  # a job's folder, from its node file
@@ -248,7 +249,10 @@ def require_record(place: Path) -> None:
         return
     copy = Copy(kits)
     job = copy.find(config.run)
-    if job and job.job.data.is_real and job.has_begun and job.is_approved_by(config.name):
+    # Every kit has approved the first job, even one whose hospital has never started.
+    is_new = job and not (job.plan or job.ended or records_path(Path(config.state)).exists())
+    may_have_trained = job and job.has_begun and job.is_approved_by(config.name) and not is_new
+    if job and job.job.data.is_real and may_have_trained:
         raise BadInputError(
             f"This hospital has taken part in the job, but {place} has no record of the studies. "
             "Wait until `serve` has written it, or restore the mirror or a backup of `jobs/` and "

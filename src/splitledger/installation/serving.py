@@ -204,7 +204,9 @@ class _Site(Party):
         """Also a job that has failed, or waits to go on, as its history may be pruned."""
         running = self._copy.queue.running  # which may wait long for another site's last part
         done = [running] if running and running.site_is(self._name, "done") else []
-        jobs = *self._copy.queue.closed, *done
+        # A removed job's model can no longer be rebuilt, so its two copies are all that there is.
+        removed = (job for job in self._copy.queue.jobs if job.has_begun and job.is_removed)
+        jobs = *(removed if self._copy.config.mirror else ()), *self._copy.queue.closed, *done
         return [job for job in jobs if self._takes_part_in(job) or self._only_keeps(job)]
 
     def _only_keeps(self, job: Queued) -> bool:
@@ -235,7 +237,8 @@ class _Site(Party):
         if remakes := self._to_remake(job):
             return Duty(job.run, job.attempt, remakes=remakes)
         has_model = job.has_final_snapshot or job is self._copy.queue.running
-        return Duty(job.run, job.attempt, is_unfinished=not has_model or self._only_keeps(job))
+        only_copies = not has_model or job.is_removed or self._only_keeps(job)
+        return Duty(job.run, job.attempt, is_unfinished=only_copies)
 
     def _wants_code_of(self, job: Queued) -> bool:
         """Offers may be many. A person who reviews one fetches its code with `jobs`."""
@@ -649,11 +652,14 @@ class _Server(Party):
         if is_retired or not duty.is_closed:  # or it is drained
             self._given_up.add(Duty(duty.run, duty.attempt))
             return
-        self._wishes.forget(duty.run)
         end = LogEnd.read(self._state_of(self._job(duty))) or LogEnd()
         has_met_damage = duty.run in self._lacking or end != self._ends.get(duty.run)
         if self._was_whole[duty.run] and has_met_damage:
             self._lacking[duty.run] = REFILL_TURN_S
+            self._wishes.forget(duty.run)
             return
-        await self._note_whole(duty._replace(reached=max(duty.reached, end[:2])))
+        try:
+            await self._note_whole(duty._replace(reached=max(duty.reached, end[:2])))
+        finally:  # not sooner, as this task ends with the wish, and its note would seem another's
+            self._wishes.forget(duty.run)
         await self._tell_of_log(duty)

@@ -18,7 +18,7 @@ _BESIDE = "statistics."
 class Origin(msgspec.Struct, frozen=True):
     run: str
     number: int
-    snapshot: Snapshot  # as the log has it, but without any hospital
+    snapshot: Snapshot  # as the log has it, but without any other hospital
 
 
 def side_by_side(part: bytes, statistics: bytes, origin: Origin) -> bytes:

@@ -138,8 +138,12 @@ def _as_noted(
             "leave out `--snapshot`."
         )
     number, name = origin.number, config.name
+    if state.versions.get(number, origin.snapshot.version) != origin.snapshot.version:
+        raise BadInputError(f"{trunk_file} is damaged. Have the operator send it again.")
     parts = origin.snapshot.parts | ({name: state.parts[number]} if number in state.parts else {})
     own = {name: state.statistics[number]} if state.statistics.get(number) else {}
+    if number in state.unfiled:  # its last checkpoint is from before the log had its part
+        own = origin.snapshot.as_told_to(name).statistics
     return state.terms, Chosen(number, replace(origin.snapshot, parts=parts, statistics=own))
 
 

@@ -109,5 +109,6 @@ def fetch_trunk_part(
         assert chosen.snapshot.trunk_blob is not None
         part = servers.fetch(chosen.snapshot.trunk_blob)
         own = chosen.snapshot.statistics_of(hospital or "")
-        origin = own_statistics.Origin(operator.run, chosen.number, chosen.snapshot.as_told_to(""))
+        told = chosen.snapshot.as_told_to(hospital or "")
+        origin = own_statistics.Origin(operator.run, chosen.number, told)
         return chosen, own_statistics.side_by_side(part, servers.fetch(own) if own else b"", origin)

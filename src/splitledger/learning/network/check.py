@@ -4,6 +4,7 @@ Building it has shown that its parts fit together. This shows that they are pure
 replay needs, that its loss and optimisers work, and that its bottom does not hand on the scans.
 """
 
+import functools
 import logging
 import random
 from collections.abc import Callable, Mapping
@@ -182,7 +183,7 @@ def _check_scores_one_study(network: BuiltNetwork) -> None:
 
 def _check_keeps_nothing(network: BuiltNetwork) -> None:
     with blamed(network.choice, "the model fails on a batch", "Fix its `forward`."):
-        plain = as_defined(network.choice, network.setting)
+        plain = functools.partial(as_defined, network.choice, network.setting)
         kept = kept_by_forward(plain, network.made_up_scans(2))
     if kept:
         raise fault(

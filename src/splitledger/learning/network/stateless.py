@@ -7,6 +7,7 @@ The model is run here as it was written: it scores, trains on some batches, and 
 
 import contextlib
 import copy
+from collections.abc import Callable
 
 import torch
 from torch import Tensor, nn
@@ -21,24 +22,29 @@ from splitledger.protocol.steps import digest
 _FAR = 1000.0
 
 
-def kept_by_forward(network: SplitNetwork, scans: Tensor) -> str | None:
-    """Names it, if there is anything. The network is of no use afterwards."""
-    forward = nn.Sequential(layers_of(network))
-    model = forward if network.model is None else network.model
-    for layer in model.modules():
-        if isinstance(layer, _NormBase):
-            layer.momentum = 0.0
+def kept_by_forward(build: Callable[[], SplitNetwork], scans: Tensor) -> str | None:
+    """Names it, if there is anything."""
+
+    def fresh() -> tuple[nn.Module, nn.Module]:
+        """Not a copy, whose hooks may be closures that write to the original."""
+        forward = nn.Sequential(layers_of(network := build()))
+        model = forward if network.model is None else network.model
+        for layer in model.modules():
+            if isinstance(layer, _NormBase):
+                layer.momentum = 0.0
+        move_weights(model)  # as a last layer of zeros would hide all that comes before it
+        return forward, model
 
     def logits(of: nn.Module, scale: float = 1) -> Tensor:
         with KeyedDraws("stateless"), torch.set_grad_enabled(of.training):
             result: Tensor = of((scans * scale).clone(memory_format=torch.contiguous_format))
         return result.detach()
 
-    move_weights(model)  # as a last layer of zeros would hide all that comes before it
+    forward, model = fresh()
     spare = copy.deepcopy((forward, dict(model.named_parameters())))
     scored = logits(spare[0].eval())
     # It may keep something of the first batch that it sees, and of no later one.
-    other, its_model = copy.deepcopy((forward, model))
+    other, its_model = fresh()
     logits(other, scale=0.5)
     begun_otherwise, its_state = logits(other), _state(its_model)
     at_first, trained, after_one = _state(model), logits(forward), _state(model)
