@@ -15,3 +15,6 @@ that a last layer of zeros hides nothing.
 
 **What the fix broke.** A tester of the fix found that it refused a hook which keeps the last batch's maps, as a copy's
 hook wrote to the original. The second model is now built afresh (`test_a_hook_may_keep_the_last_batchs_maps`).
+
+**Twin.** The same tester hid such a layer behind one that scales each scan, since the other batch was only a fainter
+copy. It now differs in more than its scale (the case `keeps its first mean of scaled scans`).

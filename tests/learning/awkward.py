@@ -132,6 +132,9 @@ class Awkward(nn.Module):
             case "keeps its first mean":
                 self.centre.add_((self.centre == 0) * maps.detach().mean())
                 maps = maps - self.centre
+            case "keeps its first mean of scaled scans":
+                self.centre.add_((self.centre == 0) * (scans / scans.abs().amax()).mean())
+                maps = maps - self.centre
             case "clips a weight":
                 self.out.bias.data.clamp_(-0.01, 0.01)
             case "bounds a weight":

@@ -178,6 +178,7 @@ def test_every_way_to_a_prediction_gives_the_same(
         ("clips a weight", True, "`forward` changes `out.bias`"),
         ("bounds a weight", True, "`forward` changes `out.weight`"),
         ("keeps its first mean", True, "`forward` changes `centre`"),
+        ("keeps its first mean of scaled scans", True, "`forward` changes `centre`"),
         ("counts its calls", True, "`forward` changes `gain.calls`"),
         ("remembers a batch", True, "`forward` changes `gain.mean`"),
         ("remembers a batch", False, "`forward` changes `trunk.mean`"),

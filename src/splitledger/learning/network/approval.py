@@ -152,22 +152,29 @@ def _import_only(approved: set[Path], folder: Path) -> None:
         inner = (Path(place, name) for place, names, _ in os.walk(folder) for name in names)
         return [each.resolve() for each in inner if each.is_symlink()]
 
-    def get_code(loader: machinery.SourceFileLoader, fullname: str) -> CodeType | None:
-        """Also of a loader that the code has made itself, which would trust `__pycache__`."""
-        if _absolute(loader.path) not in approved:
-            return usual_code(loader, fullname)
-        return loader.source_to_code(loader.get_data(loader.path), loader.path)
-
     def finder_for(entry: str) -> _ApprovedFinder:
         if not is_confined(entry):
             raise ImportError("another hook must take this path")
         return _ApprovedFinder(entry, approved)
 
-    usual_code = machinery.SourceFileLoader.get_code
-    machinery.SourceFileLoader.get_code = get_code  # type: ignore[assignment, method-assign]
+    _compiled_from_source().update(approved)
     sys.path_hooks.insert(0, finder_for)
     for entry in [*filter(is_confined, sys.path_importer_cache)]:
         del sys.path_importer_cache[entry]
+
+
+@functools.cache
+def _compiled_from_source() -> set[Path]:
+    """Also by a loader that the code has made itself, which would trust `__pycache__`."""
+    files, usual_code = set[Path](), machinery.SourceFileLoader.get_code
+
+    def get_code(loader: machinery.SourceFileLoader, fullname: str) -> CodeType | None:
+        if _absolute(loader.path) not in files:
+            return usual_code(loader, fullname)
+        return loader.source_to_code(loader.get_data(loader.path), loader.path)
+
+    machinery.SourceFileLoader.get_code = get_code  # type: ignore[assignment, method-assign]
+    return files
 
 
 class _ApprovedFinder(machinery.FileFinder):

@@ -35,20 +35,21 @@ def kept_by_forward(build: Callable[[], SplitNetwork], scans: Tensor) -> str | N
         move_weights(model)  # as a last layer of zeros would hide all that comes before it
         return forward, model
 
-    def logits(of: nn.Module, scale: float = 1) -> Tensor:
+    def logits(of: nn.Module, batch: Tensor = scans) -> Tensor:
         with KeyedDraws("stateless"), torch.set_grad_enabled(of.training):
-            result: Tensor = of((scans * scale).clone(memory_format=torch.contiguous_format))
+            result: Tensor = of(batch.clone(memory_format=torch.contiguous_format))
         return result.detach()
 
+    others = scans**3  # not a multiple, which a model that scales each scan would undo
     forward, model = fresh()
     spare = copy.deepcopy((forward, dict(model.named_parameters())))
     scored = logits(spare[0].eval())
     # It may keep something of the first batch that it sees, and of no later one.
     other, its_model = fresh()
-    logits(other, scale=0.5)
+    logits(other, others)
     begun_otherwise, its_state = logits(other), _state(its_model)
     at_first, trained, after_one = _state(model), logits(forward), _state(model)
-    logits(forward, scale=0.5)
+    logits(forward, others)
     trained_again, after_three = logits(forward), _state(model)
     # Whatever is only the last batch's, as a map that is kept for a picture is, may do no harm.
     is_harmless = _is_close(trained, trained_again) and _is_close(scored, logits(forward.eval()))
