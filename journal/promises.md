@@ -229,3 +229,37 @@ With seed 801, someone who wrote none of the code ran all 23 scenarios but `part
 faults, on a busy machine. Of 78 rows, 76 held, and **R3 and P10 were broken** in `prune`, as before. All 24 kinds of
 forged record were caught. With seed 802, nothing was broken in `partitions`. No saved step was lost, and no weight was
 wrong. The checker has no scenario for O7, or for the open bugs of L1 and L7.
+
+## 66e7510c, seeds 901 to 915
+
+With seed 901, someone who wrote none of the code ran all 23 scenarios but `partitions`, with 21,581 saved steps and 126
+faults. It took 34 minutes on 9 cores that other work shared, at a load of 100 to 210. Of 78 rows, 75 held, and **R3, P10 and
+Q8 were broken.** All 24 kinds of forged record were caught. With seed 902, nothing was broken in `partitions`, in 40 rows and
+1,205 saved steps. It took 551 s, partly beside the `stall-` scenarios. No saved step was lost, and no weight was wrong. The
+list and the checker were the same as on 6d3c898.
+
+| Rows | Scenario | What happened |
+|---|---|---|
+| R3, P10 | `prune` | As before, `replay` [could not check the pruned steps](bugs/pruned-steps-cannot-be-replayed.md), and exited with 3. |
+| Q8 | `old-queues` | All jobs had finished, but for 120 s `jobs` listed a repair at one server after another. Since 36846fa1, a server can take its own note for that of an old disk, and its repair then starts the same at its peers. It also showed with no fault, in a job of 678 MB. [It is fixed.](bugs/servers-repaired-a-sound-job-for-ever.md) |
+
+`stall-one-step` again trained nothing, as its server refuses that budget. The checker has no scenario for O7, or for the open
+bugs of L1 and L7, and they were not tried in another way.
+
+We also played scenarios that are not in the checker, with seeds 903 to 915, for the rows that had been checked least.
+**They broke L8,** which [is open](bugs/a-restart-grows-with-the-snapshots.md). With `keep_best`, a hospital's restart on a good disk read 1.2 GiB after 20 snapshots and 3.3 GiB after 100,
+and took 3.8 s and 6.9 s of processor time. Without snapshots it read at most 0.5 GiB, and took 2.3 to 3.0 s. The rest held.
+
+| Rows | What was tried |
+|---|---|
+| S12 | Each node had an ext4 disk on a loop device, which was shut down without a flush, 10 times under `start` and 7 times under `serve`. A file that had not been synced was lost all 141 times. Saved steps, snapshots, `pause`, `submit`, `approve`, `decline` and a job's end survived. The last lines of a history were missing until the hospital started again. The operator's disk was not cut. |
+| R7 | `run` was killed, and its hospital lost its disk. After 260 steps of SGD, all weights of a cut residual model had the bits of plain PyTorch, with a `float32` and with a `sparse` cut. The running statistics of the bottom's BatchNorm differed by up to 1.5e-7. |
+| V5 | `predict` on 45 PNG, JPEG and DICOM files was within 4e-7 of the whole model on our own decoding. Volumes, masks and tables of labels were not checked. |
+| B7 | A proxy read the labels from the gradients. With ε = 1, 27.7% and 25.8% of two findings' 2,400 labels were flipped, and 6.8% of studies had both flipped, against 26.9% and 7.2% expected. Three epochs had the same counts, and 1,111 recomputed steps showed no new pattern of labels. Only `Findings` was checked. |
+| B9 | Pieces of 25 or so batches' activations from that proxy were on no server's or member's disk at the end. |
+| B8 | After an approval we planted bytecode, two linked packages, an edit and a helper in a job's folder. None ran. The policy was not attacked. |
+| X4 | In two runs, a proxy with a hospital's keys sent over 540 NaN, huge or false messages, and 626 invented requests, while servers were killed. No server crashed, the honest hospitals reached an AUROC of over 0.97, and `verify` and `replay` passed. Shares of memory were not measured. |
+| X5 | A proxy with the servers' keys told 67 lies. The hospital printed no traceback, sent no other kind of message, and believed only steps that it had signed. Six times it then saved nothing for 20 s, and was rebuilt. In an earlier run, a false answer was saved, and the hospital could not rebuild that step. The docs say so of a stolen server key. |
+| X6 | 51 forged or repeated entries in a hospital's name were written to the ledger with a server's key, and none counted. `approve` with the hospital's key and another secret was refused by the command itself. No approval was forged below the command. |
+
+Some further runs do not count, because our own scripts had mistakes or we ended them early. The frozen checker ran once for each seed.
