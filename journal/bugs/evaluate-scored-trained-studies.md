@@ -20,3 +20,6 @@ in `tests/scans/test_sides.py`, and `test_that_holds_however_the_jobs_folder_is_
 **What the fix broke.** A tester of the fix found that `held-out` then refused a hospital that had never started, once
 it had a copy of the queue. That is mended (`test_a_site_that_has_never_started_may_list_the_first_jobs_studies`). A kit
 with no state, history or record at all passes for such a one while the first job runs.
+
+A hospital whose start has failed before it joined looks like one that has lost its disk. It gets its list only when it
+joins, as the message now says.

@@ -18,3 +18,6 @@ hook wrote to the original. The second model is now built afresh (`test_a_hook_m
 
 **Twin.** The same tester hid such a layer behind one that scales each scan, since the other batch was only a fainter
 copy. It now differs in more than its scale (the case `keeps its first mean of scaled scans`).
+
+The next tester found that a fresh build was then refused for a serial number. What no pass touches is no longer
+compared.

@@ -1,9 +1,15 @@
-"""An operator's order does not go by a server that has missed the `retry` of a job."""
+"""No order and no result goes by a server that has missed the `retry` of a job."""
 
 import asyncio
 from unittest import mock
 
+import pytest
+
+from splitledger.audit.sources.servers import TrunkServers
 from splitledger.operations.operator import Operator
+from splitledger.protocol.messages import Snapshots
+from splitledger.protocol.snapshots import Snapshot
+from splitledger.results.trunks import OverTheWire
 
 
 def test_the_present_is_not_taken_from_a_server_that_keeps_the_job_closed() -> None:
@@ -18,3 +24,25 @@ def test_the_present_is_not_taken_from_a_server_that_keeps_the_job_closed() -> N
     operator.network, operator._position = mock.Mock(servers=["trunk-0", "trunk-1"]), 0
     with mock.patch.multiple(operator, ask=ask, inspect=ask):
         assert asyncio.run(operator.as_of_now()) is current
+
+
+@pytest.mark.parametrize("has_missed", ["a snapshot", "only scores"])
+def test_a_hospital_takes_the_furthest_list_of_snapshots(tmp_path, has_missed: str) -> None:
+    first, final = Snapshot(45, False, 1, []), Snapshot(149, True, 2, [])
+    stale = Snapshots(None, [first, final], may_change_best=True)
+    told = {
+        "trunk-0": Snapshots(None, [first]) if has_missed == "a snapshot" else stale,
+        "trunk-1": Snapshots(None, [first, final]),
+    }
+    trunk = OverTheWire.__new__(OverTheWire)
+    trunk._servers, trunk._state = [*told], tmp_path
+    trunk._boundary = mock.Mock(snapshots=mock.AsyncMock(side_effect=told.get))
+    assert asyncio.run(trunk.read_log())[1] is told["trunk-1"].snapshots
+    assert trunk._servers[0] == "trunk-1"
+
+
+@pytest.mark.parametrize("silent", [["trunk-1"], ["trunk-1", "trunk-2"]])
+def test_a_closed_log_is_doubted_while_two_silent_servers_may_have_gone_on(silent) -> None:
+    servers = mock.Mock(silent=silent, statuses={"trunk-0": mock.Mock(ready=True, closed=True)})
+    log = mock.Mock(state=mock.Mock(finished=False))
+    assert bool(TrunkServers.why_stale(servers, log)) == (len(silent) == 2)

@@ -372,11 +372,15 @@ def test_predict_prints_enough_digits_to_compare_with_a_threshold() -> None:
 
 
 def test_a_hook_may_keep_the_last_batchs_maps() -> None:
+    """And two builds may differ in what no pass touches."""
+    numbers = iter(range(9))
+
     def build() -> SplitNetwork:
         with KeyedDraws("hooked"):
             trunk = nn.Sequential(nn.Conv2d(1, 2, 3), nn.BatchNorm2d(2), nn.Flatten())
             head = nn.Linear(8, 1)
         trunk[1].register_forward_hook(lambda _, __, maps: setattr(trunk, "maps", maps.detach()))
+        trunk.number = next(numbers)
         return SplitNetwork(bottom=nn.Identity(), trunk=trunk, head=head, input_shape=(1, 4, 4))
 
     assert kept_by_forward(build, torch.rand(2, 1, 4, 4)) is None

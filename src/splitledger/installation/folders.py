@@ -254,9 +254,9 @@ def require_record(place: Path) -> None:
     may_have_trained = job and job.has_begun and job.is_approved_by(config.name) and not is_new
     if job and job.job.data.is_real and may_have_trained:
         raise BadInputError(
-            f"This hospital has taken part in the job, but {place} has no record of the studies. "
-            "Wait until `serve` has written it, or restore the mirror or a backup of `jobs/` and "
-            "`credentials/`."
+            f"{place} has no record of the studies, which is needed if this hospital has taken "
+            "part in the job. If it has, restore the mirror or a backup of `jobs/` and "
+            "`credentials/`. If it has not, `serve` writes the record when the hospital joins."
         )
     if past.inherited != sides.Sides():
         return

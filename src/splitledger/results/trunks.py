@@ -6,6 +6,7 @@ from there and nothing is sent.
 """
 
 import asyncio
+import contextlib
 import logging
 import random
 from collections.abc import Awaitable, Callable
@@ -15,7 +16,7 @@ from typing import NamedTuple, TypeVar
 from splitledger.audit import disks
 from splitledger.audit.log import Log, read_facts
 from splitledger.audit.snapshots import load_part
-from splitledger.concurrency import Waits, now_s
+from splitledger.concurrency import Waits, every, now_s
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
@@ -24,10 +25,12 @@ from splitledger.config.timing import RETRY_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.boundary import Boundary, Parcel
 from splitledger.hospital.egress import EgressFile
+from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import own_statistics
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import TRUNK, Begin, Evaluation
+from splitledger.protocol.messages import Snapshots
 from splitledger.protocol.models import Cut, NonFiniteError
 from splitledger.protocol.ports import DeclinedError, LinkError
 from splitledger.protocol.snapshots import Snapshot, usual_snapshot
@@ -76,12 +79,32 @@ class OverTheWire:
         self._egress = EgressFile(config.checks_egress_path, credentials.secret(), Waits())
         self._links = links = TlsNetwork(credentials, config.servers, proxy=config.proxy)
         self._boundary = Boundary(config.name, links, self._egress, cut, job.usual_lease_s, policy)
-        self._hospital = config.name
+        self._hospital, self._state = config.name, Path(config.state)
         self._servers = random.sample(links.servers, len(links.servers))
         self.may_change_best = False  # when the log was last read
 
     async def read_log(self) -> tuple[Begin | None, list[Snapshot]]:
-        told = await self._insist(self._boundary.snapshots)
+        """One server is believed only for the whole result, as it may have missed a `retry`."""
+        own = disks.read_hospital_state(self._state)
+        heard = max(own.parts, default=-1) + 1 if isinstance(own, HospitalState) else 0
+
+        async def ask(server: str) -> Snapshots:
+            if len((told := await self._boundary.snapshots(server)).snapshots) < heard:
+                raise LinkError(f"{server} does not know the last snapshot")
+            return told
+
+        async def unless_silent(server: str) -> None:
+            with contextlib.suppress(LinkError, TimeoutError):
+                async with asyncio.timeout(_PATIENCE_S):
+                    answers[server] = await ask(server)
+
+        told = await self._insist(ask)
+        if told.may_change_best or not any(each.final and each.complete for each in told.snapshots):
+            answers = {self._servers[0]: told}
+            await every(map(unless_silent, self._servers[1:]))
+            furthest = max(answers, key=lambda server: _progress(answers[server]))
+            self._servers.sort(key=lambda server: server != furthest)
+            told = answers[furthest]
         self.may_change_best = told.may_change_best
         return told.terms, told.snapshots
 
@@ -143,6 +166,11 @@ class OverTheWire:
         raise NoServerError(
             f"This command needs {needed}. `splitledger preflight KIT` tests the connections."
         )
+
+
+def _progress(told: Snapshots) -> tuple[int, int, bool]:
+    complete = sum(each.complete for each in told.snapshots)
+    return len(told.snapshots), complete, not told.may_change_best
 
 
 class FromTheDisks:

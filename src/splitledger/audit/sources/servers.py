@@ -49,10 +49,15 @@ class TrunkServers(contextlib.ExitStack):
         return dataclasses.replace(log, is_settled=is_settled)
 
     def why_stale(self, log: Log) -> str | None:
-        """Why there may be more to the log than this. A server that is ready has all of it."""
+        """Why there may be more to the log than this. A ready server of an open job has all."""
         is_over = log.state.finished and not log.state.keeps_best  # or scores may have followed
-        if is_over or not self.silent or any(each.ready for each in self.statuses.values()):
+        if is_over or not self.silent:
             return None
+        if ready := [each for each in self.statuses.values() if each.ready]:
+            # Two servers have stored a `retry`, and those that answer may all have missed it.
+            if log.state.finished or len(self.silent) < 2 or not all(each.closed for each in ready):
+                return None
+            return f"the job may have been retried, and {', '.join(self.silent)} did not answer"
         return f"no trunk server is ready, and {', '.join(self.silent)} did not answer"
 
     @property

@@ -46,6 +46,7 @@ def kept_by_forward(build: Callable[[], SplitNetwork], scans: Tensor) -> str | N
     scored = logits(spare[0].eval())
     # It may keep something of the first batch that it sees, and of no later one.
     other, its_model = fresh()
+    its_first = _state(its_model)
     logits(other, others)
     begun_otherwise, its_state = logits(other), _state(its_model)
     at_first, trained, after_one = _state(model), logits(forward), _state(model)
@@ -57,7 +58,9 @@ def kept_by_forward(build: Callable[[], SplitNetwork], scans: Tensor) -> str | N
     weights = dict(model.named_parameters())
     for name, value in after_three.items():
         was = after_one if is_harmless and name not in weights else at_first
-        if was.get(name) != value or its_state.get(name) != value:
+        # Two builds may differ in what no pass touches, such as a serial number.
+        is_touched = at_first.get(name) != value or its_first.get(name) != its_state.get(name)
+        if was.get(name) != value or (is_touched and its_state.get(name) != value):
             return f"`{name}`"
     if not is_harmless:
         return "something that the model keeps"

@@ -1,0 +1,16 @@
+# `evaluate` took an old snapshot from a server that had missed a `retry`
+
+**How it showed.** A tester of [the fix for the operator's orders](orders-went-by-a-server-that-missed-a-retry.md) found
+it. On a finished job, a hospital's `evaluate` scored the snapshot after 45 steps or the one after 149, depending on the
+server that it asked. A tester of the core suspected the same of the operator's `export` and `replay`, if only such a
+server answers.
+
+**Cause.** Each believed any server that was ready.
+
+**Fix.** Unless the first answer has the job's whole result, a hospital asks every server and takes the furthest. It
+passes over one that knows fewer snapshots than its own checkpoint. The operator's commands doubt an unfinished, closed
+log while two servers are silent.
+
+**Test.** The last two tests in `tests/alliance/test_stale_servers.py`.
+
+**Cost.** During a run, `evaluate`, `predict` and `export` ask every server once, and wait up to 10 s for a silent one.
