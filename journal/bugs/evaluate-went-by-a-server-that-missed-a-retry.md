@@ -11,6 +11,9 @@ server answers.
 passes over one that knows fewer snapshots than its own checkpoint. The operator's commands doubt an unfinished, closed
 log while two servers are silent.
 
-**Test.** The last two tests in `tests/alliance/test_stale_servers.py`.
+**Test.** The last three tests in `tests/alliance/test_stale_servers.py`.
 
 **Cost.** During a run, `evaluate`, `predict` and `export` ask every server once, and wait up to 10 s for a silent one.
+
+**What the fix broke.** A tester of the fix found that `export` then failed on a read-only state folder. It now does
+without the checkpoint there.

@@ -41,6 +41,14 @@ def test_a_hospital_takes_the_furthest_list_of_snapshots(tmp_path, has_missed: s
     assert trunk._servers[0] == "trunk-1"
 
 
+def test_it_needs_no_checkpoint_that_it_can_open(tmp_path) -> None:
+    trunk, told = OverTheWire.__new__(OverTheWire), Snapshots(None, [Snapshot(9, True, 1, [])])
+    trunk._servers, trunk._state = ["trunk-0"], tmp_path
+    trunk._boundary = mock.Mock(snapshots=mock.AsyncMock(return_value=told))
+    with mock.patch("splitledger.audit.disks.read_hospital_state", side_effect=OSError):
+        assert asyncio.run(trunk.read_log())[1] is told.snapshots
+
+
 @pytest.mark.parametrize("silent", [["trunk-1"], ["trunk-1", "trunk-2"]])
 def test_a_closed_log_is_doubted_while_two_silent_servers_may_have_gone_on(silent) -> None:
     servers = mock.Mock(silent=silent, statuses={"trunk-0": mock.Mock(ready=True, closed=True)})

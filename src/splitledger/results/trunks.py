@@ -85,7 +85,9 @@ class OverTheWire:
 
     async def read_log(self) -> tuple[Begin | None, list[Snapshot]]:
         """One server is believed only for the whole result, as it may have missed a `retry`."""
-        own = disks.read_hospital_state(self._state)
+        own = None
+        with contextlib.suppress(OSError):  # SQLite cannot open it on a read-only disk
+            own = disks.read_hospital_state(self._state)
         heard = max(own.parts, default=-1) + 1 if isinstance(own, HospitalState) else 0
 
         async def ask(server: str) -> Snapshots:
