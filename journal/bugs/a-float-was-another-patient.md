@@ -9,6 +9,7 @@
 
 **Test.** `test_a_number_is_the_same_patient_as_a_float` in `tests/scans/test_users_datasets.py`.
 
-**Cost.** None.
+**Cost.** Such an ID has another digest in the record of studies. Records from before folder format 5 are refused
+anyway.
 
 **Twin.** A tester of the fix found the same for a cell of a table, which is mended too (`test_so_it_is_in_a_table`).

@@ -23,3 +23,6 @@ with no state, history or record at all passes for such a one while the first jo
 
 A hospital whose start has failed before it joined looks like one that has lost its disk. It gets its list only when it
 joins, as the message now says.
+
+Another tester found that `evaluate` failed on a read-only state folder. It now opens the checkpoint only if the
+fingerprint is missing (`test_the_checkpoint_is_not_opened_while_the_fingerprint_is_there`).

@@ -1,10 +1,13 @@
 """`splitledger evaluate` on real processes: in a run's folder, and in kits on separate machines."""
 
+import asyncio
 import csv
 import json
 import shutil
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from playwright.sync_api import Page, expect
@@ -12,7 +15,10 @@ from sklearn import metrics
 
 from splitledger.audit.log import read_facts
 from splitledger.config.folder import RunFolder
+from splitledger.errors import BadInputError
+from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import Evaluation, decode_entry
+from splitledger.results.evaluation import site
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger, train, write_job
 from tests.console.conftest import page  # noqa: F401
@@ -112,3 +118,16 @@ def test_a_hospital_whose_state_is_lost_is_not_left_out_in_silence(tmp_path: Pat
     refusal = splitledger("evaluate", run, status=None)
     assert refusal.returncode and "hospital-1" in refusal.stderr
     assert [*json.loads(splitledger("evaluate", run, "--hospital", "hospital-0", "--json").stdout)]
+
+
+def test_the_checkpoint_is_not_opened_while_the_fingerprint_is_there(tmp_path: Path) -> None:
+    """SQLite could not open it on a read-only disk."""
+    (credentials := Credentials(tmp_path)).studies.touch()
+    model = mock.Mock(config=mock.Mock(credentials=credentials.folder, state=tmp_path))
+    with (
+        mock.patch.object(site, "read_hospital_state", side_effect=OSError),
+        mock.patch.object(site, "open_hospital", return_value=mock.Mock(held_out_batches=0)),
+        ThreadPoolExecutor() as thread,  # as the browser's fixture may run an event loop here
+        pytest.raises(BadInputError, match="has no held-out studies"),
+    ):
+        thread.submit(asyncio.run, site.evaluate(model, ())).result()

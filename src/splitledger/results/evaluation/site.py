@@ -46,9 +46,10 @@ class Evaluated:
 
 async def evaluate(model: TrainedModel, specificities: Sequence[float]) -> Evaluated:
     name, credentials = model.config.name, Credentials(Path(model.config.credentials))
-    checkpoint = read_hospital_state(Path(model.config.state))
+    lacks_fingerprint = model.job.data.findings and not credentials.studies.exists()
+    checkpoint = lacks_fingerprint and read_hospital_state(Path(model.config.state))
     trained = checkpoint.fingerprint if isinstance(checkpoint, HospitalState) else b""
-    if model.job.data.findings and not (trained or credentials.studies.exists()):
+    if lacks_fingerprint and not trained:
         raise BadInputError(
             f"{credentials.studies} is missing, and so is {name}'s checkpoint. One of them must "
             "say which studies were trained on. Restore that file from a backup."
