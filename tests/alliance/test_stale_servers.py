@@ -50,7 +50,10 @@ def test_it_needs_no_checkpoint_that_it_can_open(tmp_path) -> None:
 
 
 @pytest.mark.parametrize("silent", [["trunk-1"], ["trunk-1", "trunk-2"]])
-def test_a_closed_log_is_doubted_while_two_silent_servers_may_have_gone_on(silent) -> None:
+@pytest.mark.parametrize("is_trained", [False, True])
+def test_a_closed_log_is_doubted_while_two_silent_servers_may_have_gone_on(
+    silent, is_trained
+) -> None:
     servers = mock.Mock(silent=silent, statuses={"trunk-0": mock.Mock(ready=True, closed=True)})
-    log = mock.Mock(state=mock.Mock(finished=False))
+    log = mock.Mock(state=mock.Mock(finished=is_trained, keeps_best=True, is_best_open=True))
     assert bool(TrunkServers.why_stale(servers, log)) == (len(silent) == 2)

@@ -55,7 +55,8 @@ class TrunkServers(contextlib.ExitStack):
             return None
         if ready := [each for each in self.statuses.values() if each.ready]:
             # Two servers have stored a `retry`, and those that answer may all have missed it.
-            if log.state.finished or len(self.silent) < 2 or not all(each.closed for each in ready):
+            is_settled = log.state.finished and not log.state.is_best_open
+            if is_settled or len(self.silent) < 2 or not all(each.closed for each in ready):
                 return None
             return f"the job may have been retried, and {', '.join(self.silent)} did not answer"
         return f"no trunk server is ready, and {', '.join(self.silent)} did not answer"
