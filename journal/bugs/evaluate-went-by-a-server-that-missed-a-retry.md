@@ -8,14 +8,15 @@ server answers.
 **Cause.** Each believed any server that was ready.
 
 **Fix.** Unless the first answer has the job's whole result, a hospital asks every server and takes the furthest. It
-passes over one that knows fewer snapshots than its own checkpoint. The operator's commands doubt a closed log without
+passes over one that knows fewer snapshots than its own folder has. The operator's commands doubt a closed log without
 the whole result while two servers are silent.
 
-**Test.** The last three tests in `tests/alliance/test_stale_servers.py`.
+**Test.** The last four tests in `tests/alliance/test_stale_servers.py`.
 
 **Cost.** During a run, `evaluate`, `predict` and `export` ask every server once, and wait up to 10 s for a silent one.
 While two servers are silent, the operator's `export` of a failed job needs `--snapshot`, and `replay` exits with 3. A
 hospital that reaches only a stale server can score no snapshot.
 
-**What the fix broke.** A tester of the fix found that `export` then failed on a read-only state folder. It now does
-without the checkpoint there.
+**What the fix broke.** A tester of the fix found that `export` then failed on a read-only state folder. It then did
+without the checkpoint there, and the next tester found that it believed a stale server again. It now goes by the files
+of its parts. With no server at all, `export` may still need a state folder that it can write to.

@@ -9,7 +9,8 @@ from splitledger.audit.sources.servers import TrunkServers
 from splitledger.operations.operator import Operator
 from splitledger.protocol.messages import Snapshots
 from splitledger.protocol.snapshots import Snapshot
-from splitledger.results.trunks import OverTheWire
+from splitledger.results.trunks import NoServerError, OverTheWire
+from splitledger.storage.files import part_path
 
 
 def test_the_present_is_not_taken_from_a_server_that_keeps_the_job_closed() -> None:
@@ -47,6 +48,16 @@ def test_it_needs_no_checkpoint_that_it_can_open(tmp_path) -> None:
     trunk._boundary = mock.Mock(snapshots=mock.AsyncMock(return_value=told))
     with mock.patch("splitledger.audit.disks.read_hospital_state", side_effect=OSError):
         assert asyncio.run(trunk.read_log())[1] is told.snapshots
+
+
+def test_nor_does_it_then_believe_a_server_that_lacks_its_last_snapshot(tmp_path) -> None:
+    trunk, told = OverTheWire.__new__(OverTheWire), Snapshots(None, [Snapshot(9, False, 1, [])])
+    trunk._servers, trunk._state, trunk._links = ["trunk-0"], tmp_path, mock.Mock()
+    trunk._boundary = mock.Mock(snapshots=mock.AsyncMock(return_value=told))
+    (path := part_path(tmp_path, 1)).parent.mkdir()
+    path.touch()
+    with mock.patch("splitledger.results.trunks._PATIENCE_S", 0.01), pytest.raises(NoServerError):
+        asyncio.run(trunk.read_log())
 
 
 @pytest.mark.parametrize("silent", [["trunk-1"], ["trunk-1", "trunk-2"]])

@@ -25,7 +25,6 @@ from splitledger.config.timing import RETRY_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.boundary import Boundary, Parcel
 from splitledger.hospital.egress import EgressFile
-from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import own_statistics
 from splitledger.learning.trunk import Trunk
@@ -34,6 +33,7 @@ from splitledger.protocol.messages import Snapshots
 from splitledger.protocol.models import Cut, NonFiniteError
 from splitledger.protocol.ports import DeclinedError, LinkError
 from splitledger.protocol.snapshots import Snapshot, usual_snapshot
+from splitledger.storage.files import files_in, part_path
 from splitledger.transport.network import TlsNetwork
 
 log = logging.getLogger(__name__)
@@ -85,10 +85,8 @@ class OverTheWire:
 
     async def read_log(self) -> tuple[Begin | None, list[Snapshot]]:
         """One server is believed only for the whole result, as it may have missed a `retry`."""
-        own = None
-        with contextlib.suppress(OSError):  # SQLite cannot open it on a read-only disk
-            own = disks.read_hospital_state(self._state)
-        heard = max(own.parts, default=-1) + 1 if isinstance(own, HospitalState) else 0
+        own = files_in(part_path(self._state, 0).parent, "*.safetensors")
+        heard = max((int(path.stem) + 1 for path in own if path.stem.isdecimal()), default=0)
 
         async def ask(server: str) -> Snapshots:
             if len((told := await self._boundary.snapshots(server)).snapshots) < heard:
