@@ -114,6 +114,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [The supervisor in the simulator](simulating-the-supervisor.md) | the real supervisor and commands, over a model of Raft | a ledger that never loses an entry |
 | [Mutation testing](mutation.md) | mutmut's operators and deleted statements, against a test for each guard | `mutmut run`; Cosmic Ray; more seeds |
 | [Audits](audits.md) | an outsider taps real processes, and reads and trains again | trusting `verify` and `replay` |
+| [The whole main job, with faults](whole-job-with-faults.md) | 100,000 steps, 106 kills and 40 pauses, and then `verify` and `replay` | short jobs alone |
 | [Checking the promises](promises.md) | a frozen list, held against what hospitals and operators are told | a list that follows the docs |
 | [A last attempt to lose a step](losing-a-step.md) | a ledger that stays small while a machine is away | deadlines that grow with the log |
 | [The launcher](launcher.md) | the kernel ends the nodes when it dies | signal handlers; a pipe |

@@ -263,3 +263,15 @@ and took 3.8 s and 6.9 s of processor time. Without snapshots it read at most 0.
 | X6 | 51 forged or repeated entries in a hospital's name were written to the ledger with a server's key, and none counted. `approve` with the hospital's key and another secret was refused by the command itself. No approval was forged below the command. |
 
 Some further runs do not count, because our own scripts had mistakes or we ended them early. The frozen checker ran once for each seed.
+
+## c7244f7f, seeds 1001 and 1002
+
+With seed 1001, someone who wrote none of the code ran all 23 scenarios but `partitions`, with 24,857 saved steps and 135
+faults. It took 20 minutes on 14 cores of a busy machine. Of 78 rows, 76 held, and **R3 and P10 were broken** in `prune`, as
+before: `replay` [could not check the pruned steps](bugs/pruned-steps-cannot-be-replayed.md), and exited with 3. Q8, which
+66e7510c broke, held. All 24 kinds of forged record were caught. With seed 1002, nothing was broken in `partitions`, in 40 rows,
+1,205 saved steps and 13 faults. It took 624 s, beside the other run. No saved step was lost, and no weight was wrong. The list
+and the checker were the same as on 66e7510c, and each seed ran once.
+
+`stall-one-step` again trained nothing, as its server refuses to start, so L1 was measured only in the other two `stall-`
+scenarios. The checker has no scenario for O7 or L8, or for the bugs of L1 and L7 above, and this run did not try them in another way.

@@ -33,6 +33,32 @@ about 0.7 s longer, on a machine whose cores were all busy, and we have not foun
 | e50d3e7 | 93.9, 106.0 and 109.0 | 0.851, 0.854 and 0.852 | 3.5, 2.3 and 2.2 s |
 | 1dde1b1 | 102.0, 105.0 and 104.5 | 0.853, 0.853 and 0.850 | 3.9, 3.0 and 3.0 s |
 
-## Suspicions
+Last we timed e50d3e7 and c7244f7 with the first command above. The later commit was slower in each of the three pairs,
+by 3 to 14%, and its median was 3% lower. The machine's host had other work, which grew from run to run, so we cannot
+say how much of that the fixes cost. Only a check in `evaluate`, `predict` and `export` has changed in `src/` since.
 
+| Commit | Saved steps a second, over the whole job | Processor time of a step |
+|---|---|---|
+| e50d3e7 | 87.9, 84.7 and 83.0 | 267, 304 and 271 ms |
+| c7244f7 | 84.4, 81.9 and 71.6 | 300, 277 and 283 ms |
+
+## What they cost in formats and availability
+
+The release has protocol 14 and folder format 5. A run or a kit in an earlier format is refused, and left untouched.
+Many fixes make a command or a node refuse or wait where it used to guess. Each bug's file says so under "Cost".
+
+## Suspected, and not yet reproduced
+
+Testers left these leads, mostly from reading the code. Each needs a reproduction, and then a fix or an argument.
 [Another page](tried-and-not-found.md) has the suspicions that were tried and were not real.
+
+| Where | What may happen |
+|---|---|
+| A server that has missed a `retry` | `status` shows it as ready, which was seen. `recover` may say on its word that the job has ended. In two runs with such a server, whose disk was full, a cancelled job had not closed after 35 and 100 s. |
+| Lost records of studies | `fit`, `leakage`, and `held-out` with a job file, may take a lost record for an empty one. `evaluate` does not compare the checkpoint's digest while an old fingerprint is there. |
+| Scans | An empty end slice of a DICOM series, with no `.dcm` suffix, may be passed over. A `Dataset` that is not thread-safe may stop a hospital whose cache is deleted. |
+| The import gate | A compiled module in `network.files` may be a link. |
+| The queue | A node that is mended during a pause may still count as failing. With three or more closed jobs wanted at once, each slow to open, a server may close each before it answers. A server once checked a closed job twice in a row. |
+| Cut links | Two groups of servers that reach the ledger, but not each other, may elect coordinators in turn for ever. |
+| The operator's commands | `submit` accepts a `[start]` job across an upgrade of PyTorch, which cannot start. `drain` says that a machine can be turned off even if a ledger member runs there. `revoke` from a backup that is older than a hospital's kit may not know the name. Commands on a removed job may blame the firewall. |
+| Memory | In [the whole main job](../whole-job-with-faults.md), a server took 1,113 MiB where `run` had announced about 964. |
