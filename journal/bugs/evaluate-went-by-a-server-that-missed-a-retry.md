@@ -18,5 +18,6 @@ While two servers are silent, the operator's `export` of a failed job needs `--s
 hospital that reaches only a stale server can score no snapshot.
 
 **What the fix broke.** A tester of the fix found that `export` then failed on a read-only state folder. It then did
-without the checkpoint there, and the next tester found that it believed a stale server again. It now goes by the files
-of its parts. With no server at all, `export` may still need a state folder that it can write to.
+without the checkpoint there, and the next tester found that it believed a stale server again. The files of its parts
+alone did not do either, as a third tester showed by deleting one. It now goes by both. With no server at all, `export`
+may still need a state folder that it can write to.

@@ -32,4 +32,4 @@ Each of these came from reading the code. Those that turned out to be real have 
 | A `retire` after `StopWaiting` does not choose the best epoch again. | That is so, and it is meant: `test_the_best_epoch_is_open_to_change_until_the_log_says_otherwise` shows that the entry fixes it. By then hospitals may have shared their evaluations of that epoch, and only some servers need have what follows the job's end. We ran nothing else. |
 | A record of checks that was begun with a wrong secret makes `serve` repeat `evaluate` for ever, and in silence. | We read the code, and ran nothing. Only the command's output is discarded. Its error, which names the record and the fix, goes to the log of `serve` at each try. The tries end with the job, which waits two minutes for them at most. |
 | For a job whose own servers have all left, `recover` waits for none of the later servers as it begins a new generation. | It never succeeds with nobody to wait for. It asks again until the new ledger has enlisted a later server and that server is ready, and otherwise fails after a minute. `test_a_later_server_is_awaited_if_the_servers_of_the_log_have_left` shows both in virtual time. We ran no real processes. |
-| The fuzzer ran into its limit of ten minutes once, so a spoilt frame may hang a node. | The machine had three or four times as much work as cores. The fuzzer runs 61 hospitals and a server in one process, and when that gets too little of a core, nearly all of them wait in handshakes that time out. With so much load, 109 of 116 runs stalled for 30 s. In 18 runs that shared one core with one to three busy loops for a minute, each finished within 16 s after the loops had ended, on 66e7510 as on c7244f7. Accepting 16 callers at a time made it worse. So the test needs a core, and we left it as it is. |
+| The fuzzer ran into its limit of ten minutes once, so a spoilt frame may hang a node. | The machine had three or four times as much work as cores. The fuzzer runs 61 hospitals and a server in one process, and when that gets too little of a core, nearly all of them wait in handshakes that time out. With so much load, 109 of 116 runs stalled for 30 s. In 18 runs that shared one core with one to three busy loops for a minute, each finished within half a minute after the loops had ended, on 66e7510 as on c7244f7. Accepting 16 callers at a time made it worse. So the test needs a core, and we left it as it is. |

@@ -6,7 +6,9 @@ from unittest import mock
 import pytest
 
 from splitledger.audit.sources.servers import TrunkServers
+from splitledger.hospital.state import HospitalState
 from splitledger.operations.operator import Operator
+from splitledger.protocol.accounts import Batches
 from splitledger.protocol.messages import Snapshots
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.results.trunks import NoServerError, OverTheWire
@@ -50,12 +52,17 @@ def test_it_needs_no_checkpoint_that_it_can_open(tmp_path) -> None:
         assert asyncio.run(trunk.read_log())[1] is told.snapshots
 
 
-def test_nor_does_it_then_believe_a_server_that_lacks_its_last_snapshot(tmp_path) -> None:
+@pytest.mark.parametrize("witness", ["file", "checkpoint"])
+def test_it_believes_no_server_that_lacks_its_last_snapshot(tmp_path, monkeypatch, witness) -> None:
     trunk, told = OverTheWire.__new__(OverTheWire), Snapshots(None, [Snapshot(9, False, 1, [])])
     trunk._servers, trunk._state, trunk._links = ["trunk-0"], tmp_path, mock.Mock()
     trunk._boundary = mock.Mock(snapshots=mock.AsyncMock(return_value=told))
-    (path := part_path(tmp_path, 1)).parent.mkdir()
-    path.touch()
+    if witness == "file":
+        (path := part_path(tmp_path, 1)).parent.mkdir()
+        path.touch()
+    else:
+        state = HospitalState(Batches(9), [], b"", parts={0: b"", 1: b""})
+        monkeypatch.setattr("splitledger.audit.disks.read_hospital_state", lambda _: state)
     with mock.patch("splitledger.results.trunks._PATIENCE_S", 0.01), pytest.raises(NoServerError):
         asyncio.run(trunk.read_log())
 

@@ -25,6 +25,7 @@ from splitledger.config.timing import RETRY_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.boundary import Boundary, Parcel
 from splitledger.hospital.egress import EgressFile
+from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import own_statistics
 from splitledger.learning.trunk import Trunk
@@ -85,8 +86,7 @@ class OverTheWire:
 
     async def read_log(self) -> tuple[Begin | None, list[Snapshot]]:
         """One server is believed only for the whole result, as it may have missed a `retry`."""
-        own = files_in(part_path(self._state, 0).parent, "*.safetensors")
-        heard = max((int(path.stem) + 1 for path in own if path.stem.isdecimal()), default=0)
+        heard = _snapshots_heard(self._state)
 
         async def ask(server: str) -> Snapshots:
             if len((told := await self._boundary.snapshots(server)).snapshots) < heard:
@@ -166,6 +166,16 @@ class OverTheWire:
         raise NoServerError(
             f"This command needs {needed}. `splitledger preflight KIT` tests the connections."
         )
+
+
+def _snapshots_heard(state: Path) -> int:
+    """A part's file may be lost, and SQLite cannot open the checkpoint on a read-only disk."""
+    paths = files_in(part_path(state, 0).parent, "*.safetensors")
+    numbers = [int(path.stem) for path in paths if path.stem.isdecimal()]
+    with contextlib.suppress(OSError):
+        if isinstance(checkpoint := disks.read_hospital_state(state), HospitalState):
+            numbers += checkpoint.parts
+    return max(numbers, default=-1) + 1
 
 
 def _progress(told: Snapshots) -> tuple[int, int, bool]:
