@@ -275,3 +275,32 @@ and the checker were the same as on 66e7510c, and each seed ran once.
 
 `stall-one-step` again trained nothing, as its server refuses to start, so L1 was measured only in the other two `stall-`
 scenarios. The checker has no scenario for O7 or L8, or for the bugs of L1 and L7 above, and this run did not try them in another way.
+
+## bf309633, seeds 1101 and 1102
+
+With seed 1101, someone who wrote none of the code ran all 23 scenarios but `partitions`, with 25,238 saved steps and 141
+faults. It took 18 minutes on 13 cores of a busy machine. Of 78 rows, 76 held, and **R3 and P10 were broken** in `prune`, as
+before: `replay` [could not check the pruned steps](bugs/pruned-steps-cannot-be-replayed.md), and exited with 3. All 24 kinds
+of forged record were caught. With seed 1102, nothing was broken in `partitions`, in 40 rows, 1,205 saved steps and 13 faults.
+It took 508 s, beside the other run. No saved step was lost, and no weight was wrong. The list and the checker were the same
+as on c7244f7f, and each seed ran once.
+
+`stall-one-step` again trained nothing. The checker has no scenario for O7 or L8, or for the bugs of L1 and L7 above, and this
+run did not try them in another way.
+
+Outside the checker, two scripts that had shown [`evaluate` going by a stale server](bugs/evaluate-went-by-a-server-that-missed-a-retry.md)
+now passed. **A third showed it again on this commit,** in two runs of two: if only a server that missed a `retry` answers, and
+the file of the hospital's last part is missing, `evaluate` scores the snapshot before, and names that one.
+
+## c740d2a2, seeds 1201 and 1202
+
+With seed 1201, someone who wrote none of the code ran all 23 scenarios but `partitions`, with 24,576 saved steps and 128
+faults. It took 17 minutes on 17 cores of a busy machine. Of 78 rows, 76 held, and **R3 and P10 were broken** in `prune`, as
+before: `replay` [could not check the pruned steps](bugs/pruned-steps-cannot-be-replayed.md), and exited with 3. All 24 kinds of
+forged record were caught. With seed 1202, nothing was broken in `partitions`, in 40 rows, 1,205 saved steps and 13 faults.
+It took 454 s, beside the other run. No saved step was lost, and no weight was wrong. The list and the checker were the same
+as on c7244f7f, and each seed ran once. `stall-one-step` again trained nothing, and the checker has no scenario for O7 or L8.
+
+Outside the checker, a hospital that reached only [a server that had missed a `retry`](bugs/evaluate-went-by-a-server-that-missed-a-retry.md)
+scored no snapshot while it had either its checkpoint or its last part's file. With both gone or unreadable, `evaluate` scored
+the older snapshot, under that snapshot's number, and exited with 0.

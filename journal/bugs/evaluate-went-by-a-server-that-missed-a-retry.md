@@ -11,13 +11,14 @@ server answers.
 passes over one that knows fewer snapshots than its own folder has. The operator's commands doubt a closed log without
 the whole result while two servers are silent.
 
-**Test.** The last four tests in `tests/alliance/test_stale_servers.py`.
+**Test.** The tests of snapshots and of a closed log in `tests/alliance/test_stale_servers.py`.
 
 **Cost.** During a run, `evaluate`, `predict` and `export` ask every server once, and wait up to 10 s for a silent one.
 While two servers are silent, the operator's `export` of a failed job needs `--snapshot`, and `replay` exits with 3. A
-hospital that reaches only a stale server can score no snapshot.
+hospital that knows of a later snapshot, and reaches only a stale server, can score none.
 
 **What the fix broke.** A tester of the fix found that `export` then failed on a read-only state folder. It then did
 without the checkpoint there, and the next tester found that it believed a stale server again. The files of its parts
-alone did not do either, as a third tester showed by deleting one. It now goes by both. With no server at all, `export`
-may still need a state folder that it can write to.
+alone did not do either, as a third tester showed by deleting one. It now goes by both. [One case is
+open.](a-lone-stale-server-is-believed.md) With no server but a stale one, `export` may still need a state folder that
+it can write to.

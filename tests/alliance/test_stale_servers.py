@@ -10,6 +10,7 @@ from splitledger.hospital.state import HospitalState
 from splitledger.operations.operator import Operator
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.messages import Snapshots
+from splitledger.protocol.ports import LinkError
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.results.trunks import NoServerError, OverTheWire
 from splitledger.storage.files import part_path
@@ -64,6 +65,20 @@ def test_it_believes_no_server_that_lacks_its_last_snapshot(tmp_path, monkeypatc
         state = HospitalState(Batches(9), [], b"", parts={0: b"", 1: b""})
         monkeypatch.setattr("splitledger.audit.disks.read_hospital_state", lambda _: state)
     with mock.patch("splitledger.results.trunks._PATIENCE_S", 0.01), pytest.raises(NoServerError):
+        asyncio.run(trunk.read_log())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="No answer says it is closed.")
+def test_a_hospital_that_knows_nothing_doubts_a_lone_stale_server(tmp_path) -> None:
+    async def snapshots(server: str) -> Snapshots:
+        if server != "trunk-0":
+            raise LinkError("it is down")
+        return Snapshots(None, [Snapshot(9, False, 1, [])])
+
+    trunk = OverTheWire.__new__(OverTheWire)
+    trunk._servers, trunk._state = ["trunk-0", "trunk-1", "trunk-2"], tmp_path
+    trunk._boundary = mock.Mock(snapshots=snapshots)
+    with pytest.raises(NoServerError):
         asyncio.run(trunk.read_log())
 
 
