@@ -10,7 +10,6 @@ import torch
 
 from splitledger.audit.models import train_step
 from splitledger.config.job import Job, Privacy
-from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training, length_warning
 from splitledger.data.opening import open_hospital
 from splitledger.learning import optimisers
@@ -201,15 +200,15 @@ from splitledger.learning import numerics
 numerics.pin()
 assert "torch" not in sys.modules
 {change}
-from splitledger.config.network import NetworkChoice
+from splitledger.config.job import Job
 from splitledger.learning.terms import fingerprint
-print(fingerprint(NetworkChoice()))
+print(fingerprint(Job(studies=(1,))))
 assert not {{"sympy", "torch._dynamo"}} & sys.modules.keys()
 """
     return subprocess.check_output([sys.executable, "-c", script], text=True).strip()
 
 
 def test_the_fingerprint_is_repeatable_and_notices_other_kernels() -> None:
-    assert fingerprint_after("") == fingerprint(NetworkChoice())
+    assert fingerprint_after("") == fingerprint(Job(studies=(1,)))
     other = fingerprint_after("os.environ['ONEDNN_MAX_CPU_ISA'] = 'SSE41'")
-    assert other != fingerprint(NetworkChoice())
+    assert other != fingerprint(Job(studies=(1,)))

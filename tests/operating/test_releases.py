@@ -1,4 +1,4 @@
-"""A node of another release, or with another PyTorch, is refused, and says why."""
+"""A node of another wire, or with another PyTorch, is refused, and says why."""
 
 import os
 import sys
@@ -7,6 +7,8 @@ from pathlib import Path
 
 import pytest
 
+from splitledger.config.job import Job
+from splitledger.config.versions import FIRST
 from splitledger.errors import FatalError
 from splitledger.hospital.store import CHECKPOINT_FACTS
 from splitledger.protocol.entries import Begin
@@ -15,9 +17,10 @@ from tests import clusters
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger, wait_until
 
-OTHER = "splitledger 9.0 (protocol 77)"
+OTHER, OTHER_WIRE = "splitledger 9.0 (wire 77)", "splitledger with wire 77"
 AS_OTHER = f"""
 import splitledger.protocol.release as release; release.RELEASE = {OTHER!r}
+release.WIRE_LABEL = {OTHER_WIRE!r}
 import splitledger.cli; splitledger.cli.main()
 """
 
@@ -32,12 +35,17 @@ def test_both_ends_of_a_connection_name_both_releases(
         monkeypatch.setattr(clusters, "SPLITLEDGER", [sys.executable, "-c", AS_OTHER])
         said = splitledger("status", kits.root, status=1).stderr
         assert f"trunk-0 runs {RELEASE}, but this node runs {OTHER}" in said
-        assert f"operator runs {OTHER}, but this node runs {RELEASE}" in kits.said_by("trunk-0")
+        assert f"operator runs {OTHER_WIRE}, but this node runs {RELEASE}" in kits.said_by(
+            "trunk-0"
+        )
 
 
-def test_a_log_is_not_read_by_another_release() -> None:
-    with pytest.raises(FatalError, match=r"started with splitledger 9\.0"):
-        Begin("job", "numerics", release=OTHER).require(Begin("job", "numerics"))
+def test_a_log_is_read_by_any_release_that_has_the_versions_of_its_job() -> None:
+    new = Job(studies=(32,))
+    logged = Begin(new.with_versions(FIRST).identity(), "numerics", release=OTHER)
+    logged.require(Begin(new.with_versions(FIRST).identity(), "numerics"))
+    with pytest.raises(FatalError, match=r"`versions\.rules` is not set there, and 2 here"):
+        logged.require(Begin(new.identity(), "numerics"))
 
 
 def test_nodes_whose_pytorch_was_changed_in_a_run_stop_before_they_compute(

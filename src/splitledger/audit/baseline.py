@@ -73,6 +73,7 @@ def central_job(job: Job, studies: int) -> Job:
         network=job.network,
         data=Data(findings=job.data.findings),
         training=training,
+        versions=job.versions,
     )
 
 

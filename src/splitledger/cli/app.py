@@ -22,7 +22,7 @@ for group in (run, audit, privacy, results, alliance, jobs, operate, change, nod
 def _options(
     version: Annotated[
         bool,
-        typer.Option("--version", help="Print the release. All nodes must run the same release."),
+        typer.Option("--version", help="Print the release. All nodes need the same wire."),
     ] = False,
 ) -> None:
     if version:

@@ -11,6 +11,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.job import Event
 from splitledger.config.names import Sites
 from splitledger.config.scans import Scans
+from splitledger.config.versions import LOGBOOK
 from splitledger.errors import BadInputError
 from splitledger.storage.files import write_durably
 
@@ -88,4 +89,4 @@ class Logbook(msgspec.Struct):
 
 
 def logbook_path(folder: RunFolder) -> Path:
-    return folder.launcher / "memory.json"
+    return folder.root / LOGBOOK

@@ -33,6 +33,7 @@ from splitledger.config.network import STAND_IN
 from splitledger.config.node import Member, role_of
 from splitledger.config.timing import LONGEST_SILENCE_S
 from splitledger.config.training import length_warning
+from splitledger.config.versions import require_known_format, versions_of_run
 from splitledger.data.opening import check_data
 from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
@@ -52,8 +53,8 @@ _SILENT_ROUND_TRIPS = 2.2  # one for the handshake, one for the first answer, an
 @contextlib.contextmanager
 def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]:
     """Holds the folder against a second launcher."""
-    folder.require_this_release()
-    job = _tried(load_job(job_file), job_file, folder)
+    require_known_format(folder.job_file)
+    job = _tried(load_job(job_file).with_versions(versions_of_run(folder.root)), job_file, folder)
     _check_folder(job, job_file, folder)
     _check_job(job, job_file)
     inherited = {} if logbook_path(folder).exists() else inherited_files(job, job_file, folder)

@@ -89,11 +89,6 @@ def load_alliance(path: Path) -> tuple[Alliance, Job]:
     alliance = replace(alliance, job=str(path.parent / alliance.job))
     job = load_job(Path(alliance.job))
     missing = [name for name in job.servers + job.members if name not in alliance.hosts]
-    if missing == [job.members[-1]]:
-        raise BadInputError(
-            f"{path}: `hosts.{job.members[-1]}` is missing. The ledger has four members, where "
-            "splitledger 0.1 had three. Give the fourth member a host."
-        )
     if missing:
         raise BadInputError(
             f"{path}: `hosts.{missing[0]}` is missing. Give that node's host, even if the node has "

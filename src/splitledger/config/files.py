@@ -9,7 +9,6 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec import inspect
 
-from splitledger.config.first_release import RENAMED_KEYS
 from splitledger.errors import BadInputError
 from splitledger.whole_files import write_whole
 
@@ -54,8 +53,6 @@ def _explain(complaint: str, schema: type) -> str:
     place = place.rstrip("`")
     prefix = f"{place}." if place else ""
     if unknown := re.fullmatch(r"Object contains unknown field `(.*)`", problem):
-        if new := RENAMED_KEYS.get(old := f"{prefix}{unknown[1]}"):
-            return f"`{old}` is a key of splitledger 0.1. Rename it to `{new}`."
         keys = [field.name for field in _type_at(schema, place).fields]
         near = difflib.get_close_matches(unknown[1], keys, n=1)
         fix = f"Did you mean `{near[0]}`?" if near else f"Use one of: {', '.join(keys)}."

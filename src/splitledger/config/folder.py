@@ -31,9 +31,9 @@ from pathlib import Path
 
 import msgspec
 
-from splitledger.config.first_release import refuse_its_run, refuse_its_state
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import Address, NodeConfig, load_node, role_of
+from splitledger.config.versions import LOGBOOK, require_known_format
 from splitledger.errors import BadInputError
 from splitledger.whole_files import files_in
 
@@ -59,7 +59,7 @@ class RunFolder:
 
     @property
     def launcher(self) -> Path:
-        return self.root / "launcher"
+        return self.root / LOGBOOK.parent
 
     @property
     def added_servers(self) -> Path:
@@ -102,7 +102,7 @@ class RunFolder:
     @property
     def authorities(self) -> Path:
         """A later job's are those of the folder that it lies in."""
-        refuse_its_run(self.job_file)
+        require_known_format(self.job_file)
         root = self.root.resolve()
         is_later_job = root.parent.name == "jobs" and RunFolder(root.parent.parent).queue.exists()
         return (root.parent.parent if is_later_job else self.root) / "authorities"
@@ -130,7 +130,7 @@ class RunFolder:
         return self.root / "config" / f"{OPERATOR if role_of(name) == OPERATOR else name}.toml"
 
     def node_files(self) -> list[Path]:
-        refuse_its_run(self.job_file)
+        require_known_format(self.job_file)
         try:
             return files_in(self.root / "config", "*.toml")
         except NotADirectoryError:  # it is a user's own project, or no folder at all
@@ -159,13 +159,7 @@ class RunFolder:
 
     def job(self) -> Job:
         self._require_run()
-        self.require_this_release()
         return load_job(self.job_file)
-
-    def require_this_release(self) -> None:
-        refuse_its_run(self.job_file)
-        for state in (self.root / "nodes").glob("*"):
-            refuse_its_state(state)
 
     def node(self, name: str) -> NodeConfig:
         """A node's file, with its paths made absolute."""
@@ -186,7 +180,7 @@ class RunFolder:
         return self.node(OPERATOR).run
 
     def _require_run(self) -> None:
-        refuse_its_run(self.job_file)
+        require_known_format(self.job_file)
         if not self.job_file.is_file():
             raise BadInputError(
                 f"{self.root} is not the folder of a run, because it has no job.toml. Name a kit, "

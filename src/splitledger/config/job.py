@@ -11,11 +11,10 @@ from typing import Annotated, Literal
 import msgspec
 from blake3 import blake3
 from msgspec import Meta
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from splitledger.config import training
 from splitledger.config.files import Section, read_toml
-from splitledger.config.first_release import FOLDER_FORMAT
 from splitledger.config.names import (
     EVERY_HOSPITAL,
     Sites,
@@ -31,6 +30,16 @@ from splitledger.config.numerics import Numerics
 from splitledger.config.scans import Scans
 from splitledger.config.timing import USUAL_LEASE_S, Timing
 from splitledger.config.training import Training
+from splitledger.config.versions import (
+    FIRST,
+    FOLDER_FORMAT,
+    FROM_A_LATER_RELEASE,
+    NEWEST,
+    OLDEST_FORMAT,
+    UNRECORDED,
+    Versions,
+    versions_of_run,
+)
 from splitledger.errors import BadInputError
 
 USUAL_BATCH_SIZE = 32
@@ -39,7 +48,17 @@ MEMBERS = ("ledger-0", "ledger-1", "ledger-2", "ledger-3")
 _MOST_PARTS = 5000  # of hospitals, over the epochs' snapshots, all of which a `Status` must hold
 _DECIDING = (  # with `studies`
     *("seed", "epochs", "batch_size", "in_flight", "trunk_servers"),
-    *("start", "network", "data", "privacy", "training", "numerics"),
+    *("start", "network", "data", "privacy", "training", "numerics", "versions"),
+)
+# Stored identities name these keys even where they have their defaults. No other key is named while
+# it has its default, so a key that a later release adds leaves a stored run's identity as it is.
+_ALWAYS_NAMED = frozenset(
+    (
+        *("seed", "epochs", "batch_size", "in_flight", "trunk_servers"),
+        *("network.build", "network.options", "network.files", "data.findings"),
+        *("privacy.common_start", "numerics.trunk", "numerics.threads_a_pass"),
+        *("training.optimiser", "training.schedule", "training.look_ahead", "training.keep_best"),
+    )
 )
 
 Count = Annotated[int, Meta(ge=1, le=10**9)]
@@ -168,9 +187,16 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
     admitted: Sites = {}  # the studies of each later hospital, in the order in which they came
     added_servers: int = 0
     folder_format: int = FOLDER_FORMAT  # by which a run's own copy of the job file dates its folder
+    versions: Versions = UNRECORDED  # likewise a run's own. See `with_versions`.
     counted: dict[str, int] = {}  # the studies of hospitals that have counted them: see `counting`
 
     def __post_init__(self) -> None:
+        if self.versions == UNRECORDED:
+            force_setattr(
+                self, "versions", FIRST if self.folder_format == OLDEST_FORMAT else NEWEST
+            )
+        if not self.versions.are_known:
+            raise ValueError(f"`versions`: {FROM_A_LATER_RELEASE}")
         if not self.studies:
             raise ValueError("`studies` names no hospital. Give each hospital's number of studies.")
         check_names("studies", self.studies)
@@ -252,6 +278,13 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
         admitted = {name: count for name, count in given.items() if name not in self.founding}
         return replace(self, admitted=admitted, added_servers=added_servers, counted={})
 
+    def with_versions(self, of_run: Versions | None) -> "Job":
+        """Returns the job as a run's folder records it. Give None for a run that is yet to begin.
+
+        A new run takes the newest versions, even if its job file was copied from an old run.
+        """
+        return replace(self, versions=of_run or NEWEST, folder_format=FOLDER_FORMAT)
+
     def planned_before(self, hospital: str) -> int:
         """The studies of the hospitals before it, after which its share of `data.npz` begins."""
         return sum(map(self.planned_of, self.hospitals[: self.hospitals.index(hospital)]))
@@ -296,12 +329,12 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
             network=replace(self.network, path=None, files={}),  # which the code's digest covers
             start=self.start and replace(self.start, run=Path(self.start.run).name),
         )
-        values: dict[str, object] = {"studies": listed_if_numbered(self.founding)}
-        for key in _DECIDING:
-            given = msgspec.to_builtins(getattr(named, key))
-            table = given if isinstance(given, dict) else {"": given}
-            values |= {f"{key}.{name}".rstrip("."): value for name, value in table.items()}
-        spelt = {key: _briefly(value) for key, value in values.items() if value is not None}
+        defaults = _deciding_keys(Job(studies=(1,), versions=FIRST))
+        spelt = {"studies": _briefly(listed_if_numbered(self.founding))} | {
+            key: _briefly(value)
+            for key, value in _deciding_keys(named).items()
+            if value is not None and (key in _ALWAYS_NAMED or value != defaults.get(key))
+        }
         return msgspec.json.encode(spelt).decode()
 
     def followed(self, folder: Path, path: str) -> str:
@@ -335,6 +368,16 @@ def difference(run: str, own: str) -> str:
     return f"`{key}` is {theirs.get(key, 'not set')} there, and {ours.get(key, 'not set')} here"
 
 
+def _deciding_keys(job: Job) -> dict[str, object]:
+    """Returns the values that decide what is learned, by names such as `training.momentum`."""
+    values: dict[str, object] = {}
+    for key in _DECIDING:
+        given = msgspec.to_builtins(getattr(job, key))
+        table = given if isinstance(given, dict) else {"": given}
+        values |= {f"{key}.{name}".rstrip("."): value for name, value in table.items()}
+    return values
+
+
 def _briefly(value: object) -> str:
     """A long value is cut short, and told from others by its digest."""
     text = msgspec.json.encode(value, order="sorted").decode()
@@ -366,6 +409,8 @@ def load_job(path: Path) -> Job:
             "Remove them, and use `splitledger admit` or `splitledger add-server` on the live run."
         )
     job, folder = job.grown(()), path.parent.absolute()
+    if path.name == "job.toml" and (of_run := versions_of_run(folder)):
+        job = job.with_versions(of_run)
     followed = functools.partial(job.followed, folder)
     if job.data.npz is not None:
         job = replace(job, data=replace(job.data, npz=followed(str(folder / job.data.npz))))

@@ -10,11 +10,11 @@ import msgspec
 from msgspec import Meta
 
 from splitledger.config.files import Section, read_toml
-from splitledger.config.first_release import refuse_its_run, refuse_its_state
 from splitledger.config.job import Job, check_members, load_job
 from splitledger.config.names import Sites, check_names, is_hospital, name_problem
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
+from splitledger.config.versions import require_known_format
 from splitledger.errors import BadInputError
 
 Address = Annotated[str, Meta(pattern=r"^[!-~]+:[0-9]{1,5}\Z", max_length=300)]
@@ -119,8 +119,7 @@ def load_node(path: Path) -> NodeConfig:
     }
     if node.mirror is not None:  # without a look at it, as its share may hang
         paths["mirror"] = os.path.normpath(path.parent.resolve() / node.mirror)
-    refuse_its_run(Path(paths["job"]))
-    refuse_its_state(Path(paths["state"]))
+    require_known_format(Path(paths["job"]))
     for field, what in ("history", "file"), ("mirror", "folder"):
         if field in paths and Path(paths[field]).is_relative_to(paths["state"]):
             raise BadInputError(

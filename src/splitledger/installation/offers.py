@@ -45,7 +45,7 @@ def read_job(copy: Copy, path: Path, name: str, draft: Path) -> tuple[Job, str]:
             "and begin with a letter or a digit. A name may not look like a run ID, which has 8 to "
             "12 of the characters 0 to 9 and a to f."
         )
-    job = _with_servers(copy, path, name, load_job(path))
+    job = _with_servers(copy, path, name, load_job(path).with_versions(None))
     _check_fit(copy, path, job)
     job = tried(job, path)
     if job.scans:

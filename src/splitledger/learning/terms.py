@@ -18,7 +18,6 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from splitledger.config.job import Data, Job
-from splitledger.config.network import NetworkChoice
 from splitledger.learning import draws
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import BuiltNetwork, blamed, network_of
@@ -34,14 +33,14 @@ _INSTRUCTIONS = ("avx", "amx", "fma")  # how the names of those that compute beg
 
 
 def own_terms(job: Job, trunk_digest: bytes = b"") -> Begin:
-    numerics, task = fingerprint(job.network, job.data.findings), network_of(job).task
+    numerics, task = fingerprint(job), network_of(job).task
     terms = Begin(job.identity(), numerics, trunk_digest, code_digest(job.network))
     return replace(terms, metric=task.metric, higher_is_better=task.higher_is_better)
 
 
-def fingerprint(network: NetworkChoice, findings: tuple[str, ...] = ()) -> str:
+def fingerprint(job: Job) -> str:
     release = version("torch").partition("+")[0]
-    bits = blake3(_train_once(network, findings)).hexdigest(8)
+    bits = blake3(_train_once(job)).hexdigest(8)
     return f"torch-{release}/avx2/1-thread/channels-last/{bits}"
 
 
@@ -84,9 +83,10 @@ def _train_trunk(job: Job, trunk: Trunk) -> str:
     return bits.update(state).hexdigest(8)
 
 
-def _train_once(network: NetworkChoice, findings: tuple[str, ...]) -> bytes:
+def _train_once(like: Job) -> bytes:
     """Returns every gradient and state that came out."""
-    job = Job(studies=(_STUDIES,), network=network, data=Data(findings=findings))
+    data = Data(findings=like.data.findings)
+    job = Job(studies=(_STUDIES,), network=like.network, data=data, versions=like.versions)
     built = network_of(job)
     findings = tuple(map(str, range(built.findings)))
     noise = functools.partial(_noise, built)

@@ -26,6 +26,7 @@ from splitledger.config.node import Member, NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.config.training import length_warning
+from splitledger.config.versions import Versions, require_known_format
 from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import CORE_ROLES, Credentials
@@ -41,8 +42,9 @@ _PLACES = ("credentials", "state", "history", "egress", "mirror")  # which a sit
 
 def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[str]:
     """Returns the names of the new kits. For a trial, all keys and secrets are made here."""
-    folder.require_this_release()
+    require_known_format(folder.job_file)
     alliance, job = load_alliance(alliance_file)
+    job = job.with_versions(_provisioned_versions(folder))
     _check_folder(folder, job, alliance)
     if not is_trial:
         _check_machines(alliance_file, alliance, job)
@@ -65,6 +67,12 @@ def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[st
         if code and _has_code_beside_it(job) and (is_trial or role_of(name) != "hospital"):
             copy_code(job.network, kit.code)  # after the job file, by which `sources` knows a copy
     return new
+
+
+def _provisioned_versions(folder: RunFolder) -> Versions | None:
+    """Returns the versions of the job that this folder was provisioned for, if it has been."""
+    provisioned = [folder, *folder.kits()] if folder.authorities.exists() else []
+    return next((each.job().versions for each in provisioned if each.job_file.exists()), None)
 
 
 def provisioned_studies(folder: RunFolder, hospital: str, expected: int | None) -> int:

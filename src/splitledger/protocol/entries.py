@@ -53,7 +53,7 @@ class Begin(Tagged, frozen=True):
     numerics: str
     trunk: bytes = b""  # the digest of version 0, which hospitals never see
     code: str = "stand-in"  # the digest of the network's code
-    release: str = RELEASE
+    release: str = RELEASE  # that began the run. What later ones must match is in `job`.
     authority: bytes = b""  # the certificate of the one that signs hospitals'
     metric: str = "score"  # the name of the number in a `Score`, which the network's task gives
     hosts: dict[str, str] = {}  # of the trunk servers: see `machines.py`
@@ -62,11 +62,6 @@ class Begin(Tagged, frozen=True):
     higher_is_better: bool = True  # of `metric`
 
     def require(self, own: "Begin") -> None:
-        if own.release != self.release:
-            raise FatalError(
-                f"The run was started with {self.release}, but this node runs {own.release}. "
-                "Install the run's release, or start a new run."
-            )
         if own.job != self.job:
             raise FatalError(
                 f"The run was started with a different job: {difference(self.job, own.job)}. Give "

@@ -1,23 +1,25 @@
-"""Names this release of splitledger. Every node of a run must have exactly the same name.
+"""Names this release of splitledger, and the version of the wire on which its nodes talk.
 
-Two releases may read an entry differently, or compute other bits, and neither would notice.
+Nodes of two releases work together if they share the wire's version, and both know the versions of
+the job (`config/versions.py`).
 
 All of an alliance's jobs use the same certificates and ports. So a connection's handshake names a
-*label*, which is the release and the job, and no message of one job can be heard in another.
+*label*, which is the wire and the job, and no message of one job can be heard in another.
 """
 
-VERSION = "0.2.0"
-PROTOCOL = 14  # raised with every change to a message, an entry, or the rules that decide one
-RELEASE = f"splitledger {VERSION} (protocol {PROTOCOL})"
+VERSION = "0.3.0.dev0"
+WIRE = 15  # raised with every change to a message, and with every new kind of entry or notice
+RELEASE = f"splitledger {VERSION} (wire {WIRE})"
+WIRE_LABEL = f"splitledger with wire {WIRE}"
 QUEUE = "queue"  # in place of a job, on the connections that tell which jobs there are
 
 
 def label_of(job: str) -> str:
     """`job` is a run ID, or empty for the job that was provisioned."""
-    return f"{RELEASE} for {job}" if job else RELEASE
+    return f"{WIRE_LABEL} for {job}" if job else WIRE_LABEL
 
 
 def job_in(label: str) -> str | None:
-    """None if the label is of another release."""
-    release, _, job = label.partition(" for ")
-    return job if release == RELEASE else None
+    """Returns None if the label is of another wire."""
+    wire, _, job = label.partition(" for ")
+    return job if wire == WIRE_LABEL else None

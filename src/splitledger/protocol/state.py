@@ -27,6 +27,7 @@ import msgspec
 
 from splitledger.config.job import Job
 from splitledger.config.names import is_hospital
+from splitledger.config.versions import FIRST
 from splitledger.protocol.accounts import MOST_TIMES_PLANNED, Account, Batches
 from splitledger.protocol.entries import (
     TRUNK,
@@ -111,6 +112,7 @@ class State(msgspec.Struct):
     stopped: bool = False
     cancelled: bool = False  # which is why it has stopped
     has_stopped_waiting: bool = False  # for the last scores
+    rules: int = FIRST.rules  # their version, which the run keeps to its end
 
     def read(self, data: bytes) -> list[Fact]:
         """Takes the log's next entry, and returns what it decided."""
@@ -459,7 +461,7 @@ class State(msgspec.Struct):
         sizes = job.total_steps, job.epochs, job.batch_size
         state = cls(0, first_chain_hash(run), *limits, accounts, *sizes, roster)
         state.keeps_best, state.patience = job.training.keeps_best, job.training.patience
-        state.origin = state.chain_hash
+        state.origin, state.rules = state.chain_hash, job.versions.rules
         return state
 
     def grown(self, job: Job) -> Job:

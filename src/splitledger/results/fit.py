@@ -111,6 +111,7 @@ def fit(
         scans=scans,
         privacy=Privacy(common_start=job.privacy.common_start),
         training=replace(training, round_steps=1, staleness_steps=None),
+        versions=job.versions,  # so that it reads scans as the trunk has learned them
     )
     unused = (f"hospital-{number}" for number in itertools.count(len(job.studies)))
     name = next(name for name in unused if name not in job.planned)  # which was not in the run

@@ -221,7 +221,7 @@ class TlsNetwork:
         match await channel.receive_any():
             case OtherJob(is_opening=True):
                 raise _OpeningError(f"{peer} has not reopened this job yet. See its log")
-            case OtherRelease(own=theirs) if job_in(theirs) is None:
+            case OtherRelease(own=theirs) if theirs != RELEASE:
                 raise LinkError(_other_release(peer, theirs))
         raise OtherJobError(
             f"{peer} accepts no message for this job, as it is starting or runs another job. See "
@@ -353,4 +353,4 @@ def _is_order(caller: str, opening: Message) -> bool:
 
 
 def _other_release(peer: str, release: str) -> str:
-    return f"{peer} runs {release}, but this node runs {RELEASE}. Install the run's release on both"
+    return f"{peer} runs {release}, but this node runs {RELEASE}. Upgrade the older of the two"

@@ -18,7 +18,7 @@ from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, copied_to_memory
 from splitledger.protocol.models import Buffer
-from splitledger.protocol.release import RELEASE
+from splitledger.protocol.release import WIRE_LABEL
 from splitledger.transport.routes import is_local
 from splitledger.transport.session import Session, Sessions, sessions_with
 
@@ -50,7 +50,7 @@ def _may_widen_buffers() -> bool:
 class Tls:
     """Turns plain connections into secure ones, on the side that dials or on the other."""
 
-    def __init__(self, credentials: Credentials, is_server: bool, label: str = RELEASE) -> None:
+    def __init__(self, credentials: Credentials, is_server: bool, label: str = WIRE_LABEL) -> None:
         """Both ends name their `label` in the handshake: see `protocol/release.py`."""
         self._is_server, self._label = is_server, label
         self._credentials = credentials
