@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import csv
 import json
 import re
 import sys
@@ -15,6 +14,7 @@ import typer
 from splitledger.cli.arguments import AsJson, prints_aside
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig, role_of
+from splitledger.data.spreadsheets import write_rows
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
 from splitledger.whole_files import replacing
@@ -123,8 +123,7 @@ def predict(
             )
             unread, shape = 0, model.network.input_shape
             with _writing(out, "w") if out else contextlib.nullcontext(screen) as file:
-                table = csv.writer(file, lineterminator="\n")
-                table.writerow(["file", *scoring.columns(model), *(["mask"] if masks else [])])
+                write_rows(file, [["file", *scoring.columns(model), *(["mask"] if masks else [])]])
                 async for name, found in scoring.predict(model, new, not is_dataset):
                     if isinstance(found, str):
                         unread += 1
@@ -134,7 +133,7 @@ def predict(
                     row: list[object] = [spelt, *scoring.cells(model, found)]
                     if masks:
                         row.append(scoring.write_mask(masks, name, new[name], found, shape))
-                    table.writerow(row)
+                    write_rows(file, [row])
             _say(f"Scored {len(new) - unread:,} of {len(new):,} scans, using {_described(model)}.")
             return unread
 
@@ -160,9 +159,7 @@ def held_out(
         require_record(place)
     with prints_aside():
         identities = held_out_in(place, hospital)
-    csv.writer(sys.stdout, lineterminator="\n").writerows(
-        [("file", "patient", "group"), *identities]
-    )
+    write_rows(sys.stdout, [("file", "patient", "group"), *identities])
 
 
 @app.command(rich_help_panel=_PANEL)

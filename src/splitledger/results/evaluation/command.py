@@ -6,7 +6,6 @@ the table is made of those that would share. An operator's kit gives only the ta
 """
 
 import contextlib
-import csv
 import io
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
@@ -23,6 +22,7 @@ from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
 from splitledger.data.opening import findings_of
+from splitledger.data.spreadsheets import write_rows
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import write_private
 from splitledger.learning.network.building import network_of
@@ -167,7 +167,7 @@ def _written(evaluated: site.Evaluated, table: tables.Table | None, out: Path) -
 
 
 def _as_csv(rows: Iterable[Iterable[object]]) -> str:
-    csv.writer(text := io.StringIO(), lineterminator="\n").writerows(rows)
+    write_rows(text := io.StringIO(), rows)
     return text.getvalue()
 
 
