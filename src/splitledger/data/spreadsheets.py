@@ -20,7 +20,13 @@ _NUMBER = re.compile(r"[-+]([0-9]+\.?[0-9]*|\.[0-9]+)([eE][-+]?[0-9]+)?|-inf")
 
 def write_rows(file: IO[str], rows: Iterable[Iterable[object]]) -> None:
     """Writes the rows as CSV. Every command that writes CSV does so through this function."""
-    csv.writer(file, lineterminator="\n").writerows(map(_guarded, row) for row in rows)
+    for row in rows:
+        cells = [*map(_guarded, row)]
+        # Python 3.11 does not quote a lone carriage return, at which a reader would end the row.
+        if any("\r" in cell for cell in cells):
+            csv.writer(file, lineterminator="\n", quoting=csv.QUOTE_ALL).writerow(cells)
+        else:
+            csv.writer(file, lineterminator="\n").writerow(cells)
 
 
 def restored(cell: str) -> str:
