@@ -1,0 +1,110 @@
+"""Unpacks the folders that a release has written, and asks commands what is in them.
+
+`make.py` records the release's own answers with these functions, and the tests ask the current code
+again. An answer is reduced to what a user relies on, so that wording and layout may change.
+"""
+
+import csv
+import hashlib
+import json
+import subprocess
+import sys
+import tarfile
+import tempfile
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import safetensors.numpy
+
+from tests.clusters import SPLITLEDGER
+
+STORED = Path(__file__).parent / "0.2.0"
+SITES = "mercy", "st-marys"
+QUESTIONS = "log", "verify", "replay", "evaluate", "predict", "export"
+_SCORING = """
+from splitledger.learning import numerics
+numerics.pin()
+import sys, torch
+scans = (torch.arange(512) % 37 / 37).view(2, 1, 16, 16)
+print(torch.export.load(sys.argv[1]).module()(scans).tolist())
+"""
+
+
+def unpack(name: str, home: Path) -> dict[str, Any]:
+    """Unpacks a project into `home`, and returns the answers that its own release gave."""
+    with tarfile.open(STORED / f"{name}.tar.xz") as archive:
+        archive.extractall(home, filter="tar")
+    return json.loads((STORED / f"{name}.json").read_text())
+
+
+def assert_includes(now: Any, then: Any, place: str = "the answer") -> None:
+    """Asserts that every value is still there, to the last bit. A table may have gained keys."""
+    if isinstance(then, dict) and isinstance(now, dict):
+        assert then.keys() <= now.keys(), f"{place} lacks {then.keys() - now.keys()}"
+        for key, value in then.items():
+            assert_includes(now[key], value, f"{place}.{key}")
+    elif isinstance(then, list) and isinstance(now, list):
+        assert len(now) == len(then), f"{place} has {len(now)} items, and had {len(then)}"
+        for index, pair in enumerate(zip(now, then, strict=True)):
+            assert_includes(*pair, f"{place}[{index}]")
+    else:
+        assert now == then, f"{place} is {now!r}, and was {then!r}"
+
+
+@dataclass(frozen=True)
+class Asker:
+    """Asks one installation of splitledger about the folders of a project."""
+
+    home: Path
+    program: Sequence[str] = tuple(SPLITLEDGER)
+
+    def run(self, *arguments: object, statuses: Sequence[int] = (0,)) -> Any:
+        """Runs a command in the project's folder, and checks its exit status."""
+        command = [*self.program, *map(str, arguments)]
+        done = subprocess.run(command, capture_output=True, text=True, cwd=self.home)
+        assert done.returncode in statuses, f"{arguments}: {done.stdout}{done.stderr}"
+        assert "Traceback" not in done.stderr, done.stderr
+        return done
+
+    def answer(self, question: str, folder: str, *options: str) -> Any:
+        return getattr(self, question.replace("-", "_"))(folder, *options)
+
+    def log(self, folder: str) -> list[dict[str, Any]]:
+        return [*map(json.loads, self.run("log", folder, "--json").stdout.splitlines())]
+
+    def verify(self, folder: str) -> int:
+        return self.run("verify", folder, statuses=(0, 3)).returncode
+
+    def replay(self, folder: str) -> dict[str, Any]:
+        done = self.run("replay", folder, "--json", "--workers", 1, statuses=(0, 3))
+        return {"status": done.returncode, "parties": json.loads(done.stdout or "{}")}
+
+    def evaluate(self, folder: str, *options: str) -> dict[str, Any]:
+        return json.loads(self.run("evaluate", folder, "--json", *options).stdout)
+
+    def spent(self, folder: str) -> Any:
+        return json.loads(self.run("spent", folder, "--json").stdout)
+
+    def held_out(self, folder: str, *options: str) -> list[str]:
+        _, *rows = csv.reader(self.run("held-out", folder, *options).stdout.splitlines())
+        return sorted(Path(row[0]).name for row in rows)
+
+    def predict(self, folder: str, *options: str) -> dict[str, list[float]]:
+        _, *rows = csv.reader(self.run("predict", folder, "new", *options).stdout.splitlines())
+        return {Path(file).name: [*map(float, scores)] for file, *scores in rows}
+
+    def export(self, folder: str, *options: str) -> dict[str, str]:
+        """Returns the digest of each tensor of the exported weights."""
+        with tempfile.TemporaryDirectory() as scratch:
+            self.run("export", folder, *options, "--out", out := f"{scratch}/model.safetensors")
+            tensors = safetensors.numpy.load_file(out)
+        return {key: hashlib.sha256(tensors[key].tobytes()).hexdigest()[:16] for key in tensors}
+
+    def pt2_scores(self, folder: str, *options: str) -> list[list[float]]:
+        """Returns what the exported program makes of two made-up scans."""
+        with tempfile.TemporaryDirectory() as scratch:
+            self.run("export", folder, *options, "--out", out := f"{scratch}/model.pt2")
+            printed = subprocess.check_output([sys.executable, "-c", _SCORING, out])
+        return json.loads(printed)

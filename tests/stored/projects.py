@@ -1,0 +1,90 @@
+"""The projects of a user that the stored folders come from: a network, scans and job files."""
+
+import csv
+from pathlib import Path
+
+import nibabel
+import numpy as np
+import pydicom
+from PIL import Image
+
+from tests.stored.folders import SITES
+
+# It fails if it finds a file called `broken` beside its folder.
+NETWORK = """from pathlib import Path
+
+from torch import nn
+
+from splitledger import SplitNetwork
+
+
+def build(setting):
+    if (Path(__file__).parent.parent / "broken").exists():
+        raise RuntimeError("this network is broken")
+    return SplitNetwork(
+        bottom=nn.Sequential(nn.Conv2d(1, 4, 4, 4), nn.BatchNorm2d(4), nn.ReLU()),
+        trunk=nn.Sequential(
+            nn.Conv2d(4, 4, 2, 2), nn.BatchNorm2d(4), nn.ReLU(),
+            nn.Flatten(), nn.Dropout(0.1), nn.Linear(16, 8),
+        ),
+        head=nn.Linear(8, setting.findings),
+        input_shape=(1, 16, 16),
+    )
+"""
+_STUDIES = dict(zip(SITES, (40, 56), strict=True))
+_SUFFIXES = ".png", ".dcm", ".jpg", ".tif", ".nii.gz"
+SCANS = '[scans]\nfolder = "scans/{hospital}"'
+
+
+def job(*lines: str, network: str = "") -> str:
+    """Returns a job on the project's scans. The lines with top-level keys must come first."""
+    studies = ", ".join(f"{site} = {count * 4 // 5}" for site, count in _STUDIES.items())
+    return "\n".join(
+        [
+            f"studies = {{ {studies} }}\nbatch_size = 6\ntrunk_servers = 3\nlease_s = 10",
+            *lines,
+            f'[network]\nbuild = "tiny:build"\npath = "code"\n{network}',
+            '[data]\nfindings = ["effusion", "mass"]\n',
+        ]
+    )
+
+
+def write_project(home: Path) -> None:
+    """Writes the network's code, each site's scans with their table, and some new scans."""
+    rng = np.random.default_rng(0)
+    (home / "code").mkdir(parents=True)
+    (home / "code" / "tiny.py").write_text(NETWORK)
+    for number in range(len(_SUFFIXES)):
+        _write_scan(home / "new", number, rng.integers(2, size=2), rng)
+    for site, count in _STUDIES.items():
+        rows = [["file", "patient", "effusion", "mass"]]
+        for number in range(count):
+            labels = rng.integers(2, size=2)
+            file = _write_scan(home / "scans" / site, number, labels, rng)
+            # Patients have two studies each. Every fourth has lost its zeros in one of them.
+            patient = f"{number // 2:0{1 if number % 8 == 7 else 5}}"
+            rows.append([file, patient, labels[0], "" if number % 9 == 8 else labels[1]])
+        with (home / "scans" / site / "labels.csv").open("w", newline="") as table:
+            csv.writer(table).writerows(rows)
+
+
+def _write_scan(folder: Path, number: int, labels: np.ndarray, rng: np.random.Generator) -> str:
+    """Writes a picture with a bright patch for each finding, in each format in turn."""
+    shown = 0.5 * rng.random((20, 24))
+    shown[2:8, 2:10] += 0.4 * labels[0]
+    shown[12:18, 14:22] += 0.4 * labels[1]
+    folder.mkdir(parents=True, exist_ok=True)
+    path = folder / f"scan-{number:02}{(suffix := _SUFFIXES[number % len(_SUFFIXES)])}"
+    if suffix == ".dcm":
+        study = pydicom.Dataset()
+        study.SOPClassUID = pydicom.uid.ComputedRadiographyImageStorage
+        study.set_pixel_data(np.rint(4095 * (1 - shown)).astype(np.uint16), "MONOCHROME1", 12)
+        study.WindowCenter, study.WindowWidth = 2048, 4096
+        study.save_as(path, enforce_file_format=True)
+    elif suffix == ".nii.gz":
+        nibabel.save(nibabel.Nifti1Image(np.rint(255 * shown).astype(np.uint8), np.eye(4)), path)
+    elif suffix == ".tif":
+        Image.fromarray(np.rint(65535 * shown).astype(np.uint16)).save(path)
+    else:
+        Image.fromarray(np.rint(255 * shown).astype(np.uint8)).save(path)
+    return path.name

@@ -1,0 +1,58 @@
+"""Folders that `splitledger run` of release 0.2.0 wrote must open, and give the same bits."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+from tests.stored import projects
+from tests.stored.folders import SITES, Asker, assert_includes, unpack
+
+FROZEN = "[training]", *(f"{part}_learning_rate = 0" for part in ("bottom", "trunk", "head"))
+
+
+@pytest.mark.parametrize("name", ["stand-in", "network", "interrupted", "pruned"])
+def test_every_command_answers_as_the_release_did(tmp_path: Path, name: str) -> None:
+    for words, then in unpack(name, tmp_path).items():
+        assert_includes(Asker(tmp_path).answer(*words.split()), then, words)
+
+
+@pytest.mark.parametrize("job_file", ["job.toml", "run/job.toml"])
+def test_an_interrupted_run_resumes(tmp_path: Path, job_file: str) -> None:
+    then, asker = unpack("interrupted", tmp_path), Asker(tmp_path)
+    asker.run("run", job_file, "--dir", "run")
+
+    log = asker.log("run")
+    assert_includes(log[: len(then["log run"])], then["log run"], "the log")
+    assert {step["epoch"] for step in log if step["outcome"] == "saved"} == {*range(12)}
+    assert asker.verify("run") == asker.replay("run")["status"] == 0
+    export = f"export run --hospital {SITES[1]}"
+    assert asker.answer(*export.split(), "--snapshot", "0") == then[export]
+
+
+@pytest.mark.parametrize(
+    ("name", "job_file"), [("stand-in", "job.toml"), ("network", "run/job.toml")]
+)
+def test_a_hospital_of_a_finished_run_rebuilds_the_same_model(
+    tmp_path: Path, name: str, job_file: str
+) -> None:
+    then, asker = unpack(name, tmp_path), Asker(tmp_path)
+    [export] = [words for words in then if words.startswith("export")]
+    (tmp_path / "run" / "nodes" / export.split()[-1]).rename(tmp_path / "lost")
+    asker.run("run", job_file, "--dir", "run")
+    assert asker.answer(*export.split()) == then[export]
+
+
+@pytest.mark.parametrize("name", ["network", "pruned"])
+def test_a_new_run_starts_from_its_weights(tmp_path: Path, name: str) -> None:
+    then, asker = unpack(name, tmp_path), Asker(tmp_path)
+    job = projects.job(*FROZEN, projects.SCANS, '[start]\nrun = "run"')
+    (tmp_path / "next.toml").write_text(job)
+    asker.run("run", "next.toml", "--dir", "next")
+
+    earlier = then[f"export run --hospital {SITES[0]}"]
+    learned = {key: bits for key, bits in earlier.items() if re.search("weight|bias", key)}
+    assert_includes(asker.export("next", "--hospital", SITES[0]), learned)
+    for words, held_out in then.items():
+        if words.startswith("held-out"):  # it trained on all the others
+            assert {*asker.held_out("next", *words.split()[2:])} <= {*held_out}
