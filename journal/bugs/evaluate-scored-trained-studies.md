@@ -21,8 +21,8 @@ in `tests/scans/test_sides.py`, and `test_that_holds_however_the_jobs_folder_is_
 it had a copy of the queue. That is mended (`test_a_site_that_has_never_started_may_list_the_first_jobs_studies`). A kit
 with no state, history or record at all passes for such a one while the first job runs.
 
-A hospital whose start has failed before it joined looks like one that has lost its disk. It gets its list only when it
-joins, as the message now says.
+A hospital whose start has failed before it joined looks like one that has lost its disk. [The servers are now
+asked](a-lost-record-was-taken-for-an-empty-one.md).
 
-Another tester found that `evaluate` failed on a read-only state folder. It now opens the checkpoint only if the
-fingerprint is missing (`test_the_checkpoint_is_not_opened_while_the_fingerprint_is_there`).
+Another tester found that `evaluate` failed on a read-only state folder. It now needs the checkpoint only if the
+fingerprint is missing (`test_the_checkpoint_is_not_needed_while_the_fingerprint_is_there`).

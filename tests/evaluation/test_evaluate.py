@@ -1,11 +1,9 @@
 """`splitledger evaluate` on real processes: in a run's folder, and in kits on separate machines."""
 
-import asyncio
 import csv
 import json
 import shutil
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
@@ -13,12 +11,12 @@ import pytest
 from playwright.sync_api import Page, expect
 from sklearn import metrics
 
+from splitledger.audit import models
 from splitledger.audit.log import read_facts
 from splitledger.config.folder import RunFolder
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import Evaluation, decode_entry
-from splitledger.results.evaluation import site
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger, train, write_job
 from tests.console.conftest import page  # noqa: F401
@@ -120,14 +118,14 @@ def test_a_hospital_whose_state_is_lost_is_not_left_out_in_silence(tmp_path: Pat
     assert [*json.loads(splitledger("evaluate", run, "--hospital", "hospital-0", "--json").stdout)]
 
 
-def test_the_checkpoint_is_not_opened_while_the_fingerprint_is_there(tmp_path: Path) -> None:
+def test_the_checkpoint_is_not_needed_while_the_fingerprint_is_there(tmp_path: Path) -> None:
     """SQLite could not open it on a read-only disk."""
-    (credentials := Credentials(tmp_path)).studies.touch()
-    model = mock.Mock(config=mock.Mock(credentials=credentials.folder, state=tmp_path))
+    given = mock.Mock(), mock.Mock(), "hospital-0", Credentials(tmp_path), tmp_path
     with (
-        mock.patch.object(site, "read_hospital_state", side_effect=OSError),
-        mock.patch.object(site, "open_hospital", return_value=mock.Mock(held_out_batches=0)),
-        ThreadPoolExecutor() as thread,  # as the browser's fixture may run an event loop here
-        pytest.raises(BadInputError, match="has no held-out studies"),
+        mock.patch.object(models, "read_hospital_state", side_effect=OSError),
+        mock.patch.object(models, "open_hospital", return_value="opened"),
     ):
-        thread.submit(asyncio.run, site.evaluate(model, ())).result()
+        with pytest.raises(BadInputError, match="checkpoint is missing or cannot be read"):
+            models.open_as_trained(*given)
+        Credentials(tmp_path).studies.touch()
+        assert models.open_as_trained(*given) == "opened"

@@ -227,7 +227,7 @@ def test_nor_are_its_held_out_studies_listed(lonely: Lonelies, has_trained: bool
 
     refusal = pytest.raises(BadInputError, match="has trained the weights")
     with (
-        mock.patch("splitledger.results.places.held_out_in", return_value=[]),
+        mock.patch("splitledger.results.held_out.held_out_in", return_value=[]),
         mock.patch("splitledger.learning.numerics.pin"),
         refusal if has_trained else contextlib.nullcontext(),
     ):
@@ -240,7 +240,7 @@ def test_nor_are_those_of_a_job_whose_own_record_is_lost(lonely: Lonelies) -> No
         for job in await heir_without_a_part(node := lonely(SITE), has_trained=False):
             lay_out(node.copy, job)
             with pytest.raises(BadInputError, match="has taken part in the job"):
-                folders.require_record(folder_of(node.copy, job).root)
+                await asyncio.to_thread(folders.require_record, folder_of(node.copy, job).root)
 
 
 def test_a_site_that_has_never_started_may_list_the_first_jobs_studies(lonely: Lonelies) -> None:
@@ -262,7 +262,7 @@ def test_that_holds_however_the_jobs_folder_is_reached(lonely: Lonelies) -> None
         place.symlink_to(moved / place.name)
         for spelt in place, place / "credentials/..":
             with pytest.raises(BadInputError, match="has taken part in the job"):
-                folders.require_record(spelt)
+                await asyncio.to_thread(folders.require_record, spelt)
 
 
 def test_a_retired_site_takes_its_record_back_once_its_mirror_answers(node: Lonely) -> None:

@@ -1,5 +1,6 @@
 """The record of what has trained the weights, where it is lost or the studies take another form."""
 
+import shutil
 from pathlib import Path
 
 import numpy as np
@@ -17,7 +18,7 @@ from splitledger.data.sides import Past
 from splitledger.errors import BadInputError
 from tests.clusters import splitledger, wait_until
 from tests.installation.served import OWN_NETWORK, Served
-from tests.scans.test_sides import FINDINGS, NAME, write_npz, write_scans
+from tests.scans.test_sides import FINDINGS, NAME, listed, write_npz, write_scans
 
 LINES = "trunk_servers = 1", OWN_NETWORK, FINDINGS
 
@@ -68,6 +69,29 @@ def test_the_record_passes_through_a_job_that_the_hospital_sat_out(tmp_path: Pat
         path.write_text(path.read_text().replace('"effusion", "mass"', '"mass", "effusion"'))
         said = splitledger("submit", kits.root, path, "--name", "fourth", status=2).stderr
         assert "Use that order: effusion, mass." in said
+
+
+def test_a_hospital_whose_start_failed_before_it_joined_gets_its_list(tmp_path: Path) -> None:
+    write_scans(tmp_path / "scans", range(30), held_out=range(10))
+    with Served(tmp_path, "studies = [20]", *LINES, '[scans]\nfolder = "scans"') as kits:
+        kits.serve()
+        kits.until("first", "finished")
+        scans = RunFolder(kits.kit(NAME)).scans(NAME)
+        write_scans(scans, range(30), held_out=range(15))
+        submit(kits, "second", "first")
+        until_refused(kits, "second", "trained on the patients or pictures of 5 of")
+        kits.kill(NAME)
+        write_scans(scans, range(30), held_out=range(5))
+        second = kits.kit(NAME) / "jobs/second"
+        assert listed(second) == set(range(5))
+
+        kits.serve(NAME)
+        kits.until("second", "finished")
+        kits.kill(NAME)
+        for path in *second.glob("credentials/*/studies.*"), *second.glob("history/*"):
+            path.unlink()
+        shutil.rmtree(second / "nodes")
+        assert "has taken part in the job" in splitledger("held-out", second, status=2).stderr
 
 
 def npz_job(home: Path, train: range, test: range) -> Job:

@@ -2,6 +2,7 @@
 
 import csv
 import io
+import re
 import shutil
 from pathlib import Path
 
@@ -14,8 +15,10 @@ from PIL import Image
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Data, Job
 from splitledger.config.scans import Scans
-from splitledger.data.opening import open_own
+from splitledger.data.opening import open_held, open_own
 from splitledger.errors import BadInputError
+from splitledger.identity.credentials import Credentials
+from splitledger.protocol.accounts import Batches
 from tests.clusters import splitledger, wait_until
 from tests.installation.served import NETWORK, OWN_NETWORK, Served
 
@@ -216,6 +219,46 @@ def test_weights_without_their_record_are_refused(home: Path) -> None:
     (RunFolder(home / "first").credentials(NAME) / "studies.sides").unlink(missing_ok=True)
     said = splitledger("run", job_file(home, start="first"), "--dir", home / "no", status=2).stderr
     assert "studies.sides is missing or damaged" in said
+
+
+@pytest.mark.parametrize("command", ["held-out", "fit", "leakage"])
+def test_no_command_takes_a_lost_record_for_an_empty_one(home: Path, command: str) -> None:
+    first = RunFolder(home / "first")
+    for path in *first.credentials(NAME).glob("studies*"), first.history(NAME):
+        path.unlink()
+    shutil.rmtree(first.state(NAME))
+    calls = {
+        "held-out": [[job_file(home, start="first")], [first.job_file], [first.root]],
+        "fit": [[first.root, home / NAME, "--epochs", 1, "--out", home / "m.safetensors"]],
+        "leakage": [[first.root]],
+    }
+    for arguments in calls[command]:
+        said = splitledger(command, *arguments, status=2).stderr
+        assert re.search(r"studies\.(sides|fingerprint) is missing", said)
+
+
+def test_nor_does_held_out_pass_over_a_start_that_is_not_there(home: Path) -> None:
+    said = splitledger("held-out", job_file(home, start="frist"), status=2).stderr
+    assert "Correct `start.run`" in said
+
+
+def test_the_checkpoint_overrules_a_fingerprint_from_a_backup(home: Path) -> None:
+    """That backup is from before two studies changed places, and so is the table."""
+    folder, held_out = RunFolder(home / "first"), listed(home / "first")
+    a, b = (home / NAME / f"{min(side):03}.dcm" for side in (held_out, {*range(40)} - held_out))
+    for path in folder.credentials(NAME).glob("studies*"):
+        path.unlink()
+    write_study(home / NAME, 99, f"P{int(b.stem)}")
+    b.replace(a)
+    study = pydicom.dcmread(a)
+    study.PatientID = f"P{int(a.stem)}"
+    study.save_as(a)
+    (home / NAME / "099.dcm").rename(b)
+    own = Credentials(folder.credentials(NAME))
+    _, fingerprint = open_held(folder.node(NAME).own_job(), NAME, own.secret(), own.studies)
+    fingerprint.accept(Batches(0))
+    said = splitledger("evaluate", folder.root, status=2).stderr
+    assert "too old to say which have changed" in said
 
 
 def test_findings_in_another_order_than_the_starting_heads_are_refused(home: Path) -> None:

@@ -2,6 +2,9 @@
 
 import json
 import random
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
@@ -13,8 +16,10 @@ from torch.utils.data import random_split
 
 from splitledger import Findings
 from splitledger.cli.calls import _plain
+from splitledger.config.job import Data, Job
 from splitledger.config.scans import Scans
 from splitledger.data import sources
+from splitledger.data.opening import open_studies
 from splitledger.data.sides import patient_digest
 from splitledger.errors import BadInputError
 from splitledger.learning.hospital import HeldOut
@@ -86,6 +91,33 @@ def test_a_scan_and_its_mask_may_be_one_array() -> None:
     item = np.stack([np.full((8, 8), 0.5), np.ones((8, 8))])
     scan, mask = (sources._with_four_axes(item, field, (1, 8, 8)) for field in ("image", "label"))
     assert (scan.mean(), mask.mean()) == (0.5, 1)
+
+
+class OneFile:
+    """Reads as a `Dataset` does that keeps one file open: it seeks, and then it reads."""
+
+    def __init__(self, hospital: str) -> None:
+        self._position = 0
+
+    def __len__(self) -> int:
+        return 8
+
+    def __getitem__(self, index: int) -> dict[str, object]:
+        self._position = index
+        time.sleep(0.002)
+        return {"image": np.full((8, 8), self._position), "label": [1, 0], "patient": index}
+
+
+def test_a_dataset_need_not_be_thread_safe_when_the_cache_is_deleted(tmp_path: Path) -> None:
+    scans = Scans(dataset=f"{__name__}:OneFile", cache=str(tmp_path / "cache"))
+    job = Job(studies=(7,), data=Data(findings=sites.FINDINGS), scans=scans)
+    studies = open_studies(job, "hospital-0")
+    places = np.arange(studies.training_count)
+    before = studies.training(places).scans
+    shutil.rmtree(tmp_path / "cache")
+    with ThreadPoolExecutor(4) as threads:
+        after = [batch.scans[0] for batch in threads.map(studies.training, places[:, None])]
+    np.testing.assert_array_equal(after, before)
 
 
 def test_an_option_of_none_is_not_dropped() -> None:

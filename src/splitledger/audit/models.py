@@ -1,12 +1,17 @@
 """A run's bottom, trunk and head, joined in one process with no network between them."""
 
-from typing import TypeVar
+import contextlib
+from pathlib import Path
+from typing import TYPE_CHECKING, TypeVar
 
+from splitledger.audit.disks import read_hospital_state
 from splitledger.audit.log import Log
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.numerics import PORTABLE
 from splitledger.data.opening import counted, open_unchanged
+from splitledger.errors import BadInputError
+from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.terms import own_terms
@@ -14,6 +19,9 @@ from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import HospitalModel, Scores, TrunkModel
 from splitledger.protocol.steps import digest
 from splitledger.trunk.forks import ForkedTrunk
+
+if TYPE_CHECKING:
+    from splitledger.data.fingerprint import Trained
 
 H = TypeVar("H", bound=BottomAndHead)
 
@@ -37,12 +45,34 @@ def open_trunk(folder: RunFolder, log: Log) -> TrunkModel:
 
 
 def open_hospital(
-    kind: type[H], job: Job, name: str, credentials: Credentials, trained: bytes = b""
+    kind: type[H], job: Job, name: str, credentials: Credentials, trained: "Trained | None" = None
 ) -> H:
     """Raises `BadInputError` if its secret is gone, or its studies are not those of the run."""
     secret = credentials.secret()
     studies = open_unchanged(job, name, secret, credentials.studies, trained)
     return kind(counted(job, name, studies), name, secret, studies, credentials.starting_weights())
+
+
+def open_as_trained(kind: type[H], job: Job, name: str, credentials: Credentials, state: Path) -> H:
+    """Opens a hospital whose held-out studies are to be used, so none may have been trained on.
+
+    Its fingerprint may be lost, or be from a backup. So its checkpoint is asked as well.
+    """
+    if not job.data.findings:
+        return open_hospital(kind, job, name, credentials)
+    from splitledger.data.fingerprint import Trained  # which needs the hospital's extra
+
+    trained = None
+    with contextlib.suppress(OSError):  # SQLite cannot open it on a read-only disk
+        if isinstance(kept := read_hospital_state(state), HospitalState) and kept.fingerprint:
+            trained = Trained(kept.fingerprint, kept.batches, kept.trained)
+    if not (trained or credentials.studies.exists()):
+        raise BadInputError(
+            f"{credentials.studies} is missing, and {name}'s checkpoint is missing or cannot be "
+            "read. One of them must say which studies were trained on. Restore that file from a "
+            "backup."
+        )
+    return open_hospital(kind, job, name, credentials, trained)
 
 
 def train_step(

@@ -153,9 +153,9 @@ def held_out(
     """List a hospital's held-out studies and their patients as CSV. The list is patient data."""
     numerics.pin()
     from splitledger.installation.folders import require_record
-    from splitledger.results.places import held_out_in
+    from splitledger.results.held_out import folder_for, held_out_in
 
-    if place.is_dir():
+    if (place := folder_for(place)).is_dir():
         require_record(place)
     with prints_aside():
         identities = held_out_in(place, hospital)
@@ -233,18 +233,19 @@ def fit(
     numerics.pin()
     from rich.console import Console
 
+    from splitledger.installation.folders import require_record
     from splitledger.learning.network.approval import load_approved_job, require_code_in
     from splitledger.learning.scores import describe, summarise
     from splitledger.results import fit as fitting
+    from splitledger.results.records import pictures_behind
 
     folder = RunFolder(source)
     job = require_code_in(folder, folder.job()) if source.is_dir() else load_approved_job(source)
     with prints_aside(), Console(stderr=True).status("reading the scans") as status:
         part = fitting.trunk_in(trunk, job) if trunk else fitting.last_trunk(source)
-        own = fitting.scans_at(job, scans, labels)
-        model, part, scores = fitting.fit(
-            job, own, part, fitting.trained_in(source), epochs, status.update
-        )
+        require_record(home := source if source.is_dir() else source.parent)
+        own, trained = fitting.scans_at(job, scans, labels), pictures_behind(RunFolder(home), job)
+        model, part, scores = fitting.fit(job, own, part, trained, epochs, status.update)
     summary = summarise({"this hospital": scores})
     if as_json:
         print(json.dumps({scores.metric.lower(): summary}))

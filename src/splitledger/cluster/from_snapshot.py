@@ -15,14 +15,13 @@ from splitledger.audit.snapshots import load_part, load_snapshot
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job, require_same_outputs
 from splitledger.data import sides
-from splitledger.data.opening import inherited_sides, past_of
+from splitledger.data.opening import inherited_sides
 from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import TRUNK
 from splitledger.protocol.snapshots import usual_snapshot
+from splitledger.results.records import heirs_path, require_record, require_records
 from splitledger.whole_files import files_in
-
-_HEIRS = "start.heirs"  # names the hospitals that were given a record, so that a loss is noticed
 
 
 def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, bytes]:
@@ -38,11 +37,9 @@ def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, b
         number = job.start.snapshot
         number = usual_snapshot(log.state.snapshots) if number is None else number
         parts = load_snapshot(earlier, log, number)
-        have_trained = {name for name, each in log.state.accounts.items() if each.batches.saved}
-        # Also of one that is retired or left out, as its studies may come back under another name.
-        for name in (parts.keys() - {TRUNK}) | have_trained:
-            _require_records(log.job, earlier.credentials(name))
-        _require_inherited(earlier, log.job)
+        for name in parts.keys() - {TRUNK}:
+            require_record(log.job, earlier.credentials(name))
+        require_records(earlier, log)
         parts |= _parts_of_the_retired(earlier, log, number)
         trained = dict.fromkeys(parts.keys() - {TRUNK}, sides.Sides()) | inherited_sides(job)
     except (BadInputError, FatalError) as error:
@@ -58,18 +55,8 @@ def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, b
         files[Credentials(folder.credentials(name)).secret_file] = secret.hex().encode()
     for name, record in trained.items():
         files[sides.inherited_path(folder.credentials(name))] = record.encoded()
-    files[folder.credentials(OPERATOR) / _HEIRS] = "\n".join(trained).encode()
+    files[heirs_path(folder)] = "\n".join(trained).encode()
     return files
-
-
-def _require_inherited(earlier: RunFolder, job: Job) -> None:
-    """Also of a hospital that sat the earlier run out."""
-    if job.start and job.data.is_real:
-        if not (heirs := earlier.credentials(OPERATOR) / _HEIRS).exists():
-            raise sides.lost(heirs)
-        for name in heirs.read_text().split():
-            if not (path := sides.inherited_path(earlier.credentials(name))).exists():
-                raise sides.lost(path)
 
 
 def _parts_of_the_retired(earlier: RunFolder, log: Log, number: int) -> dict[str, bytes]:
@@ -77,7 +64,7 @@ def _parts_of_the_retired(earlier: RunFolder, log: Log, number: int) -> dict[str
     parts = {}
     for name in log.state.snapshots[number].parts.keys() & log.state.retired:
         with _unless_lost(f"{name} has lost its part of snapshot {number}, and starts afresh."):
-            _require_records(log.job, earlier.credentials(name))
+            require_record(log.job, earlier.credentials(name))
             parts[name] = load_part(earlier, log, number, name)
     return parts
 
@@ -99,8 +86,3 @@ def _unless_lost(warning: str) -> Iterator[None]:
         if is_passing(error):
             raise
         logging.getLogger(__name__).warning("Warning: %s", warning)
-
-
-def _require_records(job: Job, credentials: Path) -> None:
-    if job.data.is_real and past_of(job, credentials).own == sides.Sides():
-        raise sides.lost(sides.own_path(credentials))

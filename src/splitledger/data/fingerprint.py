@@ -51,6 +51,14 @@ class _Place(NamedTuple):
     labels: bytes
 
 
+class Trained(NamedTuple):
+    """What a hospital's checkpoint says of the studies that its saved steps have read."""
+
+    digest: bytes
+    saved: Batches
+    stamps: int
+
+
 class Fingerprint:
     def __init__(
         self, path: Path, own: OwnStudies, secret: bytes, places_in: Callable[[int], Indices]

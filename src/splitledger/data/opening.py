@@ -16,7 +16,7 @@ from splitledger.learning.studies import Studies
 from splitledger.protocol.accounts import MOST_TIMES_PLANNED, recount_problem
 
 if TYPE_CHECKING:
-    from splitledger.data.fingerprint import Fingerprint
+    from splitledger.data.fingerprint import Fingerprint, Trained
     from splitledger.data.own_studies import OwnStudies
     from splitledger.learning.hospital import BottomAndHead
 
@@ -126,20 +126,24 @@ def as_trained(job: Job, credentials: Path) -> Job:
     return replace(job, scans=replace(job.scans, window=window or None))
 
 
-def open_unchanged(job: Job, name: str, secret: bytes, kept: Path, trained: bytes = b"") -> Studies:
+def open_unchanged(
+    job: Job, name: str, secret: bytes, kept: Path, trained: "Trained | None" = None
+) -> Studies:
     """For those who check a run, and cannot accept a correction.
 
-    `trained` is the checkpoint's digest of the studies, which stands in for a lost fingerprint.
+    `trained` comes from the checkpoint, which knows better than a lost or an old fingerprint.
     """
     studies, fingerprint = open_held(as_trained(job, kept.parent), name, secret, kept)
-    if fingerprint:
-        fingerprint.require_as_finished(trained)
+    if fingerprint and trained:
+        fingerprint.require_as_finished(trained.digest)
     if fingerprint and fingerprint.changes:
         heading = (
             f"these studies have changed since {name} last started. Put them back as they were, or "
             "start the hospital, which will accept the changed studies that no saved step has read."
         )
         raise BadInputError(fingerprint.listed(heading, fingerprint.changes))
+    if fingerprint and trained and trained.digest != fingerprint.digest:
+        fingerprint.require_as_trained(trained.saved, trained.stamps)
     return studies
 
 

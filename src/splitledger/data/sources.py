@@ -7,6 +7,7 @@ import contextlib
 import functools
 import logging
 import random
+import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -30,6 +31,8 @@ log = logging.getLogger(__name__)
 _IN_THE_CACHE = np.empty(0, np.float32)  # the labels of a study that has a mask
 _WAY_OF_READING = 6  # raise it when a file is decoded differently, as a cache may be older
 _ITEMS_READ_TWICE = 8
+# Several steps may read at once if the cache is gone, and a `Dataset` may share a file's position.
+_reading_an_item = threading.RLock()
 
 
 class Wanted(NamedTuple):
@@ -267,7 +270,7 @@ class _AtHome:
             return len(self._dataset)
 
     def __getitem__(self, index: int) -> Any:
-        with own_modules(self._folder):
+        with _reading_an_item, own_modules(self._folder):
             return self._dataset[index]
 
 

@@ -15,6 +15,7 @@ from typing import cast
 import msgspec
 from msgspec.structs import replace
 
+from splitledger.audit.disks import read_hospital_state
 from splitledger.config.files import as_toml, read_toml
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
@@ -23,6 +24,7 @@ from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.errors import BadInputError
 from splitledger.hospital.mirror import Seals, has_finished_job
+from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials, write_private
 from splitledger.identity.revocations import SignedGeneration
 from splitledger.installation.copy import Copy
@@ -39,7 +41,6 @@ from splitledger.storage.files import (
     write_durably,
 )
 from splitledger.storage.mirror import MirrorDisk, MirrorFolder
-from splitledger.storage.records import records_path
 from splitledger.transport.network import TlsNetwork
 
 _UP = RunFolder(Path(".."))  # a job's folder, from its node file
@@ -237,6 +238,7 @@ def _keep(path: Path, content: bytes) -> None:
 def require_record(place: Path) -> None:
     """Under `serve`. Without it, studies that trained the start would seem held out."""
     from splitledger.data import sides  # which a trunk server must not import
+    from splitledger.results.records import has_never_joined
 
     config = RunFolder(place).lone_node()
     if not (config and role_of(config.name) == "hospital"):
@@ -250,13 +252,14 @@ def require_record(place: Path) -> None:
     copy = Copy(kits)
     job = copy.find(config.run)
     # Every kit has approved the first job, even one whose hospital has never started.
-    is_new = job and not (job.plan or job.ended or records_path(Path(config.state)).exists())
+    is_new = job and not (job.plan or job.ended or copy.has_joined or _has_joined(config))
     may_have_trained = job and job.has_begun and job.is_approved_by(config.name) and not is_new
-    if job and job.job.data.is_real and may_have_trained:
+    # A start that failed leaves the same traces as a disk that was lost. Only the log knows which.
+    if job and job.job.data.is_real and may_have_trained and not has_never_joined(config):
         raise BadInputError(
             f"{place} has no record of the studies, which is needed if this hospital has taken "
             "part in the job. If it has, restore the mirror or a backup of `jobs/` and "
-            "`credentials/`. If it has not, `serve` writes the record when the hospital joins."
+            "`credentials/`. If it has not, try again when the trunk servers can confirm that."
         )
     if past.inherited != sides.Sides():
         return
@@ -267,6 +270,12 @@ def require_record(place: Path) -> None:
                 "no record of the studies. `serve` writes that when the job begins. If the job has "
                 "begun, restore the hospital's mirror, or `jobs/` from a backup."
             )
+
+
+def _has_joined(config: NodeConfig) -> bool:
+    """Returns whether the hospital's checkpoint has heard it join, or is too damaged to say."""
+    checkpoint = read_hospital_state(Path(config.state))
+    return checkpoint.incarnation > 0 if isinstance(checkpoint, HospitalState) else bool(checkpoint)
 
 
 async def _inherit_part(copy: Copy, start: Inheritance, heir: Credentials) -> bool:

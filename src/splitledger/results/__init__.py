@@ -3,5 +3,6 @@
 Both start from a `TrainedModel` (`model.py`), which reaches the trunk in one of the two ways of
 `trunks.py`. `places.py` tells from the folder that a user names whose model it is, and which way.
 `evaluation/` measures a model on its hospital's held-out studies.
+`held_out.py` lists those studies, and `records.py` makes sure that no record of them is lost.
 `fit.py` makes a bottom and a head for a hospital that has only the trunk.
 """

@@ -23,8 +23,8 @@ from splitledger.audit.snapshots import load_part
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Data, Job, Privacy
 from splitledger.config.scans import Scans
-from splitledger.data.opening import findings_of, open_own, sides_in
-from splitledger.data.sides import Past, Sides, joined
+from splitledger.data.opening import findings_of, open_own
+from splitledger.data.sides import Past, Sides
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import optimisers, own_statistics
 from splitledger.learning.hospital import BottomAndHead
@@ -77,15 +77,6 @@ def trunk_in(path: Path, job: Job) -> bytes:
             "operator wrote with `splitledger export`, and name the job file of that run."
         )
     return part
-
-
-def trained_in(source: Path) -> Sides:
-    """The pictures that trained the trunk, as far as the run's folder or this kit knows them.
-
-    Patients' IDs and files' names are left out, since each hospital has its own.
-    """
-    every = joined(sides_in(RunFolder(source if source.is_dir() else source.parent)).values())
-    return Sides(frozenset(mark for mark in every.trained if mark[0] in ("pixels", "file")))
 
 
 def fit(

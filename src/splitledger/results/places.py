@@ -6,21 +6,15 @@ run's, or kits copied over each other: there the user names a hospital, and the 
 
 from pathlib import Path
 
-from splitledger.audit.baseline import check_hospital
 from splitledger.audit.findings import Findings
 from splitledger.audit.sources.servers import TrunkServers
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.names import in_order
 from splitledger.config.node import NodeConfig, role_of
-from splitledger.data import sides
-from splitledger.data.opening import inherited_sides, open_own, open_studies, past_of
-from splitledger.data.sides import Past, Sides
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import own_statistics
-from splitledger.learning.network.approval import load_approved_job, require_approved
-from splitledger.learning.studies import Identity
 from splitledger.results.trunks import Chosen, choose
-from splitledger.storage.files import exclusive, files_in, part_path
+from splitledger.storage.files import exclusive
 
 
 def hospital_in(place: Path, name: str | None) -> NodeConfig:
@@ -44,30 +38,6 @@ def hospital_in(place: Path, name: str | None) -> NodeConfig:
             "want."
         )
     return config
-
-
-def held_out_in(place: Path, name: str | None) -> list[Identity]:
-    """It needs no run, so a hospital can see the list before it joins one."""
-    if place.is_file():
-        job = load_approved_job(place)
-        check_hospital(job, name := name or job.hospitals[0], "--hospital")
-        past = Past(inherited=inherited_sides(job).get(name, Sides()))
-    else:
-        config = hospital_in(place, name)
-        job, name = config.own_job(), config.name
-        require_approved(job, config.policy)
-        past = past_of(job, Path(config.credentials))
-        if job.data.findings and past.own == Sides() and _has_trained(config):
-            raise sides.lost(sides.own_path(Path(config.credentials)))
-    if not job.data.findings:
-        return open_studies(job, name, past).held_out_identities()
-    (own := open_own(job, name, past)).require_untrained(past.own)
-    return own.identify(own.held_out)
-
-
-def _has_trained(config: NodeConfig) -> bool:
-    history, snapshots = config.history_path, part_path(Path(config.state), 0).parent
-    return bool(files_in(snapshots, "*") or (history.exists() and history.stat().st_size))
 
 
 def has_several_nodes(folder: RunFolder) -> bool:

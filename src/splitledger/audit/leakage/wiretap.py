@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from splitledger.audit import disks
 from splitledger.audit.baseline import THREADS, central_job, check_hospital, mock_secret, train
 from splitledger.audit.log import Log, read_facts
-from splitledger.audit.models import open_hospital, open_trunk, train_step
+from splitledger.audit.models import open_as_trained, open_trunk, train_step
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
@@ -143,7 +143,9 @@ def overhear(folder: RunFolder, only: str | None, steps: int) -> list[Victim]:
         )
     followed = dict.fromkeys(saved.save.step.id.hospital for saved in chosen)
     victims = {
-        name: open_hospital(Victim, log.job, name, Credentials(folder.credentials(name)))
+        name: open_as_trained(
+            Victim, log.job, name, Credentials(folder.credentials(name)), folder.state(name)
+        )
         for name in followed
     }
     _recompute(folder, log, victims, sorted(chosen, key=lambda saved: saved.index))

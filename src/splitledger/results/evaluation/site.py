@@ -10,10 +10,8 @@ from pathlib import Path
 
 import numpy as np
 
-from splitledger.audit.disks import read_hospital_state
-from splitledger.audit.models import open_hospital
+from splitledger.audit.models import open_as_trained
 from splitledger.errors import BadInputError, FatalError
-from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead, HeldOut
 from splitledger.learning.intervals import Result, estimate
@@ -46,15 +44,7 @@ class Evaluated:
 
 async def evaluate(model: TrainedModel, specificities: Sequence[float]) -> Evaluated:
     name, credentials = model.config.name, Credentials(Path(model.config.credentials))
-    lacks_fingerprint = model.job.data.findings and not credentials.studies.exists()
-    checkpoint = lacks_fingerprint and read_hospital_state(Path(model.config.state))
-    trained = checkpoint.fingerprint if isinstance(checkpoint, HospitalState) else b""
-    if lacks_fingerprint and not trained:
-        raise BadInputError(
-            f"{credentials.studies} is missing, and so is {name}'s checkpoint. One of them must "
-            "say which studies were trained on. Restore that file from a backup."
-        )
-    site = open_hospital(BottomAndHead, model.job, name, credentials, trained)
+    site = open_as_trained(BottomAndHead, model.job, name, credentials, Path(model.config.state))
     if not site.held_out_batches:
         raise BadInputError(
             f"{name} has no held-out studies. For the next run, set `scans.held_out_share`."
