@@ -124,7 +124,7 @@ def test_predict_uses_the_window_that_trained_the_model(tmp_path: Path, then) ->
     own = OwnStudies(job, "hospital-0", job.scans, Wanted(job.data.findings, Findings(), shape))
     sides.note(tmp_path, own.sides())
     config = Mock(credentials=str(tmp_path), scans=Scans(folder="next", window=(0, 50)))
-    model = Mock(config=config, network=Mock(input_shape=shape))
+    model = Mock(config=config, job=job, network=Mock(input_shape=shape))
     [read] = predict.in_files([path := tmp_path / "scans/3.png"], model).values()
     np.testing.assert_array_equal(read(), read_scan(path, shape, then))
 

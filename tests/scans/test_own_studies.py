@@ -67,7 +67,7 @@ def test_all_that_is_wrong_is_listed_at_once(tmp_path: Path) -> None:
         raised.match(words)
 
 
-def crash_on_four(path: Path, shape: tuple[int, ...], window: None) -> np.ndarray:
+def crash_on_four(path: Path, shape: tuple[int, ...], *reading: object) -> np.ndarray:
     if path.name == "4.png":
         os.kill(os.getpid(), signal.SIGKILL)
     return np.zeros(shape, np.float32)

@@ -78,7 +78,9 @@ def test_a_model_that_comes_back_without_its_record_keeps_its_window(finished, t
     config, shape = kit.node(NAME), (1, 8, 8)
     config = replace(config, scans=replace(config.scans, window=(0, 50)))
     scan = min(kit.scans(NAME).rglob("*.png"))
-    [read] = predict.in_files([scan], Mock(config=config, network=Mock(input_shape=shape))).values()
+    [read] = predict.in_files(
+        [scan], Mock(config=config, job=config.own_job(), network=Mock(input_shape=shape))
+    ).values()
     assert (read() == read_scan(scan, shape)).all()
 
 

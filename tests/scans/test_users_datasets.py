@@ -18,6 +18,7 @@ from splitledger import Findings
 from splitledger.cli.calls import _plain
 from splitledger.config.job import Data, Job
 from splitledger.config.scans import Scans
+from splitledger.config.versions import NEWEST
 from splitledger.data import sources
 from splitledger.data.opening import open_studies
 from splitledger.data.sides import patient_digest
@@ -83,7 +84,7 @@ def test_the_cache_tells_apart_two_files_with_the_same_size_and_times(tmp_path: 
     for number in (1, 2):
         status = mock.Mock(st_ino=number, st_size=9, st_mtime_ns=0, st_ctime_ns=0, st_mode=0o100644)
         with mock.patch.object(Path, "stat", return_value=status):
-            stamps.add(sources._stamp([tmp_path / "0.dcm"], None))
+            stamps.add(sources._stamp([tmp_path / "0.dcm"], None, NEWEST.arithmetic))
     assert len(stamps) == 2
 
 
@@ -149,7 +150,8 @@ def test_predict_finds_a_dataset_in_the_working_folder(tmp_path: Path, monkeypat
 
 def test_the_mask_of_an_item_has_the_items_size(tmp_path: Path) -> None:
     item, chances = sources.Item([torch.zeros(1, 12, 10)], 0, (1, 8, 8)), np.ones((2, 8, 8), "f")
-    assert Image.open(write_mask(tmp_path, "item 0", item, chances, item.shape)).size == (10, 12)
+    made = write_mask(tmp_path, "item 0", item, chances, item.shape, NEWEST.arithmetic)
+    assert Image.open(made).size == (10, 12)
 
 
 def test_a_finding_that_is_called_group_leaves_the_patients_groups() -> None:

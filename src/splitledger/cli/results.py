@@ -121,7 +121,7 @@ def predict(
                 if is_dataset
                 else scoring.in_files(scans, model)
             )
-            unread, shape = 0, model.network.input_shape
+            unread, reading = 0, (model.network.input_shape, model.job.versions.arithmetic)
             with _writing(out, "w") if out else contextlib.nullcontext(screen) as file:
                 write_rows(file, [["file", *scoring.columns(model), *(["mask"] if masks else [])]])
                 async for name, found in scoring.predict(model, new, not is_dataset):
@@ -132,7 +132,7 @@ def predict(
                     spelt = name.encode(errors="surrogateescape").decode(errors="backslashreplace")
                     row: list[object] = [spelt, *scoring.cells(model, found)]
                     if masks:
-                        row.append(scoring.write_mask(masks, name, new[name], found, shape))
+                        row.append(scoring.write_mask(masks, name, new[name], found, *reading))
                     write_rows(file, [row])
             _say(f"Scored {len(new) - unread:,} of {len(new):,} scans, using {_described(model)}.")
             return unread

@@ -36,12 +36,14 @@ class Scans(Section, frozen=True, kw_only=True):
     # error. Turn it on if the folder is meant to hold only a part of the table. See
     # journal/bugs/passing-error-dropped-studies.md.
     skip_missing_files: bool = False
-    window: tuple[float, float] | None = None  # the values that are black and white
+    # The values that are black and white. "stretch" takes each scan's own lowest and highest, so
+    # it overrules wrong headers and lets CT pass without a window. See journal/pictures.md.
+    window: tuple[float, float] | Literal["stretch"] | None = None
 
     def __post_init__(self) -> None:
         if (self.folder is None) == (self.dataset is None):
             raise ValueError("give either `folder` or `dataset`.")
-        if self.window and not -1e30 < self.window[0] < self.window[1] < 1e30:
+        if isinstance(self.window, tuple) and not -1e30 < self.window[0] < self.window[1] < 1e30:
             raise ValueError(
                 "`window` is the pixel value of black and then that of white. Put the lower value "
                 "first."

@@ -1,5 +1,6 @@
 """Reads DICOM as a viewer shows it: a picture, a cine loop in one file, or a series in a folder."""
 
+import re
 import warnings
 from pathlib import Path
 from typing import Any
@@ -7,15 +8,16 @@ from typing import Any
 import numpy as np
 import pydicom
 from numpy.typing import NDArray
-from pydicom.pixels import processing
 from pydicom.pixels.utils import pixel_array
 
-from splitledger.data.pictures import Picture, Window, evenly, placed, shades, windowed
+from splitledger.config.versions import NEWEST
+from splitledger.data import dicom_shades
+from splitledger.data.pictures import Picture, Window, evenly, placed
 from splitledger.errors import BadInputError
 
 _SAME_PLACE_MM = 0.01
 _WIDEST_GAP = 1.5  # times the narrowest, between the slices of a series that lacks none
-_COLOURS = ("Red", "Green", "Blue")
+_PREAMBLE_BYTES = 128
 
 _GROUPS = (  # in which an enhanced file keeps what any other has at its top level
     *("PixelValueTransformationSequence", "FrameVOILUTSequence", "PixelMeasuresSequence"),
@@ -27,10 +29,17 @@ warnings.filterwarnings("ignore", module="pydicom")
 
 
 def is_dicom(path: Path) -> bool:
-    if not path.is_file() or path.name.startswith(".") or path.name == "DICOMDIR":
+    if not path.is_file() or _is_bookkeeping(path):
         return False
     with path.open("rb") as file:
-        return file.read(132)[128:] == b"DICM" or path.suffix.lower() == ".dcm"
+        return (
+            file.read(_PREAMBLE_BYTES + 4)[_PREAMBLE_BYTES:] == b"DICM"
+            or path.suffix.lower() == ".dcm"
+        )
+
+
+def _is_bookkeeping(path: Path) -> bool:
+    return path.name.startswith(".") or path.name == "DICOMDIR"
 
 
 def files_in(folder: Path) -> list[Path]:
@@ -47,9 +56,11 @@ def patient_id(path: Path) -> str:
     return str(_header(first, "PatientID").get("PatientID") or "").strip() if first else ""
 
 
-def read_file(path: Path, frames: int, window: Window) -> Picture:
+def read_file(
+    path: Path, frames: int, window: Window, arithmetic: int = NEWEST.arithmetic
+) -> Picture:
     """Of a clip it takes so many frames, evenly. To average them would blur what moves."""
-    study = _read(path)
+    study = _read(path, arithmetic)
     is_enhanced = "Enhanced" in pydicom.uid.UID(study.get("SOPClassUID") or "").name
     if _frames(study) > 1 and (is_enhanced or "PerFrameFunctionalGroupsSequence" in study):
         raise BadInputError(
@@ -57,27 +68,31 @@ def read_file(path: Path, frames: int, window: Window) -> Picture:
             "for example with dcm2niix."
         )
     stored = study.pixel_array[None] if _frames(study) == 1 else _some_frames(study, frames)
-    values = _shown(_rescaled(stored, study), study, window)
+    values = dicom_shades.shown([(stored, study)], window, arithmetic)
     plane = _affine(study, np.zeros(3)) if _frames(study) == 1 and _is_placed(study) else None
     return Picture(values, (_frames(study), *values.shape[2:]), plane=plane)
 
 
-def read_series(folder: Path, frames: int, window: Window) -> Picture:
+def read_series(
+    folder: Path, frames: int, window: Window, arithmetic: int = NEWEST.arithmetic
+) -> Picture:
     """Slices are ordered by their positions. If all have the same, they are a clip's frames."""
-    slices = [_read(path) for path in files_in(folder)]
+    paths = files_in(folder)
+    if arithmetic >= 2:
+        _require_none_broken(folder, paths)
+    slices = [_read(path, arithmetic) for path in paths]
     _require_one_series(slices)
     affine = _sort_by_position(slices)
     size = (len(slices), slices[0].Rows, slices[0].Columns)
     if affine is None:
         _sort_by_number(slices)
         slices = [slices[frame] for frame in evenly(frames, len(slices))]
-    planes = np.concatenate([_rescaled(pixel_array(each)[None], each) for each in slices])
-    # One window for all, or a tissue would change its shade from slice to slice.
-    picture = Picture(_shown(planes, slices[len(slices) // 2], window), size)
+    stored = [(pixel_array(each)[None], each) for each in slices]
+    picture = Picture(dicom_shades.shown(stored, window, arithmetic), size)
     return picture if affine is None else picture.upright(affine)
 
 
-def _read(path: Path) -> pydicom.FileDataset:
+def _read(path: Path, arithmetic: int = NEWEST.arithmetic) -> pydicom.FileDataset:
     study = pydicom.dcmread(path, force=True)
     if "PixelData" not in study:
         raise ValueError(f"{path.name} contains no image")
@@ -86,6 +101,8 @@ def _read(path: Path) -> pydicom.FileDataset:
         study.file_meta.TransferSyntaxUID = pydicom.uid.ImplicitVRLittleEndian
     if _frames(study) == 1:
         _lift_groups(study)
+    if arithmetic >= 2:
+        dicom_shades.mend(study, path.name)
     return study
 
 
@@ -110,6 +127,39 @@ def _some_frames(study: pydicom.Dataset, count: int) -> NDArray[Any]:
 
 
 # The order of a series.
+
+
+def _require_none_broken(folder: Path, slices: list[Path]) -> None:
+    """Refuses a folder in which a file seems to be a slice, but is not DICOM.
+
+    A slice that is lost at either end of a series leaves no gap, so nothing else would notice.
+    """
+    patterns, suffixes = set(map(_pattern, slices)), set(map(_suffix, slices))
+    for path in sorted({*folder.iterdir()} - {*slices}):
+        if _is_bookkeeping(path) or path.is_dir() or _suffix(path) not in suffixes:
+            continue
+        if _pattern(path) in patterns or _is_blank(path):
+            raise BadInputError(
+                f"{path.name} lies among its slices, but is empty or is not DICOM. Export the "
+                "whole series again. If that file is no slice, take it out of the folder."
+            )
+
+
+def _pattern(path: Path) -> str:
+    return re.sub(r"\d+", "0", path.name)
+
+
+def _suffix(path: Path) -> str:
+    """Returns nothing for a number, as a slice is often named after its UID."""
+    return "" if path.suffix[1:].isdigit() else path.suffix.lower()
+
+
+def _is_blank(path: Path) -> bool:
+    """Tells whether a file is a broken link, or begins with nothing but zeros, if anything."""
+    if not path.is_file():
+        return path.is_symlink()
+    with path.open("rb") as file:
+        return not any(file.read(_PREAMBLE_BYTES))
 
 
 def _require_one_series(slices: list[pydicom.FileDataset]) -> None:
@@ -188,96 +238,3 @@ def _pair(slices: list[pydicom.FileDataset], first: np.intp) -> str:
 
 def _name(study: pydicom.FileDataset) -> str:
     return Path(str(study.filename)).name
-
-
-# The shades.
-
-
-def _rescaled(stored: NDArray[Any], study: pydicom.Dataset) -> NDArray[Any]:
-    """In the modality's own unit, such as Hounsfield's."""
-    if stored.ndim == 4:
-        return stored
-    if tables := study.get("ModalityLUTSequence"):
-        count, first, _ = tables[0].LUTDescriptor
-        return _looked_up(stored, _entries(tables[0].LUTData, count, study), first)
-    values = processing.apply_modality_lut(stored, study)
-    return values.astype(np.float32) if values.dtype == np.float64 else values
-
-
-def _shown(frames: NDArray[Any], study: pydicom.Dataset, window: Window) -> NDArray[Any]:
-    """From 0 to 1, with the channels first."""
-    kind, bits = study.PhotometricInterpretation, study.BitsStored
-    if kind == "PALETTE COLOR":
-        frames, bits = _coloured(frames, study), 8
-    if frames.ndim == 4:
-        return np.moveaxis(shades(frames, bits, window), -1, 0)
-    shown = windowed(frames, window) if window else _by_its_own_window(frames, study)
-    return (1 - shown if kind == "MONOCHROME1" else shown)[None]
-
-
-def _by_its_own_window(values: NDArray[Any], study: pydicom.Dataset) -> NDArray[Any]:
-    """By the first window or table in the file, as in part 3 of the standard, C.11.2."""
-    centre, width = study.get("WindowCenter"), study.get("WindowWidth")
-    function = study.get("VOILUTFunction")
-    narrowest = 0 if function in ("SIGMOID", "LINEAR_EXACT") else 1
-    shown: NDArray[Any]
-    if centre is not None and width and (width := float(np.ravel(width)[0])) > narrowest:
-        offsets = values - float(np.ravel(centre)[0])
-        match function:
-            case "SIGMOID":
-                shown = 0.5 + 0.5 * np.tanh(2 * offsets.astype(np.float64) / width)
-            case "LINEAR_EXACT":
-                shown = np.clip(offsets / width + 0.5, 0, 1)
-            case _:
-                shown = np.clip((offsets + 0.5) / (width - 1) + 0.5, 0, 1)
-    elif tables := study.get("VOILUTSequence"):
-        count, first, bits = tables[0].LUTDescriptor
-        # `first` is signed if the rescaled values can be. pydicom guesses by the stored ones.
-        lowest = _whole_range(study)[0]
-        signed = (first + 2**15) % 2**16 - 2**15
-        if lowest < 0 and signed + (count % 2**16 or 2**16) > lowest:  # or no value would reach it
-            first = signed
-        elif study.original_encoding[0]:  # implicit VR, in which the file does not say
-            first %= 2**16
-        shown = _looked_up(values, _entries(tables[0].LUTData, count, study), first) / (2**bits - 1)
-    else:
-        shown = windowed(values, _whole_range(study) if study.BitsStored <= 8 else None)
-    return shown
-
-
-def _whole_range(study: pydicom.Dataset) -> tuple[float, float]:
-    """Of all that a file could store, in up to 16 bits."""
-    count = 2 ** min(study.BitsStored, 16)
-    stored = np.arange(count) - (count // 2 if study.PixelRepresentation else 0)
-    values = _rescaled(stored, study)
-    return float(values.min()), float(values.max())
-
-
-def _coloured(stored: NDArray[Any], study: pydicom.Dataset) -> NDArray[Any]:
-    """From 0 to 255. Entries of 8 bits may lie in words of 16, whatever the descriptor says."""
-    count, first, bits = study.RedPaletteColorLookupTableDescriptor
-    if "RedPaletteColorLookupTableData" in study:
-        tables = (study.get(f"{each}PaletteColorLookupTableData") for each in _COLOURS)
-        palette = np.stack([_entries(table, count, study) for table in tables], -1)
-    elif (count or 2**16) <= 2**bits:  # it is stored in segments
-        palette = processing.apply_color_lut(first + np.arange(count or 2**16), study)[:, :3]
-    else:
-        raise BadInputError("its segmented palette is too long to be read. Convert it to RGB.")
-    return _looked_up(stored, palette / (257 if palette.max() > 255 else 1), first)
-
-
-def _entries(given: Any, count: int, study: pydicom.Dataset) -> NDArray[Any]:
-    """Of a table, whose words hold one entry each, or two of 8 bits."""
-    if isinstance(given, bytes):
-        given = np.frombuffer(given, "<u2" if study.original_encoding[1] else ">u2")
-    words, count = np.ravel(given).astype("<u2"), count % 2**16 or 2**16
-    if len(words) < count and len(words) != (count + 1) // 2:
-        raise ValueError("one of its lookup tables is cut short")
-    return (words if len(words) >= count else words.view(np.uint8))[:count]
-
-
-def _looked_up(values: NDArray[Any], entries: NDArray[Any], first: int) -> NDArray[Any]:
-    """pydicom would hold the indices in 8 or 16 bits, where they wrap."""
-    whole = np.rint(values) if values.dtype.kind == "f" else values
-    found: NDArray[Any] = entries.take(whole.astype(np.int64) - first, axis=0, mode="clip")
-    return found

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 from PIL import Image, ImageFile, ImageOps, UnidentifiedImageError
 
+from splitledger.data import contrast
 from splitledger.data.pictures import Picture, Window, shades
 from splitledger.errors import BadInputError
 
@@ -23,7 +24,7 @@ _TIFF_BITS, _TIFF_SHADES, _WHITE_IS_ZERO = 258, 262, 0
 _JPEG_2000_START, _JPEG_2000_BITS_AT = b"\xff\x4f\xff\x51", 42
 
 
-def read(path: Path, window: Window) -> Picture:
+def read(path: Path, window: Window, arithmetic: int) -> Picture:
     """From 0 to 1. What is transparent is black."""
     picture, deep = _open(path)
     if deep is None:
@@ -32,6 +33,8 @@ def read(path: Path, window: Window) -> Picture:
     else:
         values = deep
     bits = 8 if deep is None else 16
+    if arithmetic >= 2:
+        contrast.require_fitting(values[..., :3], window, is_flat=True)
     shown = shades(values[..., :3], bits, window)
     if values.shape[-1] == 4:
         shown = shown * (values[..., 3:] / (2**bits - 1))

@@ -1,24 +1,37 @@
 """Turns a study's files into a scan: upright, as a viewer shows it, from -2 to 2.
 
 A file of more than 8 bits has no scale of its own, unless it is DICOM and has a window. It is
-stretched from its darkest pixel to its brightest, unless the hospital names a window. The picture
-is then resized to the network's input, without keeping its proportions. It is grey unless the
-network takes three channels and the file has colour.
+stretched from its darkest pixel to its brightest, unless the hospital names a window, which it must
+for CT. The picture is then resized to the network's input, without keeping its proportions. It is
+grey unless the network takes three channels and the file has colour.
+
+`arithmetic` is the run's version of it. A run must read its files in one way from start to end.
 
 A bad file may raise anything. A `BadInputError` names a fix that is better than replacing the file.
 """
 
-import itertools
 import stat
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 from PIL import Image
 
-from splitledger.data import dicom, flat, nifti
+from splitledger.config.versions import NEWEST
+from splitledger.data import channels, contrast, dicom, flat, nifti
 from splitledger.data.decoders import raise_if_passing
-from splitledger.data.pictures import Picture, Window, prepared, resized, sampled, spelt, windowed
+from splitledger.data.pictures import (
+    Picture,
+    Turn,
+    Window,
+    prepared,
+    resized,
+    sampled,
+    spelt,
+    windowed,
+)
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats, Shape
 
@@ -70,30 +83,52 @@ def _may_be_read(path: Path) -> bool:
     return True
 
 
-def read_scan(path: Path, shape: Shape, window: Window = None) -> Floats:
-    """Has one channel or all of `shape`'s."""
-    return _scan_of(_read(path, shape, window), shape)
+def read_scan(
+    path: Path, shape: Shape, window: Window = None, arithmetic: int = NEWEST.arithmetic
+) -> Floats:
+    """Returns the scan as a network takes it, with one channel or all of `shape`'s."""
+    picture = _read(path, shape, window, arithmetic)
+    return _scan_of(_upright(picture, arithmetic).of(picture.values), shape)
 
 
 def read_with_mask(
-    path: Path, mask_path: Path, shape: Shape, window: Window, label: Callable[[Floats], Floats]
+    path: Path,
+    mask_path: Path,
+    shape: Shape,
+    window: Window,
+    label: Callable[[Floats], Floats],
+    arithmetic: int = NEWEST.arithmetic,
 ) -> Floats:
-    """The mask is the last channel. `label` is given it first, at its own size."""
-    picture = _read(path, shape, window)
+    """Returns the scan, and its mask as the last channel. `label` converts the full-size mask."""
+    picture = _read(path, shape, window, arithmetic)
     if nifti.is_nifti(mask_path):
-        mask = nifti.read_mask(mask_path, may_turn=picture.affine is not None)
+        mask = nifti.read_mask(mask_path, arithmetic, may_turn=picture.affine is not None)
     else:
         mask = flat.read_mask(mask_path)
     mask = _turned_onto(mask, picture, mask_path)
     _require_fit(mask, picture, mask_path)
-    classes = sampled(label(mask.values.astype(np.float32)), shape[1:])
-    return np.concatenate([_scan_of(picture, shape), classes])
+    turn = _upright(picture, arithmetic)
+    classes = sampled(label(turn.of(mask.values).astype(np.float32)), shape[1:])
+    return np.concatenate([_scan_of(turn.of(picture.values), shape), classes])
 
 
-def write_mask(stem: Path, chances: Floats, source: Path | Floats, shape: Shape) -> Path:
-    """The likeliest class at each of the pixels of `source`, as PNG if flat and else as NIfTI."""
+def write_mask(
+    stem: Path,
+    chances: Floats,
+    source: Path | Floats,
+    shape: Shape,
+    arithmetic: int = NEWEST.arithmetic,
+) -> Path:
+    """Writes the likeliest class at each pixel of `source`, as PNG if flat and else as NIfTI.
+
+    A PNG file has its rows and columns in the order in which its source stores them.
+    """
     chances = chances.reshape(len(chances), *(1, *shape[1:])[-3:])
-    picture = _read(source, shape, None) if isinstance(source, Path) else Picture.of(source)
+    if isinstance(source, Path):  # whose shades are not needed, and no check refuses a stretch
+        picture = _read(source, shape, "stretch", arithmetic)
+    else:
+        picture = Picture.of(source)
+    chances = _upright(picture, arithmetic).back().of(chances)
     best, mask = np.full(picture.size, -np.inf, np.float32), np.zeros(picture.size, np.uint16)
     for number, chance in enumerate(chances):  # one by one, as each may be the size of a whole CT
         [chance] = resized(chance[None], picture.size)
@@ -107,25 +142,29 @@ def write_mask(stem: Path, chances: Floats, source: Path | Floats, shape: Shape)
     return path
 
 
-def _read(path: Path, shape: Shape, window: Window) -> Picture:
+def has_separate_channels(path: Path) -> bool:
+    """Tells whether a file has several channels that are not a picture's colours."""
+    return nifti.is_nifti(path) and nifti.channels_in(path) > 1
+
+
+def _upright(picture: Picture, arithmetic: int) -> Turn:
+    """Returns how a flat picture is turned for the network. A volume has been turned already."""
+    return Turn.upright(picture.plane) if arithmetic >= 2 and picture.plane is not None else Turn()
+
+
+def _read(path: Path, shape: Shape, window: Window, arithmetic: int) -> Picture:
     """From 0 to 1, with the channels and the kind of size that the network takes."""
     frames = shape[1] if len(shape) == 4 else 1
     if nifti.is_nifti(path):
-        picture = nifti.read(path)
-        if len(picture.values) not in (1, shape[0]):
-            raise BadInputError(
-                f"its fourth axis has {len(picture.values)} channels, and the network takes "
-                f"{shape[0]}. Remove the extra channels from the file, or ask for another "
-                "`input_shape`."
-            )
-        window = window or nifti.whole_range(path, picture)
-        picture = picture._replace(values=np.stack([windowed(c, window) for c in picture.values]))
+        picture = _read_nifti(path, shape, window, arithmetic)
     elif path.is_dir():
-        picture = dicom.read_series(path, frames, window)
+        picture = dicom.read_series(path, frames, window, arithmetic)
     elif dicom.is_dicom(path):
-        picture = dicom.read_file(path, frames, window)
+        picture = dicom.read_file(path, frames, window, arithmetic)
     else:
-        picture = flat.read(path, window)
+        picture = flat.read(path, window, arithmetic)
+    if arithmetic >= 2:
+        channels.require_enough(len(picture.values), shape)
     if len(shape) == 3 and picture.size[0] > 1:
         raise BadInputError(
             f"it has {picture.size[0]} slices or frames, and the network takes 2D images. Leave it "
@@ -139,8 +178,24 @@ def _read(path: Path, shape: Shape, window: Window) -> Picture:
     return picture
 
 
-def _scan_of(picture: Picture, shape: Shape) -> Floats:
-    values = picture.values
+def _read_nifti(path: Path, shape: Shape, window: Window, arithmetic: int) -> Picture:
+    picture = nifti.read(path, arithmetic)
+    if len(picture.values) not in (1, shape[0]):
+        raise BadInputError(
+            f"its fourth axis has {len(picture.values)} channels, and the network takes "
+            f"{shape[0]}. Remove the extra channels from the file, or ask for another "
+            "`input_shape`."
+        )
+    window, is_flat = window or nifti.whole_range(path, picture), picture.size[0] == 1
+    if arithmetic >= 2:
+        if is_flat:
+            nifti.require_known_top(path)
+        for channel in picture.values:
+            contrast.require_fitting(channel, window, is_flat)
+    return picture._replace(values=np.stack([windowed(each, window) for each in picture.values]))
+
+
+def _scan_of(values: NDArray[Any], shape: Shape) -> Floats:
     if len(values) == 3 and shape[0] != 3:
         values = np.array([sum(share * plane for share, plane in zip(_LUMA, values, strict=True))])
     return prepared(values, shape[1:])
@@ -167,14 +222,10 @@ def _turned_onto(mask: Picture, scan: Picture, path: Path) -> Picture:
         return mask
     corners = np.array([[0, 0], [1, 0], [0, 1]]) * np.subtract(mask.size[1:], 1)
     found = np.rint(corners @ steps.T + first).astype(int)
-    for is_swapped, *flips in itertools.product((False, True), repeat=3):
-        turned, last = mask.values, np.subtract(mask.size[1:], 1)
-        turned = np.flip(turned, tuple(axis + 2 for axis in (0, 1) if flips[axis]))
-        expected = np.where(flips, last - corners, corners)
-        if is_swapped:
-            turned, expected = turned.swapaxes(2, 3), expected[:, ::-1]
-        if np.array_equal(found, expected):
-            return Picture.of(turned)
+    for turn in Turn.every():
+        expected = np.where(turn[1:], np.subtract(mask.size[1:], 1) - corners, corners)
+        if np.array_equal(found, expected[:, ::-1] if turn.is_swapped else expected):
+            return Picture.of(turn.of(mask.values))
     raise BadInputError(
         f"its mask {path.name} runs in other directions than its scan, and does not lie on it. "
         "Export the mask on the scan's own grid, or check that it is this study's."

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from splitledger.config.versions import NEWEST
 from splitledger.data.pictures import Picture, Window
 from splitledger.errors import BadInputError
 
@@ -21,7 +22,7 @@ def is_nifti(path: Path) -> bool:
     return path.name.lower().endswith((".nii", ".nii.gz"))
 
 
-def read(path: Path, may_turn: bool = True) -> Picture:
+def read(path: Path, arithmetic: int = NEWEST.arithmetic, may_turn: bool = True) -> Picture:
     """With the file's own values. A fourth axis is taken for channels."""
     image = _load(path)
     pixel_bytes = image.get_data_dtype().itemsize
@@ -32,17 +33,41 @@ def read(path: Path, may_turn: bool = True) -> Picture:
     if values.ndim > 4:
         raise ValueError(f"it has {values.ndim} axes")
     picture = Picture.of(values.reshape(*values.shape, *[1] * (4 - values.ndim)).T)
-    is_placed = image.header["sform_code"] or image.header["qform_code"]
+    is_placed = _is_placed(image)
     affine = _MIRROR @ image.affine[:, _REVERSED]
+    if arithmetic >= 2 and picture.size[0] > 1 and 1 in picture.size:
+        # A tool that reorients a flat picture may put its one slice on any axis.
+        thin = picture.size.index(1)
+        order = [thin, *(axis for axis in range(3) if axis != thin)]
+        picture = Picture.of(picture.values.transpose(0, *np.add(order, 1)))
+        affine = affine[:, [*order, 3]]
     if picture.size[0] > 1:
         return picture.upright(affine) if may_turn and is_placed else picture
     is_made_up = np.array_equal(image.affine, np.eye(4))  # as a script writes a bare array
     return picture._replace(plane=affine) if is_placed and not is_made_up else picture
 
 
-def read_mask(path: Path, may_turn: bool) -> Picture:
+def channels_in(path: Path) -> int:
+    return math.prod(_load(path).shape[3:])
+
+
+def _is_placed(image: Any) -> bool:
+    return bool(image.header["sform_code"] or image.header["qform_code"])
+
+
+def require_known_top(path: Path) -> None:
+    """Refuses a flat picture that dcm2niix has stored upside down without saying so."""
+    image = _load(path)
+    if not _is_placed(image) and b"Time=" in image.header["descrip"].item():  # as dcm2niix writes
+        raise BadInputError(
+            "dcm2niix made it from a DICOM file without a position, so viewers disagree on which "
+            "way is up, and it may be a negative. Use the DICOM file instead."
+        )
+
+
+def read_mask(path: Path, arithmetic: int, may_turn: bool) -> Picture:
     """nibabel scales floats into a header's integers, so that the class 1 comes back as 1.00002."""
-    mask, image = read(path, may_turn), _load(path)
+    mask, image = read(path, arithmetic, may_turn), _load(path)
     if image.get_data_dtype().kind != "f" and (step := abs(image.dataobj.slope)) < 0.1:
         whole = np.rint(mask.values) + 0  # and no zero with a sign
         if np.abs(whole - mask.values).max() <= step:

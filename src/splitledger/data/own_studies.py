@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.scans import Scans
-from splitledger.data import sources, split
+from splitledger.data import channels, sources, split
 from splitledger.data.cache import Cache, Known
 from splitledger.data.decoders import decoded, raise_if_passing, why
 from splitledger.data.sides import Past, Sides, patient_digest
@@ -38,6 +38,7 @@ class OwnStudies:
     def __init__(
         self, job: Job, hospital: str, scans: Scans, wanted: Wanted, past: Past | None = None
     ) -> None:
+        wanted = wanted._replace(arithmetic=job.versions.arithmetic)
         self._job, self._hospital, self._wanted = job, hospital, wanted
         self._cache = Cache(scans.cache)
         self._window = (scans.window or ()) if scans.folder else None
@@ -49,6 +50,8 @@ class OwnStudies:
         self.names.check(self.origin)
         self.known: dict[str, Known] = {}  # by the study's name
         problems += self._decode_all(listed, in_parallel=scans.folder is not None)
+        if not problems and wanted.arithmetic >= 2 and wanted.shape[0] == channels.COLOURS:
+            problems += channels.lacking({s.name: s.has_separate_channels() for s in listed})
         if problems:
             heading = f"{self.origin}: {len(problems):,} of {hospital}'s studies cannot be used."
             raise BadInputError("\n  ".join([heading, *_some(problems, scans)]))

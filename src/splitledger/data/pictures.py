@@ -3,11 +3,12 @@
 Every picture has four axes: channels, slices or frames, rows and columns. A flat one has one slice.
 A volume that knows where it lies in the patient is turned so that its slices run from feet to head,
 its rows from front to back, and its columns from the patient's right to left. So a DICOM series and
-a NIfTI mask fit each other, however each was stored.
+a NIfTI mask fit each other, however each was stored. A flat picture that knows where it lies is
+turned as a radiologist views it, with the head or else the front at the top.
 """
 
 import itertools
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,9 +16,51 @@ from PIL import Image
 
 from splitledger.learning.studies import Floats, Shape
 
-Window = tuple[float, float] | None  # the values that are shown as black and as white
+# The values that are shown as black and as white. "stretch" takes each scan's lowest and highest.
+Window = tuple[float, float] | Literal["stretch"] | None
 
 _PATIENT_AXES = (2, 1, 0)  # along which slices, rows and columns run, among DICOM's x, y and z
+_DOWN_AND_ACROSS = np.array(  # of a flat picture as it is viewed, in the same coordinates
+    [
+        [(0, 1, 0), (1, 0, 0)],  # axial
+        [(0, 0, -1), (1, 0, 0)],  # coronal
+        [(0, 0, -1), (0, 1, 0)],  # sagittal
+    ]
+)
+
+
+class Turn(NamedTuple):
+    """One of the eight ways to lay a flat picture down, whose last axes are rows and columns."""
+
+    is_swapped: bool = False
+    flips_rows: bool = False  # before any swap
+    flips_columns: bool = False
+
+    @classmethod
+    def every(cls) -> list["Turn"]:
+        return [cls(*each) for each in itertools.product((False, True), repeat=3)]
+
+    @classmethod
+    def upright(cls, plane: NDArray[Any]) -> "Turn":
+        """Returns the turn that brings a picture in this plane nearest to a usual view."""
+        steps = plane[:3, 1:3].T
+        lengths = np.linalg.norm(steps, axis=1, keepdims=True)
+        if not (np.isfinite(lengths) & (lengths > 0)).all():  # such a header says nothing
+            return cls()
+
+        def fit(turn: Turn) -> float:
+            directions = steps / lengths * np.where(turn[1:], -1, 1)[:, None]
+            turned = directions[::-1] if turn.is_swapped else directions
+            return round(float((_DOWN_AND_ACROSS * turned).sum((1, 2)).max()), 4)
+
+        return max(cls.every(), key=fit)
+
+    def of(self, values: NDArray[Any]) -> NDArray[Any]:
+        flipped = np.flip(values, tuple(axis for axis in (-2, -1) if self[axis]))
+        return flipped.swapaxes(-2, -1) if self.is_swapped else flipped
+
+    def back(self) -> "Turn":
+        return Turn(True, self.flips_columns, self.flips_rows) if self.is_swapped else self
 
 
 class Picture(NamedTuple):
@@ -25,7 +68,7 @@ class Picture(NamedTuple):
     size: Shape  # slices or frames, rows and columns, as in the file
     # From a slice, row and column to millimetres in DICOM's coordinates, as a 4×4 matrix.
     affine: NDArray[Any] | None = None
-    plane: NDArray[Any] | None = None  # the same for a flat picture, which is not turned
+    plane: NDArray[Any] | None = None  # the same for a flat picture, whose values are as stored
 
     @classmethod
     def of(cls, values: NDArray[Any]) -> "Picture":
@@ -83,7 +126,9 @@ def evenly(count: int, among: int) -> NDArray[np.intp]:
 
 def windowed(values: NDArray[Any], window: Window) -> NDArray[Any]:
     """From 0 to 1. Without a window, from the darkest value to the brightest."""
-    black, white = window or (float(values.min()), float(values.max()))
+    black, white = (
+        window if isinstance(window, tuple) else (float(values.min()), float(values.max()))
+    )
     shown: NDArray[Any] = np.clip((values - black) / (white - black or 1), 0, 1)
     return shown
 

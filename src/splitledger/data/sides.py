@@ -8,7 +8,7 @@ that run's record with its weights, joined to whatever that run had inherited it
 import re
 from collections.abc import Iterable
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -29,7 +29,7 @@ class Sides(msgspec.Struct, frozen=True):
     scored: bytes = b""  # and of the hospital's own held-out pictures, with their labels
     judged: bytes = b""  # what `scored` was when it first shared a score towards the best epoch
     # The `scans.window` that its files were read with: empty for none, and None if it read no file.
-    window: tuple[float, ...] | None = None
+    window: tuple[float, ...] | Literal["stretch"] | None = None
 
     @staticmethod
     def name_mark(name: str) -> Mark:

@@ -16,7 +16,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from splitledger.config.scans import Scans
-from splitledger.data import dicom, images, pictures
+from splitledger.config.versions import NEWEST
+from splitledger.data import channels, dicom, images, pictures
 from splitledger.data.decoders import Decode, raise_if_passing, why
 from splitledger.data.names import BLANK, Names, require_no_identifier
 from splitledger.data.tables import Row, Table
@@ -29,7 +30,7 @@ from splitledger.protocol.steps import digest
 log = logging.getLogger(__name__)
 
 _IN_THE_CACHE = np.empty(0, np.float32)  # the labels of a study that has a mask
-_WAY_OF_READING = 6  # raise it when a file is decoded differently, as a cache may be older
+_WAY_OF_READING = {1: 6, 2: 7}  # by the arithmetic, so that no run takes another's from the cache
 _ITEMS_READ_TWICE = 8
 # Several steps may read at once if the cache is gone, and a `Dataset` may share a file's position.
 _reading_an_item = threading.RLock()
@@ -42,6 +43,7 @@ class Wanted(NamedTuple):
     task: Task
     shape: Shape
     code: str = ""  # the digest of the network's, which may convert a mask in `Task.label`
+    arithmetic: int = NEWEST.arithmetic  # the job's version
 
     @property
     def has_masks(self) -> bool:
@@ -65,6 +67,7 @@ class Study(NamedTuple):
     read_patient: Callable[[], str] = lambda: ""  # and from the file's header
     digest_file: Callable[[], bytes | None] = lambda: None  # or an item before it is resized
     is_by_place: bool = False  # its labels came without names, in the order of the job's findings
+    has_separate_channels: Callable[[], bool | None] = lambda: None  # see `channels.lacking`
 
 
 class Listing(NamedTuple):
@@ -138,7 +141,8 @@ def _study_in(row: Row, table: Table, folder: _Folder, scans: Scans, wanted: Wan
             f"no such file in {folder.root}. Put the file there, readable by this user, or remove "
             "the row."
         )
-    paths, decode = [path], functools.partial(images.read_scan, path, wanted.shape, scans.window)
+    paths, reading = [path], (wanted.shape, scans.window)
+    decode = functools.partial(images.read_scan, path, *reading, wanted.arithmetic)
     if wanted.has_masks:
         if not (mask := folder.find(row[table.mask_column])):
             raise ValueError(
@@ -146,8 +150,9 @@ def _study_in(row: Row, table: Table, folder: _Folder, scans: Scans, wanted: Wan
                 "there, readable by this user, or remove the row."
             )
         paths.append(mask)
-        reading = wanted.shape, scans.window, wanted.label
-        decode = functools.partial(images.read_with_mask, path, mask, *reading)
+        decode = functools.partial(
+            images.read_with_mask, path, mask, *reading, wanted.label, wanted.arithmetic
+        )
     # Whether a mask's values are allowed depends on the findings.
     asked = wanted.shape, scans.window, (wanted.findings, wanted.code) if wanted.has_masks else ()
     return Study(
@@ -155,10 +160,11 @@ def _study_in(row: Row, table: Table, folder: _Folder, scans: Scans, wanted: Wan
         labels,
         table.is_held_out(row),
         decode,
-        functools.partial(_stamp, paths, asked),
+        functools.partial(_stamp, paths, asked, wanted.arithmetic),
         *table.patient(row),
         functools.partial(dicom.patient_id, path),
         functools.partial(_digest_file, path),
+        has_separate_channels=functools.partial(images.has_separate_channels, path),
     )
 
 
@@ -172,7 +178,7 @@ def _digest_file(path: Path) -> bytes:
     return digest(b"".join(sorted(digest(file.read_bytes()) for file in files)))
 
 
-def _stamp(paths: list[Path], asked: object) -> bytes:
+def _stamp(paths: list[Path], asked: object, arithmetic: int) -> bytes:
     """A program can set a file's time of modification back, but not its time of change."""
     try:
         listed = (sorted(path.iterdir()) if path.is_dir() else [path] for path in paths)
@@ -181,7 +187,7 @@ def _stamp(paths: list[Path], asked: object) -> bytes:
         return b""
     # Files that were written together may have the same times, and keep them if their folder moves.
     stamps = [(name, s.st_ino, s.st_size, s.st_mtime_ns, s.st_ctime_ns) for name, s in statuses]
-    return repr((_WAY_OF_READING, stamps, asked)).encode()
+    return repr((_WAY_OF_READING[arithmetic], stamps, asked)).encode()
 
 
 def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
@@ -201,8 +207,14 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
                     )
                 patient = _patient_of(item, scans.patient_column)
                 study = Study(name, labels, is_held_out, decode, None, patient)
-                given = digest_picture(_with_four_axes(item, "image", wanted.shape))
-                digest_file = functools.partial(bytes, given)
+                given = _with_four_axes(item, "image", wanted.shape)
+                if wanted.arithmetic >= 2:
+                    channels.require_enough(len(given), wanted.shape)
+                if len(given) == 1 or (given != given[:1]).any():
+                    study = study._replace(
+                        has_separate_channels=functools.partial(bool, len(given) > 1)
+                    )
+                digest_file = functools.partial(bytes, digest_picture(given))
                 studies.append(study._replace(digest_file=digest_file, is_by_place=is_by_place))
             except BadInputError as error:
                 problems.append(f"{name}: {error}")

@@ -1,5 +1,7 @@
 """A hospital's state after the facts that it has received, and which fact can come next."""
 
+from typing import Literal
+
 import msgspec
 
 from splitledger.protocol.accounts import Batches
@@ -27,7 +29,8 @@ class HospitalState(msgspec.Struct):
     fingerprint: bytes = b""  # the digest of its own studies, with which all applied steps agree
     trained: int = 0  # what its applied steps have read, as the exclusive or of their stamps
     held_out: bytes = b""  # the digest of the studies on which its snapshots have been scored
-    window: tuple[float, ...] | None = None  # as in `Sides`, but this copy is mirrored
+    # As in `Sides`, but this copy is mirrored.
+    window: tuple[float, ...] | Literal["stretch"] | None = None
     parts: dict[int, bytes] = {}  # the digests of its parts, by snapshot
     unfiled: list[int] = []  # snapshots whose part is written, but not yet in the log
     versions: dict[int, int] = {}  # of the trunk, by snapshot, once the trunk's part is filed

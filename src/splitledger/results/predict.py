@@ -16,6 +16,7 @@ from splitledger.config.node import NodeConfig
 from splitledger.config.scans import Scans
 from splitledger.data import images, sides, sources
 from splitledger.data.decoders import Decode, decoded
+from splitledger.data.pictures import Window
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.state import HospitalState
 from splitledger.learning import privacy
@@ -31,11 +32,8 @@ NewScans = dict[str, Decode]  # by name
 
 def in_files(paths: list[Path], model: TrainedModel) -> NewScans:
     """A folder stands for all the scans in it and below it."""
-    own = model.config.scans
-    shape, window = model.network.input_shape, own.window if own else None
-    # The node file has one `[scans]` for all jobs, and may have been changed for a later one.
-    if (trained := _window_of_training(model.config)) is not None:
-        window = (trained[0], trained[1]) if trained else None
+    shape = model.network.input_shape
+    reading = shape, _window_of_training(model.config), model.job.versions.arithmetic
 
     def files() -> Iterator[Path]:
         for path in paths:
@@ -46,15 +44,21 @@ def in_files(paths: list[Path], model: TrainedModel) -> NewScans:
                 )
             yield from found
 
-    return {str(path): functools.partial(images.read_scan, path, shape, window) for path in files()}
+    return {str(path): functools.partial(images.read_scan, path, *reading) for path in files()}
 
 
-def _window_of_training(config: NodeConfig) -> tuple[float, ...] | None:
-    """A model that has come back from the mirror has its checkpoint, but maybe not its record."""
+def _window_of_training(config: NodeConfig) -> Window:
+    """Returns the window that trained the model. The node file may have a later job's by now."""
     if record := sides.read(sides.own_path(Path(config.credentials))):
-        return record.window
-    checkpoint = read_hospital_state(Path(config.state))
-    return checkpoint.window if isinstance(checkpoint, HospitalState) else None
+        trained = record.window
+    else:  # a model that has come back from the mirror has its checkpoint all the same
+        checkpoint = read_hospital_state(Path(config.state))
+        trained = checkpoint.window if isinstance(checkpoint, HospitalState) else None
+    if trained is None:
+        return config.scans.window if config.scans else None
+    if isinstance(trained, tuple):
+        return (trained[0], trained[1]) if trained else None
+    return trained
 
 
 def in_dataset(function: str, model: TrainedModel) -> NewScans:
@@ -91,14 +95,16 @@ def cells(model: TrainedModel, prediction: Floats) -> list[str]:
     return [cell if isinstance(cell, str) else repr(float(cell)) for cell in row.values()]
 
 
-def write_mask(folder: Path, name: str, scan: Decode, chances: Floats, shape: Shape) -> Path:
+def write_mask(
+    folder: Path, name: str, scan: Decode, chances: Floats, shape: Shape, arithmetic: int
+) -> Path:
     """Named after the scan's whole path, since many scans have the same last part."""
     stem = folder / re.sub(r"[^\w-]+", "_", name).strip("_")[-150:]
     stem = stem.with_name(f"{stem.name}-{digest(os.fsencode(name)).hex()[:8]}")
     try:
         with tempfile.TemporaryDirectory(DRAFT, ".", make_folder(folder)) as place:
             source = scan.at_its_own_size() if isinstance(scan, sources.Item) else Path(name)
-            draft = images.write_mask(Path(place, stem.name), chances, source, shape)
+            draft = images.write_mask(Path(place, stem.name), chances, source, shape, arithmetic)
             copy_whole(draft, path := folder / draft.name)
         return path
     except OSError as error:

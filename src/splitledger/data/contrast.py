@@ -1,0 +1,67 @@
+"""Refuses a scan whose shades would hide its picture, or mean something else in each study.
+
+The limits are chosen in journal/pictures.md. A picture that is blank in its file passes, because no
+window is to blame for that.
+"""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitledger.data.pictures import Window
+from splitledger.errors import BadInputError
+
+_FAINT = 0.1  # of the range from black to white. Twelve bits in a window of sixteen fill 0.06.
+_FAT_HU, _SHARE_BELOW_FAT = -100, 0.01
+_PIXELS_LOOKED_AT = 100_000
+
+
+def require_visible(values: NDArray[Any], shown: NDArray[Any], may_be_dark: bool) -> None:
+    """Refuses a file whose own window or table has turned `values` into nearly one shade."""
+    darkest, brightest = float(values.min()), float(values.max())
+    step = values.size // _PIXELS_LOOKED_AT | 1  # odd, so that it keeps to no column
+    values, shown = values.ravel()[::step], shown.ravel()[::step]
+    # The extremes are often a border or lettering, which show even if the patient does not.
+    if (is_between := (darkest < values) & (values < brightest)).any():
+        values, shown = values[is_between], shown[is_between]
+    (low, high), (dark, bright) = (np.percentile(each, [0.5, 99.5]) for each in (values, shown))
+    if may_be_dark and bright < 0.5:
+        return
+    # The header is to blame only if a plain stretch would show much more.
+    if high > low and bright - dark < min(_FAINT, (high - low) / (brightest - darkest) / 4):
+        raise BadInputError(
+            f"the window or VOI table in its header shows its pixels, which run from {low:g} to "
+            f"{high:g}, in nearly one shade. Correct the header, or overrule all headers with "
+            '`scans.window`: give the values of black and white, or "stretch".'
+        )
+
+
+def require_within(values: NDArray[Any], window: tuple[float, float], is_flat: bool) -> None:
+    """Refuses a scan that the site's window misses. A slice of air may rightly be all black."""
+    (black, white), low, high = window, float(values.min()), float(values.max())
+    if low < high and (low >= white or (high <= black and not is_flat)):
+        raise BadInputError(
+            f"its pixels run from {low:g} to {high:g}, so `scans.window`, from {black:g} to "
+            f"{white:g}, shows them all in one shade. Correct the window, or leave the study out."
+        )
+
+
+def require_fitting(values: NDArray[Any], window: Window, is_flat: bool) -> None:
+    """Checks the window for a file that does not say which kind of scan it holds.
+
+    CT is known by its negative numbers: air and fat lie below -100 Hounsfield units.
+    """
+    if isinstance(window, tuple):
+        require_within(values, window, is_flat)
+    elif window is None and np.mean(values <= _FAT_HU) > _SHARE_BELOW_FAT:
+        low, high = float(values.min()), float(values.max())
+        raise needs_window(f"its values, from {low:g} to {high:g}, look like a CT scan's")
+
+
+def needs_window(cause: str) -> BadInputError:
+    return BadInputError(
+        f"{cause}, so its brightest pixel would set the shade of every tissue. Train with a "
+        "`scans.window` in Hounsfield units, such as [-1000, 400]. To scale each scan from its "
+        'darkest pixel to its brightest all the same, set it to "stretch".'
+    )

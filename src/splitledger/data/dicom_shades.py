@@ -1,0 +1,214 @@
+"""Turns a DICOM file's stored numbers into shades, as in part 3 of the standard, C.11.
+
+The numbers are rescaled to the modality's unit, and then shown through a window or a table. Real
+headers are often wrong. Where only one picture can have been meant, `mend` corrects the header.
+Where viewers would disagree, or the header leaves next to nothing to see, the file is refused.
+"""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+import pydicom
+from numpy.typing import NDArray
+from pydicom.pixels import processing
+
+from splitledger.data import contrast
+from splitledger.data.pictures import Window, shades, windowed
+from splitledger.errors import BadInputError
+
+_COLOURS = ("Red", "Green", "Blue")
+_OPTIONAL = (
+    *("RescaleSlope", "RescaleIntercept", "WindowCenter", "WindowWidth", "PresentationLUTShape"),
+    *("PixelPaddingValue", "PixelPaddingRangeLimit", "NumberOfFrames", "PixelSpacing"),
+    *("ImagePositionPatient", "ImageOrientationPatient"),
+)
+_SHAPE_OF = {"MONOCHROME1": "INVERSE", "MONOCHROME2": "IDENTITY"}
+
+
+def mend(study: pydicom.Dataset, name: str) -> None:
+    """Corrects the header in memory, or refuses it if it could mean two pictures."""
+    for tag in _OPTIONAL:
+        if tag in study and all(each in (None, "") for each in np.ravel(study.get(tag)).tolist()):
+            del study[tag]
+    for tag in "ModalityLUTSequence", "VOILUTSequence":
+        if tables := study.get(tag):
+            study[tag].value = [each for each in tables if _is_filled(each)]
+    _mend_rescale(study, name)
+    kind, shape = study.get("PhotometricInterpretation"), study.get("PresentationLUTShape")
+    if kind in _SHAPE_OF and shape in _SHAPE_OF.values() and shape != _SHAPE_OF[kind]:
+        raise BadInputError(
+            f"{name} has the PhotometricInterpretation {kind} and the PresentationLUTShape "
+            f"{shape}, so some viewers show it as a negative and others do not. Correct the tag "
+            "that is wrong: MONOCHROME1 goes with INVERSE, and MONOCHROME2 with IDENTITY."
+        )
+
+
+def _is_filled(table: pydicom.Dataset) -> bool:
+    return all(tag in table and not table[tag].is_empty for tag in ("LUTDescriptor", "LUTData"))
+
+
+def _mend_rescale(study: pydicom.Dataset, name: str) -> None:
+    """Completes a rescale of which the header has only a half, or whose slope is 0."""
+    slope, intercept = study.get("RescaleSlope"), study.get("RescaleIntercept")
+    if slope == 0 and intercept and not study.get("ModalityLUTSequence"):
+        raise BadInputError(
+            f"{name} has a RescaleSlope of 0, and viewers disagree on whether its RescaleIntercept "
+            f"of {float(intercept):g} then counts. Correct the slope, which is usually 1."
+        )
+    if slope is not None or intercept is not None:
+        study.RescaleSlope, study.RescaleIntercept = slope or 1, intercept or 0
+
+
+def rescaled(stored: NDArray[Any], study: pydicom.Dataset) -> NDArray[Any]:
+    """Returns the pixels in the modality's own unit, such as Hounsfield's."""
+    if stored.ndim == 4:
+        return stored
+    if tables := study.get("ModalityLUTSequence"):
+        count, first, _ = tables[0].LUTDescriptor
+        return _looked_up(stored, _entries(tables[0].LUTData, count, study), first)
+    values = processing.apply_modality_lut(stored, study)
+    return values.astype(np.float32) if values.dtype == np.float64 else values
+
+
+def padding(stored: NDArray[Any], study: pydicom.Dataset) -> NDArray[np.bool_]:
+    """Marks the pixels that the header says are no part of the picture."""
+    if (value := study.get("PixelPaddingValue")) is None:
+        return np.zeros(stored.shape, bool)
+    ends = np.array([value, study.get("PixelPaddingRangeLimit", value)])
+    # Files often give these two tags the wrong sign, such as 63536 for -2000.
+    low, high = sorted(ends.astype(np.int16 if study.PixelRepresentation else np.uint16).tolist())
+    is_padding: NDArray[np.bool_] = (low <= stored) & (stored <= high)
+    return is_padding
+
+
+def shown(
+    frames: Sequence[tuple[NDArray[Any], pydicom.Dataset]], window: Window, arithmetic: int
+) -> NDArray[Any]:
+    """Returns shades from 0 to 1, with the channels first, for each file's stored pixels.
+
+    All use the middle file's window, or a tissue would change its shade from slice to slice.
+    """
+    values = np.concatenate([rescaled(*each) for each in frames])
+    _, study = frames[len(frames) // 2]
+    kind, bits = study.PhotometricInterpretation, study.BitsStored
+    if kind == "PALETTE COLOR":
+        values, bits = _coloured(values, study), 8
+    if values.ndim == 4:
+        return np.moveaxis(shades(values, bits, window), -1, 0)
+    grey = None if window else _by_its_own_window(values, study, arithmetic)
+    if grey is None and bits <= 8:
+        window = window or _whole_range(study)
+    if arithmetic >= 2:
+        is_real = ~np.concatenate([padding(*each) for each in frames])
+        window = _checked(values, grey, is_real, study, window)
+    if grey is None:
+        grey = windowed(values, window)
+    return (1 - grey if kind == "MONOCHROME1" else grey)[None]
+
+
+def _checked(
+    values: NDArray[Any],
+    by_header: NDArray[Any] | None,
+    is_real: NDArray[np.bool_],
+    study: pydicom.Dataset,
+    window: Window,
+) -> Window:
+    """Refuses shades that would hide the picture. Returns the window, if the header's is unused."""
+    if not is_real.any():
+        return window
+    real, modality = values if is_real.all() else values[is_real], _modality(study)
+    if by_header is not None:
+        # A slice may lie beside the patient, and a scan of a tracer is dark but for a few spots.
+        may_be_dark = modality in ("PT", "NM") or (modality in ("CT", "MR") and len(values) == 1)
+        contrast.require_visible(real, by_header[is_real], may_be_dark)
+    elif isinstance(window, tuple):
+        contrast.require_within(real, window, is_flat=len(values) == 1)
+    elif window is None and modality == "CT":
+        raise contrast.needs_window("it is a CT scan without a window")
+    else:
+        return float(real.min()), float(real.max())
+    return window
+
+
+def _modality(study: pydicom.Dataset) -> str:
+    is_ct = "CT Image Storage" in pydicom.uid.UID(study.get("SOPClassUID") or "").name
+    return "CT" if is_ct else str(study.get("Modality") or "")
+
+
+def _by_its_own_window(
+    values: NDArray[Any], study: pydicom.Dataset, arithmetic: int
+) -> NDArray[Any] | None:
+    """Applies the first window or table in the file. Returns None if the file has neither."""
+    centre, width = study.get("WindowCenter"), study.get("WindowWidth")
+    function = study.get("VOILUTFunction")
+    narrowest = 0 if function in ("SIGMOID", "LINEAR_EXACT") else 1
+    if not (centre is not None and width and (width := float(np.ravel(width)[0])) > narrowest):
+        return _by_its_own_table(values, study, arithmetic) if study.get("VOILUTSequence") else None
+    offsets = values - float(np.ravel(centre)[0])
+    match function:
+        case "SIGMOID":
+            grey: NDArray[Any] = 0.5 + 0.5 * np.tanh(2 * offsets.astype(np.float64) / width)
+        case "LINEAR_EXACT":
+            grey = np.clip(offsets / width + 0.5, 0, 1)
+        case _:
+            grey = np.clip((offsets + 0.5) / (width - 1) + 0.5, 0, 1)
+    return grey
+
+
+def _by_its_own_table(
+    values: NDArray[Any], study: pydicom.Dataset, arithmetic: int
+) -> NDArray[Any]:
+    table = study.VOILUTSequence[0]
+    count, first, bits = table.LUTDescriptor
+    # `first` is signed if the rescaled values can be. pydicom guesses by the stored ones.
+    lowest = _whole_range(study)[0]
+    signed = (first + 2**15) % 2**16 - 2**15
+    if lowest < 0 and signed + (count % 2**16 or 2**16) > lowest:  # or no value would reach it
+        first = signed
+    elif study.original_encoding[0]:  # implicit VR, in which the file does not say
+        first %= 2**16
+    entries = _entries(table.LUTData, count, study)
+    if arithmetic >= 2:  # machines misstate the bits, and some tables end one above their white
+        bits = max(int(entries.max()) - 1, 1).bit_length()
+        entries = entries.clip(max=2**bits - 1)
+    grey: NDArray[Any] = _looked_up(values, entries, first) / (2**bits - 1)
+    return grey
+
+
+def _whole_range(study: pydicom.Dataset) -> tuple[float, float]:
+    """Of all that a file could store, in up to 16 bits."""
+    count = 2 ** min(study.BitsStored, 16)
+    stored = np.arange(count) - (count // 2 if study.PixelRepresentation else 0)
+    values = rescaled(stored, study)
+    return float(values.min()), float(values.max())
+
+
+def _coloured(stored: NDArray[Any], study: pydicom.Dataset) -> NDArray[Any]:
+    """From 0 to 255. Entries of 8 bits may lie in words of 16, whatever the descriptor says."""
+    count, first, bits = study.RedPaletteColorLookupTableDescriptor
+    if "RedPaletteColorLookupTableData" in study:
+        tables = (study.get(f"{each}PaletteColorLookupTableData") for each in _COLOURS)
+        palette = np.stack([_entries(table, count, study) for table in tables], -1)
+    elif (count or 2**16) <= 2**bits:  # it is stored in segments
+        palette = processing.apply_color_lut(first + np.arange(count or 2**16), study)[:, :3]
+    else:
+        raise BadInputError("its segmented palette is too long to be read. Convert it to RGB.")
+    return _looked_up(stored, palette / (257 if palette.max() > 255 else 1), first)
+
+
+def _entries(given: Any, count: int, study: pydicom.Dataset) -> NDArray[Any]:
+    """Of a table, whose words hold one entry each, or two of 8 bits."""
+    if isinstance(given, bytes):
+        given = np.frombuffer(given, "<u2" if study.original_encoding[1] else ">u2")
+    words, count = np.ravel(given).astype("<u2"), count % 2**16 or 2**16
+    if len(words) < count and len(words) != (count + 1) // 2:
+        raise ValueError("one of its lookup tables is cut short")
+    return (words if len(words) >= count else words.view(np.uint8))[:count]
+
+
+def _looked_up(values: NDArray[Any], entries: NDArray[Any], first: int) -> NDArray[Any]:
+    """pydicom would hold the indices in 8 or 16 bits, where they wrap."""
+    whole = np.rint(values) if values.dtype.kind == "f" else values
+    found: NDArray[Any] = entries.take(whole.astype(np.int64) - first, axis=0, mode="clip")
+    return found
