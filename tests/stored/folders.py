@@ -53,6 +53,11 @@ def assert_includes(now: Any, then: Any, place: str = "the answer") -> None:
         assert now == then, f"{place} is {now!r}, and was {then!r}"
 
 
+def learned(exported: dict[str, str]) -> dict[str, str]:
+    """Leaves out the running statistics, which change even in a job whose parts are frozen."""
+    return {key: bits for key, bits in exported.items() if key.endswith(("weight", "bias"))}
+
+
 @dataclass(frozen=True)
 class Asker:
     """Asks one installation of splitledger about the folders of a project."""
@@ -84,6 +89,10 @@ class Asker:
     def evaluate(self, folder: str, *options: str) -> dict[str, Any]:
         return json.loads(self.run("evaluate", folder, "--json", *options).stdout)
 
+    def jobs(self, folder: str) -> dict[str, list[Any]]:
+        listed = json.loads(self.run("jobs", folder, "--json").stdout)
+        return {job["name"]: [job["state"], job["hospitals"], job["saved_steps"]] for job in listed}
+
     def spent(self, folder: str) -> Any:
         return json.loads(self.run("spent", folder, "--json").stdout)
 
@@ -101,6 +110,13 @@ class Asker:
             self.run("export", folder, *options, "--out", out := f"{scratch}/model.safetensors")
             tensors = safetensors.numpy.load_file(out)
         return {key: hashlib.sha256(tensors[key].tobytes()).hexdigest()[:16] for key in tensors}
+
+    def whole_model(self, kit: str, operator: str, site: str) -> dict[str, str]:
+        """Exports at a hospital, with a trunk that the operator has exported for it."""
+        with tempfile.TemporaryDirectory() as scratch:
+            trunk = f"{scratch}/trunk.safetensors"
+            self.run("export", operator, "--hospital", site, "--out", trunk)
+            return self.export(kit, "--trunk", trunk)
 
     def pt2_scores(self, folder: str, *options: str) -> list[list[float]]:
         """Returns what the exported program makes of two made-up scans."""

@@ -8,6 +8,7 @@ The release is changed in one way only: it signs certificates for the years 2020
 the folders do not expire. Their private keys protect nothing.
 """
 
+import contextlib
 import json
 import shutil
 import subprocess
@@ -19,6 +20,7 @@ from pathlib import Path
 from tests.clusters import wait_until
 from tests.repository import ROOT
 from tests.stored import projects
+from tests.stored.alliances import SERVERS, Alliance, serving
 from tests.stored.folders import QUESTIONS, SITES, Asker
 from tests.stored.releases import COMMITS, install, program_in
 
@@ -75,13 +77,62 @@ def pruned(asker: Asker) -> list[str]:
     return [*_about_a_run(SITES[0]), f"export run --hospital {SITES[0]} --snapshot 0"]
 
 
+def kits(asker: Asker) -> list[str]:
+    """The power fails in the middle of the job `unfinished`, with `waiting` half approved."""
+
+    def job(epsilon: float, *lines: str, epochs: int = 2) -> str:
+        return projects.job(f"epochs = {epochs}", f"[privacy]\nlabel_epsilon = {epsilon}", *lines)
+
+    with Alliance(asker) as alliance:
+        alliance.provision(job(4, "[training]\nkeep_best = true"))
+        alliance.serve()
+        alliance.until("first", "finished")
+        alliance.submit("second", job(2, '[start]\nrun = "first"'))
+        alliance.until("second", "finished")
+
+        shutil.copytree(alliance.kit(SITES[0]), asker.home / "stolen")
+        for name in SITES[0], SERVERS[0]:
+            kit = f"machines/{name}"
+            asker.run("certificate", "request", kit, "--out", "new.csr", "--used-kit")
+            asker.run("certificate", "sign", "alliance", name, "new.csr", "--out", "new.pem")
+            asker.run("certificate", "install", kit, "new.pem")
+            asker.run("certificate", "revoke", "alliance", name, "--keep-newest")
+        alliance.submit("third", job(1, '[start]\nrun = "second"'))
+        alliance.until("third", "finished")
+
+        alliance.submit("broken", job(0.5), approved_by=SITES[:1])
+        for server in SERVERS:
+            (alliance.kit(server) / "jobs" / "broken" / "broken").touch()
+        asker.run("approve", f"machines/{SITES[1]}", "broken")
+        alliance.until("broken", "failed")
+        alliance.submit("waiting", job(0.25), approved_by=SITES[:1])
+        alliance.submit("unfinished", job(8, epochs=10))
+        alliance.until_more_saved(SITES[1], "unfinished", 30)
+        alliance.stop()
+        alliance.give_ports_back()
+    for log in asker.home.glob("*.log"):  # whose tracebacks name this machine's folders
+        log.unlink()
+    site, third = f"machines/{SITES[0]}", f"machines/{SITES[1]}/jobs/third"
+    return [
+        "jobs alliance",
+        f"spent {site}",
+        *(f"{question} alliance" for question in ("log", "verify")),
+        *(f"{question} {site}" for question in ("verify", "replay", "evaluate", "predict")),
+        *(f"{question} alliance/jobs/third" for question in ("log", "verify", "replay")),
+        *(f"{question} {third}" for question in ("replay", "evaluate", "predict", "held-out")),
+        f"export alliance/jobs/third --hospital {SITES[1]}",
+        f"whole-model {third} alliance/jobs/third {SITES[1]}",
+    ]
+
+
 def _about_a_run(site: str) -> list[str]:
     own = {"predict": f" --hospital {site}", "export": f" --hospital {site}"}
     return [f"{question} run{own.get(question, '')}" for question in QUESTIONS]
 
 
 MAKERS: dict[str, Callable[[Asker], list[str]]] = {
-    maker.__name__.replace("_", "-"): maker for maker in (stand_in, network, interrupted, pruned)
+    maker.__name__.replace("_", "-"): maker
+    for maker in (stand_in, network, interrupted, pruned, kits)
 }
 
 
@@ -99,7 +150,11 @@ def make(name: str, program: list[str], scratch: Path, out: Path) -> None:
 
     (copy := scratch / f"{name}-copy").mkdir()
     subprocess.run(["tar", "-xf", archive, "-C", copy], check=True)
-    answers = {words: Asker(copy, program).answer(*words.split()) for words in questions}
+    with contextlib.ExitStack() as nodes:
+        asker = Asker(copy, program)
+        if name == "kits":
+            nodes.enter_context(serving(asker)).until("unfinished", "finished")
+        answers = {words: asker.answer(*words.split()) for words in questions}
     lines = (f"{json.dumps(words)}: {json.dumps(answer)}" for words, answer in answers.items())
     (out / f"{name}.json").write_text("{\n" + ",\n".join(lines) + "\n}\n")
 

@@ -33,6 +33,7 @@ def build(setting):
 """
 _STUDIES = dict(zip(SITES, (40, 56), strict=True))
 _SUFFIXES = ".png", ".dcm", ".jpg", ".tif", ".nii.gz"
+FROZEN = "[training]", *(f"{part}_learning_rate = 0" for part in ("bottom", "trunk", "head"))
 SCANS = '[scans]\nfolder = "scans/{hospital}"'
 
 

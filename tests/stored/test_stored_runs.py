@@ -1,14 +1,11 @@
 """Folders that `splitledger run` of release 0.2.0 wrote must open, and give the same bits."""
 
-import re
 from pathlib import Path
 
 import pytest
 
 from tests.stored import projects
-from tests.stored.folders import SITES, Asker, assert_includes, unpack
-
-FROZEN = "[training]", *(f"{part}_learning_rate = 0" for part in ("bottom", "trunk", "head"))
+from tests.stored.folders import SITES, Asker, assert_includes, learned, unpack
 
 
 @pytest.mark.parametrize("name", ["stand-in", "network", "interrupted", "pruned"])
@@ -46,13 +43,12 @@ def test_a_hospital_of_a_finished_run_rebuilds_the_same_model(
 @pytest.mark.parametrize("name", ["network", "pruned"])
 def test_a_new_run_starts_from_its_weights(tmp_path: Path, name: str) -> None:
     then, asker = unpack(name, tmp_path), Asker(tmp_path)
-    job = projects.job(*FROZEN, projects.SCANS, '[start]\nrun = "run"')
+    job = projects.job(*projects.FROZEN, projects.SCANS, '[start]\nrun = "run"')
     (tmp_path / "next.toml").write_text(job)
     asker.run("run", "next.toml", "--dir", "next")
 
     earlier = then[f"export run --hospital {SITES[0]}"]
-    learned = {key: bits for key, bits in earlier.items() if re.search("weight|bias", key)}
-    assert_includes(asker.export("next", "--hospital", SITES[0]), learned)
+    assert_includes(asker.export("next", "--hospital", SITES[0]), learned(earlier))
     for words, held_out in then.items():
         if words.startswith("held-out"):  # it trained on all the others
             assert {*asker.held_out("next", *words.split()[2:])} <= {*held_out}
