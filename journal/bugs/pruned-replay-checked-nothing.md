@@ -8,8 +8,8 @@ not depend on where it began.
 
 **Fix.** A replay that does not reach back to the seed names the steps that it left out, prints no `replayed` digest and
 exits with status 3. A kit keeps how far its replays have come (`audit/replay/progress.py`), so a kit that replays
-before each pruning still covers every step from the seed. [A kit that does not is still
-open](pruned-steps-cannot-be-replayed.md).
+before each pruning still covers every step from the seed. [A kit that does not has given
+that up](pruned-steps-cannot-be-replayed.md).
 
 **Test.** `tests/audit/test_unchecked.py`,
 `test_pruned_steps_are_identical_only_if_an_earlier_replay_has_computed_them`.

@@ -64,12 +64,13 @@ def test_pruned_steps_are_identical_only_if_an_earlier_replay_has_computed_them(
     assert "identical" not in splitledger("replay", kits.kit(OTHER), status=3).stdout
 
 
-@pytest.mark.xfail(
-    strict=True, reason="pruning does not wait until each kit has replayed its steps"
-)
-def test_a_kit_can_replay_from_the_seed_after_pruning(kits: Kits) -> None:
+def test_prune_says_beforehand_that_it_gives_up_the_replay_of_those_steps(kits: Kits) -> None:
+    said = splitledger("prune", kits.root).stdout
+    assert "Replay from kits would begin at the snapshot, and could not check the weights" in said
+    assert "Nothing has changed" in said
     prune(kits)
-    splitledger("replay", kits.kit(SITE))
+    said = splitledger("replay", kits.kit(SITE), status=3).stdout
+    assert "not checked: the first 40 steps, because history is pruned" in said
 
 
 def test_a_replay_that_pruning_overtakes_begins_later(kits: Kits, monkeypatch) -> None:

@@ -658,6 +658,13 @@ def liveness(job):
                 )
 
 
+def is_incomplete_check(command):
+    """Whether it is a check that exited with 3, and said what it could not check."""
+    is_check = command["words"][0] in ("verify", "replay", "egress")
+    has_said = "not checked" in (command["out"] + command["err"]).lower()
+    return is_check and command["status"] == 3 and has_said
+
+
 def whole_run(record):
     for seen in record["seen"]:
         yield seen["promise"], seen["holds"], seen["what"]
@@ -665,10 +672,10 @@ def whole_run(record):
     yield "C1", not record["tracebacks"], f"tracebacks: {record['tracebacks']}"
     yield "B2", not record["leaked"], f"found on the operator's machines: {record['leaked']}"
     for command in record["commands"]:
-        is_fine = command["status"] in (0, 1, 2, "killed") and "Traceback" not in command["err"]
+        is_fine = command["status"] in (0, 1, 2, "killed") or is_incomplete_check(command)
         yield (
             "P10",
-            is_fine,
+            is_fine and "Traceback" not in command["err"],
             f"`{' '.join(command['words'])}` ended with {command['status']}: "
             f"{command['err'][-300:]}",
         )

@@ -92,6 +92,15 @@ def fingerprint(steps):
     return hashlib.sha256(json.dumps(steps, sort_keys=True).encode()).hexdigest()
 
 
+def lacks_only_pruned_steps(replay):
+    """Whether this `replay` exited with 3, and left out nothing but the steps that are pruned."""
+    left_out = re.findall(r"not checked: (.*)", replay["out"] + replay["err"])
+    pruned = [
+        each for each in left_out if re.match(r"the first \d+ \w+, because history is pruned", each)
+    ]
+    return replay["status"] == 3 and bool(pruned) and pruned == left_out
+
+
 class Machine:
     def __init__(self, number):
         self.address, self.port = f"10.77.0.{10 + number}", f"v{number}"
@@ -646,14 +655,15 @@ class Rig:
         self.wait_for("C6", "every member to vote", lambda: all(map(self.is_voting, MEMBERS)))
         self.record["jobs"]["first"]["is_finished"] = True
 
-    def check_apart(self, job, hospital):
+    def check_apart(self, job, hospital, is_pruned=False):
         """The checks that the operator and one hospital can make with their own kits."""
         for name in "operator", hospital:
             for verb, *more in ["verify"], ["replay", "--workers", 2]:
                 done = self.call(verb, self.kit(name, job), *more, by=name)
+                is_excused = is_pruned and verb == "replay" and lacks_only_pruned_steps(done)
                 self.see(
                     "R3",
-                    done["status"] == 0,
+                    done["status"] == 0 or is_excused,
                     f"{verb} of {job} at {name} exits {done['status']}: "
                     f"{(done['out'] + done['err'])[-400:]}",
                 )

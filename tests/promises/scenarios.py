@@ -333,7 +333,7 @@ def prune(rig):
         max(of["pruned"] for of in rig.statuses().values()),
         "the servers have pruned their history",
     )
-    rig.check_apart("first", "hospital-0")
+    rig.check_apart("first", "hospital-0", is_pruned=True)
 
 
 def lost_part(rig):
