@@ -148,10 +148,14 @@ def main():
             for step in job.get("log", ())
         )
         bad = " ".join(sorted(promise for promise, (_, whats) in verdicts.items() if whats))
+        outcome = f"BREAKS {bad}" if bad else "nothing broken"
+        if not saved or (scenario in ALONE and "L1" not in verdicts):
+            troubles.append(f"{scenario} has measured nothing")
+            outcome = outcome if bad else "MEASURED NOTHING"
         print(
             f"{scenario}: {time.monotonic() - began:.0f} s, {saved} steps saved, "
             f"{len(record['faults']) + len(record['stalls'])} faults, "
-            f"{len(record['commands'])} commands: {f'BREAKS {bad}' if bad else 'nothing broken'}",
+            f"{len(record['commands'])} commands: {outcome}",
             flush=True,
         )
 

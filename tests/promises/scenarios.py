@@ -662,20 +662,18 @@ def stall(rig, servers, memory_mib, kinds):
         "[data]\nheld_out = 64",
         is_small=False,
     )
-    done = rig.provision()
-    if not done["status"]:
-        rig.start(*MEMBERS, *rig.servers)
-        until(
-            lambda: (
-                rig.record["exits"] or sum(of["ready"] for of in rig.statuses().values()) == servers
-            ),
-            120,
-            1,
-        )
-    if "trunk_memory_mib" in (done["err"] if done["status"] else str(rig.record["exits"])):
-        rig.see("L1", True, "such a budget is not accepted")
-        rig.record["exits"].clear()
-        return
+    if (done := rig.provision())["status"]:
+        raise SetUpError(f"provision: {done['err']}")
+    rig.start(*MEMBERS, *rig.servers)
+    until(
+        lambda: (
+            rig.record["exits"] or sum(of["ready"] for of in rig.statuses().values()) == servers
+        ),
+        120,
+        1,
+    )
+    if rig.record["exits"]:
+        raise SetUpError(f"the servers do not start: {rig.record['exits']}")
     rig.weigh_servers()
     rig.start(*rig.hospitals)
     if not trains(rig, rig.hospitals, 0, 180):
@@ -696,8 +694,8 @@ def stall(rig, servers, memory_mib, kinds):
 
 
 def stall_one_step(rig):
-    """One server with memory for one step, and a hospital on a link of 10 Mbit/s."""
-    stall(rig, 1, 48, [("slow link", 25)])
+    """Two servers with memory for one step each, and a hospital on a link of 10 Mbit/s."""
+    stall(rig, 2, 48, [("slow link", 25)])
 
 
 def stall_two_steps(rig):
