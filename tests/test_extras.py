@@ -60,6 +60,7 @@ def test_the_extras_are_those_of_the_package() -> None:
     brought: set[str] = set()
     for extra, modules in MODULES.items():
         names = (re.split(r"\W", each)[0] for each in project["optional-dependencies"][extra])
-        brought |= {name.replace("pillow", "PIL") for name in names} - {"splitledger"}
+        imported_as = {"pillow": "PIL", "beautifulsoup4": "bs4"}
+        brought |= {imported_as.get(name, name) for name in names} - {"splitledger"}
         assert brought == set(modules)
     assert not [each for each in project["dependencies"] if re.split(r"\W", each)[0] in brought]

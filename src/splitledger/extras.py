@@ -10,8 +10,9 @@ from splitledger.errors import BadInputError
 
 _TRUNK = ("torch", "safetensors")
 _OPERATOR = (*_TRUNK, "matplotlib")
+_HOSPITAL = (*_OPERATOR, "bs4", "PIL", "pydicom")
 # The modules that each extra brings, from the smallest extra to the largest.
-MODULES = {"trunk": _TRUNK, "operator": _OPERATOR, "hospital": (*_OPERATOR, "PIL", "pydicom")}
+MODULES = {"trunk": _TRUNK, "operator": _OPERATOR, "hospital": _HOSPITAL}
 
 
 def require(role: str) -> None:

@@ -75,6 +75,8 @@ def test_rows_without_a_file_are_passed_over_only_on_request(tmp_path: Path) -> 
         ("Cardiomegaly", "Cardiomeglay"),  # in one row only
         ("Cardiomegaly", "Cardiomegaly; Hernia"),
         ("Pleural Effusion", "Effusion"),
+        ("Mass", "\uff2d\uff41\uff53\uff53"),  # in full width
+        ("Mass", "\x01Big1Mass\x02"),
     ],
 )
 def test_a_name_that_resembles_a_finding_is_refused(tmp_path: Path, finding, cell) -> None:

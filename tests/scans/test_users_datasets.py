@@ -19,9 +19,8 @@ from splitledger.cli.calls import _plain
 from splitledger.config.job import Data, Job
 from splitledger.config.scans import Scans
 from splitledger.config.versions import NEWEST
-from splitledger.data import sources
+from splitledger.data import patients, sources
 from splitledger.data.opening import open_studies
-from splitledger.data.sides import patient_digest
 from splitledger.errors import BadInputError
 from splitledger.learning.hospital import HeldOut
 from splitledger.results.evaluation.site import Evaluated
@@ -67,15 +66,16 @@ def test_a_function_that_shuffles_gives_the_same_studies_every_time() -> None:
 
 @pytest.mark.parametrize("blank", [None, float("nan"), "<NA>", ""])
 def test_an_empty_cell_is_no_patient(blank: object) -> None:
-    assert not sources._patient_of({"patient": blank}, None)
+    assert not sources._patient_of({"patient": blank}, None, 1)
 
 
 def test_a_number_is_the_same_patient_as_a_float() -> None:
-    assert {sources._patient_of({"patient": each}, None) for each in (17, 17.0, "17")} == {"17"}
+    assert {sources._patient_of({"patient": each}, None, 1) for each in (17, 17.0, "17")} == {"17"}
 
 
 def test_so_it_is_in_a_table() -> None:
-    assert patient_digest("17.0") == patient_digest("17") != patient_digest("1.2.17.0")
+    for digest in patients.digest_of, patients.digest_as_spelt:
+        assert digest("17.0") == digest("17") != digest("1.2.17.0")
 
 
 def test_the_cache_tells_apart_two_files_with_the_same_size_and_times(tmp_path: Path) -> None:

@@ -4,7 +4,8 @@ Start with `opening.py`, which gives a hospital whichever of three kinds its job
 
     made up         synthetic.py, from the shapes in chest.py
     a public set    medmnist.py
-    its own         own_studies.py. sources.py lists them, with tables.py for their labels.
+    its own         own_studies.py. sources.py lists them, and scan_folder.py finds their files.
+                    tables.py reads the labels, with sheets.py, cells.py, names.py and patients.py.
                     images.py decodes one, with dicom.py, nifti.py, flat.py and pictures.py, and
                     decoders.py many at once. cache.py keeps the results, split.py holds some out,
                     sides.py remembers which, and fingerprint.py notices a later change.

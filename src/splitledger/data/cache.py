@@ -21,7 +21,7 @@ from splitledger.learning.studies import Floats
 from splitledger.protocol.steps import digest
 
 _DIGEST_BYTES = 16
-_HEADER_BYTES = 5 * _DIGEST_BYTES
+_HEADER_BYTES = 6 * _DIGEST_BYTES
 _NOBODY = bytes(_DIGEST_BYTES)
 
 
@@ -30,6 +30,7 @@ class Known(NamedTuple):
     pixels: bytes  # of the scan alone
     patient: bytes | None  # the digest of the ID in its file's header
     file: bytes | None  # of the scan as it is stored, or as a `Dataset` gives it
+    patient_as_spelt: bytes | None  # by which the records of arithmetic 1 know that patient
 
 
 class Cache:
@@ -83,5 +84,5 @@ class Cache:
 
 def _header(stamp: bytes, known: Known) -> bytes:
     """The stamp is digested with the rest, so that a damaged header matches no source."""
-    rest = known.digest + known.pixels + (known.patient or _NOBODY) + (known.file or _NOBODY)
+    rest = b"".join(each or _NOBODY for each in known)
     return digest(stamp + rest) + rest

@@ -6,6 +6,7 @@ resembles one of the job's findings is therefore refused, until the hospital say
 """
 
 import difflib
+import functools
 import math
 import re
 from collections.abc import Sequence
@@ -14,31 +15,45 @@ import numpy as np
 
 from splitledger.config.names import plain
 from splitledger.config.scans import Scans
+from splitledger.data import cells
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats
 
-BLANK = ("", "na", "nan")
 MEANINGS = {"unknown": math.nan, "absent": 0.0, "present": 1.0}
 
 _ALIKE = 0.75  # `Mess` is as like `Mass` as this. No two of NIH's or CheXpert's names reach 0.7.
 _MOST_LISTED = 30
+_EITHER = "none", "nil"  # a person writes these for "no finding", and a program for "no value"
 
 
 class Names:
     """Reads one hospital's labels, and remembers the names that it has met."""
 
-    def __init__(self, findings: Sequence[str], scans: Scans) -> None:
-        self._findings, self._blank = findings, MEANINGS[scans.blank]
+    def __init__(self, findings: Sequence[str], scans: Scans, arithmetic: int) -> None:
+        self._findings, self._scans, self._arithmetic = findings, scans, arithmetic
         self._known = set(map(plain, (*findings, *scans.other_findings)))
         self._met: set[str] = set()
+        self._read = functools.lru_cache(4096)(self._labels)
 
     def labels(self, cell: str) -> Floats:
-        if cell.lower() in BLANK:
-            return np.full(len(self._findings), self._blank, np.float32)
+        """Returns 1 for each of the job's findings that the cell names, and 0 for the others."""
+        return np.array(self._read(cell), np.float32)
+
+    def _labels(self, cell: str) -> list[float]:
         names = {name.strip() for name in cell.split("|")} - {""}
+        if self._arithmetic < 2:
+            is_blank, is_uncertain = cells.is_blank(cell, self._arithmetic), False
+        else:
+            others = {name for name in names if plain(name) not in self._known}
+            doubts = {name for name in others if cells.truth(name) == -1}
+            names -= doubts | {name for name in others if cells.is_blank(name, self._arithmetic)}
+            is_blank, is_uncertain = not names, bool(doubts)
+        if is_blank:
+            meaning = self._scans.uncertain if is_uncertain else self._scans.blank
+            return [MEANINGS[meaning]] * len(self._findings)
         self._met |= names
         named = set(map(plain, names))
-        return np.array([plain(finding) in named for finding in self._findings], np.float32)
+        return [float(plain(finding) in named) for finding in self._findings]
 
     @property
     def unnamed(self) -> list[str]:
@@ -47,12 +62,20 @@ class Names:
         return [finding for finding in self._findings if named and plain(finding) not in named]
 
     def check(self, origin: str) -> None:
+        """Raises `BadInputError` if the names that were met could have been misunderstood."""
+        for name in sorted(self._met) if self._arithmetic >= 2 else ():
+            if plain(name) in _EITHER and plain(name) not in self._known:
+                raise BadInputError(
+                    f"{origin}: the labels have `{name}`, which may mean that a study has no "
+                    "finding, or that nobody has read it. If it has no finding, list "
+                    f'"{name}" in `scans.other_findings`. Otherwise leave those cells empty.'
+                )
         slips = [
             f"`{name}` where the job has `{finding}`"
             for name in sorted(self._met)
             if plain(name) not in self._known
             for finding in self._findings
-            if _resembles(name, finding)
+            if _resembles(name, finding) or (self._arithmetic >= 2 and _hides(name, finding))
         ]
         if slips:
             raise BadInputError(
@@ -86,6 +109,12 @@ def _resembles(name: str, finding: str) -> bool:
     name, finding = plain(name), plain(finding)
     fewer, more = sorted((set(re.findall(r"\w+", each)) for each in (name, finding)), key=len)
     return (bool(fewer) and fewer <= more) or _likeness(name, finding) >= _ALIKE
+
+
+def _hides(name: str, finding: str) -> bool:
+    """Returns whether it is the finding in other forms of its letters, or among control codes."""
+    is_coded = not name.isprintable() and cells.folded(finding) in cells.folded(name)
+    return is_coded or _resembles(cells.folded(name), cells.folded(finding))
 
 
 def _likeness(name: str, finding: str) -> float:

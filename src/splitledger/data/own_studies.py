@@ -15,10 +15,10 @@ from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.scans import Scans
-from splitledger.data import channels, sources, split
+from splitledger.data import channels, patients, sources, split
 from splitledger.data.cache import Cache, Known
 from splitledger.data.decoders import decoded, raise_if_passing, why
-from splitledger.data.sides import Past, Sides, patient_digest
+from splitledger.data.sides import Past, Sides
 from splitledger.data.sources import Study, Wanted
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import draws
@@ -55,8 +55,8 @@ class OwnStudies:
         if problems:
             heading = f"{self.origin}: {len(problems):,} of {hospital}'s studies cannot be used."
             raise BadInputError("\n  ".join([heading, *_some(problems, scans)]))
-        self._listed, self._relations = listed, split.Relations(listed, self.known)
-        past = past or Past()
+        self._listed, past = listed, past or Past()
+        self._relations = split.Relations(listed, self.known, wanted.arithmetic, past.inherited)
         self._division = self._relations.divide(scans.held_out_share, past)
         self.training, self.held_out = self._division.training, self._division.held_out
         self._check_overlap(is_folder=scans.folder is not None)
@@ -77,12 +77,12 @@ class OwnStudies:
 
     def identify(self, studies: list[Study]) -> list[Identity]:
         numbers = {each.name: n for n, group in enumerate(self._relations.groups) for each in group}
-        return [
-            Identity(
-                each.name, each.patient or each.in_path or each.read_patient(), numbers[each.name]
-            )
-            for each in studies
-        ]
+
+        def patient(study: Study) -> str:
+            in_header = study.read_patient if self.known[study.name].patient else str
+            return study.patient or study.in_path or in_header()
+
+        return [Identity(each.name, patient(each), numbers[each.name]) for each in studies]
 
     def sides(self) -> Sides:
         each = (self.known[study.name].digest + study.labels.tobytes() for study in self.held_out)
@@ -208,7 +208,8 @@ class OwnStudies:
     def _known(self, study: Study, scan: Floats) -> Known:
         whole, patient = digest(scan.tobytes()), study.read_patient()
         pixels = sources.digest_picture(scan[:-1] if self._wanted.has_masks else scan)
-        return Known(whole, pixels, patient_digest(patient), study.digest_file())
+        own = patients.digest_in(self._wanted.arithmetic, patient)
+        return Known(whole, pixels, own, study.digest_file(), patients.digest_as_spelt(patient))
 
     def _check_overlap(self, is_folder: bool) -> None:
         if overlaps := list(self._relations.overlaps(self._division)):

@@ -5,7 +5,6 @@ so it outlasts the state folder, and it never leaves. A run that starts from an 
 that run's record with its weights, joined to whatever that run had inherited itself.
 """
 
-import re
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -50,12 +49,6 @@ class Sides(msgspec.Struct, frozen=True):
 class Past(NamedTuple):
     own: Sides = Sides()  # empty until the hospital has joined the run
     inherited: Sides = Sides()
-
-
-def patient_digest(given: str) -> bytes | None:
-    # pandas writes a column of numbers as floats if one of its cells is empty.
-    name = re.sub(r"^(\d+)\.0$", r"\1", given.strip().casefold())
-    return digest(name.encode()) if name else None
 
 
 def own_path(credentials: Path) -> Path:

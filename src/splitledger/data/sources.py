@@ -17,10 +17,12 @@ import numpy as np
 
 from splitledger.config.scans import Scans
 from splitledger.config.versions import NEWEST
-from splitledger.data import channels, dicom, images, pictures
+from splitledger.data import channels, dicom, images, patients, pictures
 from splitledger.data.decoders import Decode, raise_if_passing, why
-from splitledger.data.names import BLANK, Names, require_no_identifier
-from splitledger.data.tables import Row, Table
+from splitledger.data.names import Names, require_no_identifier
+from splitledger.data.scan_folder import ScanFolder
+from splitledger.data.sheets import Row
+from splitledger.data.tables import Table
 from splitledger.errors import BadInputError
 from splitledger.learning.network.user_code import imported, own_modules
 from splitledger.learning.studies import Floats, Shape
@@ -79,64 +81,46 @@ class Listing(NamedTuple):
 
 def list_folder(scans: Scans, wanted: Wanted) -> Listing:
     """In the order of the files' names, so that sorting the rows changes nothing."""
-    table, folder = Table(scans, wanted.findings, wanted.task), _Folder(Path(str(scans.folder)))
-    studies: dict[str, Study] = {}
-    problems, skipped = [*table.problems], 0
+    table = Table(scans, wanted.findings, wanted.task, wanted.arithmetic)
+    folder = ScanFolder(Path(str(scans.folder)), wanted.arithmetic)
+    files: dict[str, tuple[Path | None, list[Row]]] = {}
+    lines: dict[str, int] = {}  # of each file's last row
+    studies, problems, skipped = [], list[tuple[int, str]](), 0
     for line, row in table.rows:
-        name = row[table.file_column]
         try:
-            if scans.skip_missing_files and not folder.find(name):
-                skipped += 1
-                continue
-            if name in studies:
-                raise ValueError("an earlier row has this file too. Remove one of the two rows.")
-            studies[name] = _study_in(row, table, folder, scans, wanted)
+            name, path = folder.find(row[table.file_column]) or (row[table.file_column], None)
         except ValueError as error:
-            problems.append(f"line {line}, {name}: {error}")
+            problems.append((line, f"{row[table.file_column]}: {error}"))
+            continue
+        if scans.skip_missing_files and not path:
+            skipped += 1
+        else:
+            files.setdefault(name, (path, []))[1].append(row)
+            lines[name] = line
+    table.require_names_mean_presence([rows for _, rows in files.values()])
+    for name in sorted(files):
+        path, rows = files[name]
+        try:
+            studies.append(_study_in(name, path, table.merged(rows), table, folder, scans, wanted))
+        except ValueError as error:
+            problems.append((lines[name], f"{name}: {error}"))
     if skipped:
         log.info("%s: skipped %d rows, whose files are missing", table.path, skipped)
-    listed = [studies[name] for name in sorted(studies)]
-    return Listing(str(table.path), listed, problems, table.names)
+    by_line = [f"line {line}, {problem}" for line, problem in sorted(problems)]
+    return Listing(str(table.path), studies, [*table.problems, *by_line], table.names)
 
 
-class _Folder:
-    """Knows two public sets' layouts. A wider search could take another study's file, or a mask."""
-
-    def __init__(self, root: Path) -> None:
-        self.root = root
-        try:
-            parts = sorted(each for each in root.iterdir() if each.name.startswith("images_"))
-        except OSError as error:  # which `glob` would hide, even if it passes
-            raise_if_passing(error)
-            parts = []
-        self._of_nih = [root / "images", *(part / "images" for part in parts)]
-
-    def find(self, name: str) -> Path | None:
-        """CheXpert's paths begin with the set's own folder, and NIH's have no folder at all."""
-        first, _, rest = name.partition("/")
-        places = [self.root / name] if name else []
-        if rest and first.startswith("CheXpert"):
-            places.append(self.root / rest)
-        elif name and not rest:
-            places += [folder / name for folder in self._of_nih]
-        return next(filter(_is_there, places), None)
-
-
-def _is_there(path: Path) -> bool:
-    try:
-        path.stat()
-    except (FileNotFoundError, NotADirectoryError):
-        return False
-    except OSError as error:
-        raise_if_passing(error)
-        raise ValueError(f"{error.strerror}. Let this user read it, or remove the row.") from None
-    return True
-
-
-def _study_in(row: Row, table: Table, folder: _Folder, scans: Scans, wanted: Wanted) -> Study:
-    name = row[table.file_column]
+def _study_in(
+    name: str,
+    path: Path | None,
+    row: Row,
+    table: Table,
+    folder: ScanFolder,
+    scans: Scans,
+    wanted: Wanted,
+) -> Study:
     labels = _IN_THE_CACHE if wanted.has_masks else table.labels(row)
-    if not (path := folder.find(name)):
+    if not path:
         raise ValueError(
             f"no such file in {folder.root}. Put the file there, readable by this user, or remove "
             "the row."
@@ -149,9 +133,9 @@ def _study_in(row: Row, table: Table, folder: _Folder, scans: Scans, wanted: Wan
                 f"its mask {row[table.mask_column]!r} is not a file in {folder.root}. Put the file "
                 "there, readable by this user, or remove the row."
             )
-        paths.append(mask)
+        paths.append(mask.path)
         decode = functools.partial(
-            images.read_with_mask, path, mask, *reading, wanted.label, wanted.arithmetic
+            images.read_with_mask, path, mask.path, *reading, wanted.label, wanted.arithmetic
         )
     # Whether a mask's values are allowed depends on the findings.
     asked = wanted.shape, scans.window, (wanted.findings, wanted.code) if wanted.has_masks else ()
@@ -161,7 +145,7 @@ def _study_in(row: Row, table: Table, folder: _Folder, scans: Scans, wanted: Wan
         table.is_held_out(row),
         decode,
         functools.partial(_stamp, paths, asked, wanted.arithmetic),
-        *table.patient(row),
+        *table.patient(row, name),
         functools.partial(dicom.patient_id, path),
         functools.partial(_digest_file, path),
         has_separate_channels=functools.partial(images.has_separate_channels, path),
@@ -193,7 +177,7 @@ def _stamp(paths: list[Path], asked: object, arithmetic: int) -> bytes:
 def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
     origin = f"`scans.dataset` ({scans.dataset})"
     require_no_identifier(origin, wanted.findings, scans.patient_column or "patient")
-    studies, problems, names = [], [], Names(wanted.findings, scans)
+    studies, problems, names = [], [], Names(wanted.findings, scans, wanted.arithmetic)
     for kind, is_held_out, dataset in datasets(scans, hospital, origin):
         for index in range(len(dataset)):
             name, decode = f"{kind} {index}", functools.partial(_decoded, dataset, index, wanted)
@@ -205,7 +189,7 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
                         "it differs each time that it is read. Move the random transforms to the "
                         "network's `augment`, where they can be replayed."
                     )
-                patient = _patient_of(item, scans.patient_column)
+                patient = _patient_of(item, scans.patient_column, wanted.arithmetic)
                 study = Study(name, labels, is_held_out, decode, None, patient)
                 given = _with_four_axes(item, "image", wanted.shape)
                 if wanted.arithmetic >= 2:
@@ -346,12 +330,13 @@ def _labels_of(item: Any, wanted: Wanted, names: Names) -> tuple[Floats, bool]:
     return wanted.label(np.asarray(label, np.float32)), True
 
 
-def _patient_of(item: Any, key: str | None) -> str:
+def _patient_of(item: Any, key: str | None, arithmetic: int) -> str:
     given = _field(item, key) if key else isinstance(item, Mapping) and item.get("patient")
     value = "" if given is None or given is False else np.asarray(given).item()
     # pandas reads a column of numbers as floats if one of its cells is empty.
     name = str(int(value) if isinstance(value, float) and value.is_integer() else value)
-    return "" if name.strip().lower() in (*BLANK, "<na>") else name  # as pandas reads an empty cell
+    is_nobody = name.strip().lower() == "<na>" or patients.is_nobody(name.strip(), arithmetic)
+    return "" if is_nobody else name
 
 
 def _field(item: Any, name: str) -> Any:

@@ -11,14 +11,18 @@ corrected. No study is held out that is related to one that trained the starting
 something such as a placeholder picture links the patients of most studies, those are trained on.
 """
 
+import functools
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
+from splitledger.data import patients
 from splitledger.data.cache import Known
-from splitledger.data.sides import Mark, Past, Sides, patient_digest
+from splitledger.data.sides import Mark, Past, Sides
 from splitledger.data.sources import Study
 from splitledger.protocol.steps import digest
+
+Digest = Callable[[str], bytes | None]  # of a patient's ID
 
 _IN_WORDS = {"pixels": "pixels", "file": "file"}  # every other mark is a patient's
 
@@ -33,9 +37,13 @@ class Division(NamedTuple):
 class Relations:
     """Which studies are related, and by what."""
 
-    def __init__(self, studies: list[Study], known: dict[str, Known]) -> None:
+    def __init__(
+        self, studies: list[Study], known: dict[str, Known], arithmetic: int, inherited: Sides
+    ) -> None:
         self._studies, self._known = studies, known
-        self._ids = {study.name: _ids(study, known[study.name]) for study in studies}
+        digest_of = functools.cache(functools.partial(patients.digest_in, arithmetic))
+        self._ids = {study.name: _ids(study, known[study.name], digest_of) for study in studies}
+        self._earlier = self._earlier_spellings(inherited, digest_of) if arithmetic >= 2 else {}
         self._marks = _telling(self._ids)
         for study in studies:
             self._marks[study.name][:0] = self._content(study)
@@ -103,14 +111,40 @@ class Relations:
 
     def _is_in(self, trained: Sides, group: list[Study]) -> bool:
         """A name may have been given to another scan, so it counts only as the last resort."""
-        if any(mark in trained.trained for each in group for mark in self._marks[each.name]):
+        if not trained.trained:
+            return False
+        marks = [mark for each in group for mark in self._marks[each.name]]
+        if not trained.trained.isdisjoint(marks):
+            return True
+        earlier = ((kind, then) for kind, now in marks for then in self._earlier.get(now, ()))
+        if not trained.trained.isdisjoint(earlier):
             return True
         nameless = (each for each in group if each.is_held_out is None and not self._ids[each.name])
         return any(trained.is_held_out(self._content(s), s.name) is False for s in nameless)
 
     def _lot(self, group: list[Study]) -> float:
         """From 0 to 1. One key draws for the whole group, so a large group has the same chance."""
-        return int.from_bytes(digest(b"held-out share" + min(self._keys(group)))[:6]) / 2**48
+        key = min(min(self._earlier.get(each, [each])) for each in self._keys(group))
+        return int.from_bytes(digest(b"held-out share" + key)[:6]) / 2**48
+
+    def _earlier_spellings(self, inherited: Sides, digest_of: Digest) -> dict[bytes, set[bytes]]:
+        """Returns, by a patient's digest, the other digests that the starting weights' record has.
+
+        A run with arithmetic 1 noted `000017` as it was spelt. Its patient must still count as
+        trained, and is drawn as before, or few of those that it held out would be held out again.
+        """
+        trained = {each for _, each in inherited.trained}
+        noted = trained.union(each for _, each in inherited.held_out)
+        tried = defaultdict[bytes | None, set[bytes | None]](set)
+        for study in self._studies if noted else ():
+            tried[self._known[study.name].patient].add(self._known[study.name].patient_as_spelt)
+        given = {each for s in (self._studies if noted else ()) for each in (s.patient, s.in_path)}
+        for spelt in given:
+            tried[now := digest_of(spelt)].add(patients.digest_as_spelt(spelt))
+            if not {now, *tried[now]} & trained:
+                tried[now].update(patients.padded_digests(spelt))
+        found = ((now, noted.intersection(then) - {now}) for now, then in tried.items())
+        return {now: then for now, then in found if now and then}
 
     def _keys(self, group: list[Study]) -> list[bytes]:
         return [ids[0][1] for each in group if (ids := self._ids[each.name])] or [
@@ -147,9 +181,9 @@ def _fill_both_sides(drawn: set[int], lots: list[float], is_seen: list[bool]) ->
         drawn.remove(max(unseen, key=lots.__getitem__))
 
 
-def _ids(study: Study, scan: Known) -> list[Mark]:
+def _ids(study: Study, scan: Known, digest_of: Digest) -> list[Mark]:
     """Each ID that the study has for its patient, beginning with the one that overrules."""
-    given = ("cell", patient_digest(study.patient)), ("path", patient_digest(study.in_path))
+    given = ("cell", digest_of(study.patient)), ("path", digest_of(study.in_path))
     return [(place, each) for place, each in (*given, ("header", scan.patient)) if each]
 
 

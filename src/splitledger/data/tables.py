@@ -1,191 +1,241 @@
-"""Reads a hospital's table of labels as it is: ours, NIH's, CheXpert's, or one with other headings.
+"""Reads a hospital's table of labels as it is: ours, a public set's, or one with other headings.
 
 A label is either a column for each finding, or one column that names a study's findings with `|`
 between them, or a column that names the file of a mask. Which, the task and the headings decide.
+Several rows with one file are one study, as VinDr has a row for each finding.
 """
 
-import csv
+import functools
 import math
 import re
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import numpy as np
 
-from splitledger.config.names import plain
 from splitledger.config.scans import Scans
-from splitledger.data.names import BLANK, MEANINGS, Names, require_no_identifier
+from splitledger.data import cells, patients
+from splitledger.data.names import MEANINGS, Names, require_no_identifier
+from splitledger.data.sheets import Row, Sheet
+from splitledger.data.spreadsheets import restored
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats
 from splitledger.learning.tasks.task import Task
 
-Row = dict[str, str]
-
 # What each column of `[scans]` is taken to be called unless the hospital says.
 _USUAL = {
-    "file_column": ("file", "path", "image index", "image", "filename", "file name"),
-    "findings_column": ("finding labels", "findings", "class", "label", "labels"),
+    "file_column": (
+        *("file", "path", "image index", "image", "filename", "file name"),
+        *("image id", "dicom id"),
+    ),
+    "findings_column": (
+        *("finding labels", "findings", "class", "label", "labels"),
+        *("class name", "finding"),
+    ),
     "mask_column": ("mask", "label"),
     "patient_column": ("patient", "patient id", "patientid", "subject id", "subjectid"),
 }
+_HELD_OUT = "held_out", "held-out", "heldout"
+_ALSO_HELD_OUT = "holdout", "hold out", "is held out", "is holdout", "is test", "is valid"
 _PATIENT_FOLDER = re.compile(r"(?:^|/)(patient[_-]?\d+)/", re.IGNORECASE)  # as in CheXpert
-_IS_HELD_OUT = {"1": True, "true": True, "0": False, "false": False, "": False}
 
 
 class Table:
     """Raises `BadInputError` if it lacks a column. A bad cell raises `ValueError`, with its fix."""
 
-    def __init__(self, scans: Scans, findings: Sequence[str], task: Task) -> None:
+    def __init__(self, scans: Scans, findings: Sequence[str], task: Task, arithmetic: int) -> None:
         self.path = Path(scans.labels or Path(str(scans.folder), "labels.csv"))
         self._scans, self._findings, self._task = scans, findings, task
-        self.names = Names(findings, scans)
-        self._delimiter, self._columns, lines = _read(self.path)
+        self._arithmetic, self._sheet = arithmetic, Sheet(self.path, arithmetic)
+        self.names = Names(findings, scans, arithmetic)
         self.file_column = self._required("file_column", "names each study's file")
         self.rows, self.problems = list[tuple[int, Row]](), list[str]()
-        self._sort_out(lines)
+        for line, row in self._sheet.take_rows(self.file_column):
+            if isinstance(row, str):
+                self.problems.append(f"line {line}: {row}")
+            else:
+                self.rows.append((line, row))
         self._patient_column = self._column("patient_column")
-        self._held_out_column = self._find(["held_out", "held-out", "heldout"])
         identifiers = self.file_column, self._patient_column, *_USUAL["patient_column"]
         require_no_identifier(self.path, findings, *identifiers)
-        self.mask_column = self._names_column = ""
-        self._own_columns = [self._find([finding]) for finding in findings]
+        self.mask_column = self._names_column = self._split_column = ""
+        self._own_columns = [self._sheet.find([finding]) for finding in findings]
         if task.label_kind == "mask":
             self.mask_column = self._required("mask_column", "names each study's mask")
         elif scans.findings_column or not all(self._own_columns):
             self._names_column = self._column_of_names()
+        self._held_out_column = self._sheet.find(_HELD_OUT)
+        if arithmetic >= 2:  # before which these columns were passed over
+            if not self._held_out_column and self._sheet.find(_ALSO_HELD_OUT) in self._spare():
+                self._held_out_column = self._sheet.find(_ALSO_HELD_OUT)
+            self._split_column = self._column_of_sides()
+            self._restore_text(self.file_column, self._patient_column, self.mask_column)
+        self._number = functools.lru_cache(4096)(self._number_in)
+        self._has_decimal_commas = functools.cache(
+            lambda column: cells.has_decimal_commas(row[column] for _, row in self.rows)
+        )
 
     def labels(self, row: Row) -> Floats:
+        """Returns the study's labels, in the order of the job's findings."""
         if self._names_column:
             given = self.names.labels(row[self._names_column])
         else:
-            given = np.array([self._number(row, each) for each in self._own_columns], np.float32)
+            numbers = [self._number(row[each], each) for each in self._own_columns]
+            given = np.array(numbers, np.float32)
         return np.asarray(self._task.label(given, self._findings), np.float32)
 
     def is_held_out(self, row: Row) -> bool | None:
-        if not self._held_out_column:
-            return None
-        if (cell := row[self._held_out_column]).lower() not in _IS_HELD_OUT:
-            raise ValueError(f"`held_out` cannot be {cell!r}. Write 1, 0 or nothing.")
-        return _IS_HELD_OUT[cell.lower()]
+        """Returns the study's side, or None if the table leaves that to `scans.held_out_share`."""
+        split = cells.side(row[self._split_column]) if self._split_column else None
+        if not (column := self._held_out_column):
+            if self._split_column and split is None:
+                raise ValueError(
+                    f"`{self._split_column}` cannot be {row[self._split_column]!r}. Write train, "
+                    "validate or test. If that column means something else, rename it."
+                )
+            return split
+        if (is_held_out := self._is_marked(row[column])) is None:
+            raise ValueError(f"`{column}` cannot be {row[column]!r}. Write 1, 0 or nothing.")
+        if split and not is_held_out:
+            raise ValueError(
+                f"`{self._split_column}` says {row[self._split_column]!r}, but `{column}` would "
+                "have it trained on. Make the two columns agree, or remove one."
+            )
+        return is_held_out
 
-    def patient(self, row: Row) -> tuple[str, str]:
-        """The IDs in the row's cell and in its file's path. Either may be empty."""
+    def patient(self, row: Row, name: str) -> tuple[str, str]:
+        """Returns the IDs in the row's cell and in the path of its file. Either may be empty."""
         cell = row[self._patient_column] if self._patient_column else ""
-        folder = _PATIENT_FOLDER.search(row[self.file_column])
-        return "" if cell.lower() in BLANK else cell, folder[1] if folder else ""
+        if self._arithmetic >= 2:
+            patients.require_whole(cell)
+        cell = "" if patients.is_nobody(cell, self._arithmetic) else cell
+        folder = _PATIENT_FOLDER.search(name)
+        return cell, folder[1] if folder else ""
 
-    def _sort_out(self, lines: list[tuple[int, list[str]]]) -> None:
-        """Nothing says which cell a row lacks or has too many, so its labels may have slipped.
-
-        Only the first line, or else every other line, may end in spare separators.
-        """
-        width, is_even = len(self._columns), len({len(cells) for _, cells in lines}) == 1
-        for line, cells in lines:
-            row = dict(zip(self._columns, cells + [""] * width, strict=False))
-            if len(cells) < width and (any(self._columns[len(cells) :]) or not is_even):
-                self.problems.append(
-                    f"line {line}: it has {len(cells)} cells, and the first line has {width}. Give "
-                    "it a cell for each column, which may be empty."
+    def merged(self, rows: list[Row]) -> Row:
+        """Returns one row for all the rows of a file, with every finding that any of them names."""
+        if len(rows) == 1:
+            return rows[0]
+        meanings: dict[str, Callable[[str], object]] = {
+            self._patient_column: patients.digest_of,
+            self._held_out_column: self._is_marked,
+            self._split_column: cells.side,
+            self.mask_column: str,
+        }
+        merged = dict(rows[0])
+        if column := self._names_column:
+            merged[column] = "|".join(filter(None, (row[column] for row in rows)))
+        elif not self.mask_column:
+            meanings |= {c: functools.partial(self._compared, column=c) for c in self._own_columns}
+        for column in filter(None, meanings):
+            given = (row[column] for row in rows if not cells.is_blank(row[column], 2))
+            said = [*{meanings[column](cell): cell for cell in given}.values()]
+            if len(said) > 1:
+                raise ValueError(
+                    f"an earlier row has this file too, and `{column}` is both {said[0]!r} and "
+                    f"{said[1]!r}. Correct the file's name, or combine its rows into one row."
                 )
-            elif any(cells[width:]) or (len(cells) > width and not is_even):
-                self.problems.append(
-                    f"line {line}: it has {len(cells)} cells, and the first line has {width}. Put "
-                    f"quotation marks around a cell that contains {self._delimiter!r}."
-                )
-            elif self._has_swallowed_rows(row):
-                self.problems.append(
-                    f"line {line}: a quotation mark makes the next rows a part of this one. Close "
-                    "it, or remove it."
-                )
-            else:
-                self.rows.append((line, row))
+            merged[column] = said[0] if said else ""
+        return merged
 
-    def _has_swallowed_rows(self, row: Row) -> bool:
-        """A cell may have several lines, but not one that names a file where a row would."""
-        inner = [line for cell in row.values() for line in cell.splitlines()[1:]]
-        if not inner or not (suffix := Path(row[self.file_column]).suffix):
-            return False
-        place = self._columns.index(self.file_column)
-        cells = (cell for line in inner for cell in line.split(self._delimiter)[place:][:1])
-        return any(cell.strip().endswith(suffix) for cell in cells)
+    def require_names_mean_presence(self, files: list[list[Row]]) -> None:
+        """Refuses rows such as `1.png,mass,0`, where another column says if a finding is there."""
+        if not self._names_column or all(len(rows) == 1 for rows in files):
+            return
+        for column in self._spare():
+            said = defaultdict[str, set[float | None]](set)  # by finding
+            for row in (row for rows in files for row in rows if row[column]):
+                said[row[self._names_column]].add(cells.truth(row[column]))
+            is_of_rows = any(len({row[column] for row in rows}) > 1 for rows in files)
+            says_both = any({0, 1} <= each for each in said.values())
+            if is_of_rows and says_both and not any(None in each for each in said.values()):
+                raise BadInputError(
+                    f"{self.path}: a file has a row for each of its `{self._names_column}`, and "
+                    f"`{column}` seems to say whether that is present. Give each file one row, "
+                    f"with a column for each finding. Remove `{column}` if it means anything else."
+                )
 
-    def _number(self, row: Row, column: str) -> float:
-        cell, is_yes_or_no = row[column], self._task.label_kind == "yes or no"
-        if cell.lower() in BLANK:
+    def _is_marked(self, cell: str) -> bool | None:
+        if (truth := cells.truth(cell)) in (0, 1):
+            return bool(truth)
+        return False if cells.is_blank(cell, 2) else cells.side(cell)
+
+    def _compared(self, cell: str, column: str) -> str:
+        return str(self._number(cell, column))  # as NaN does not equal itself
+
+    def _number_in(self, cell: str, column: str) -> float:
+        is_yes_or_no = self._task.label_kind == "yes or no"
+        if cells.is_blank(cell, 2):  # for arithmetic 1 too, which refused the words it did not know
             return MEANINGS[self._scans.blank] if is_yes_or_no else math.nan
-        try:
-            number = float(cell)
-        except ValueError:
-            number = math.inf
-        if is_yes_or_no and number in (-1, 0, 1):
-            return MEANINGS[self._scans.uncertain] if number < 0 else number
-        if is_yes_or_no or not math.isfinite(number):
-            allowed = "1, 0, -1 for uncertain," if is_yes_or_no else "a number such as 52.5,"
-            raise ValueError(f"`{column}` cannot be {cell!r}. Write {allowed} or nothing.")
-        return number
+        if is_yes_or_no:
+            if (truth := cells.truth(cell)) is not None:
+                return MEANINGS[self._scans.uncertain] if truth < 0 else truth
+        elif cells.is_ambiguous(cell, self._arithmetic >= 2 and self._has_decimal_commas(column)):
+            raise ValueError(
+                f"`{column}` is {cell!r}, which may have decimals or thousands. Write the column's "
+                "numbers with a decimal point, and with nothing between the thousands."
+            )
+        elif (number := cells.number(cell)) is not None and math.isfinite(number):
+            return number
+        allowed = "1, 0, -1 for uncertain," if is_yes_or_no else "a number such as 52.5,"
+        raise ValueError(f"`{column}` cannot be {cell!r}. Write {allowed} or nothing.")
+
+    def _restore_text(self, *columns: str) -> None:
+        for column in filter(None, columns):
+            for _, row in self.rows:
+                row[column] = restored(row[column])
+
+    def _spare(self) -> list[str]:
+        """Returns the columns that are not read for anything else."""
+        read = [self.file_column, self._patient_column, self.mask_column, self._names_column]
+        read += self._held_out_column, self._split_column, *self._own_columns
+        return [column for column in self._sheet.columns if column and column not in read]
+
+    def _column_of_sides(self) -> str:
+        """Returns the column `split`, or one of any name that says `train` and `test` as it does.
+
+        A column that says only `train` holds nothing out, and so leaves that to the share.
+        """
+        named, found = self._sheet.find(["split"]), []
+        for column in self._spare():
+            sides = set[bool | None]()
+            for _, row in self.rows:
+                sides.add(side := cells.side(row[column]))
+                if side is None and column != named and not cells.is_blank(row[column], 2):
+                    break
+            else:
+                if sides >= {True, False} or (column == named and sides - {False}):
+                    found.append(column)
+        if len(found) > 1 and named not in found:
+            raise BadInputError(
+                f"{self.path}: `{found[0]}` and `{found[1]}` both say which studies to hold out. "
+                "Rename the one that counts to `split`."
+            )
+        return named if named in found else next(iter(found), "")
 
     def _column_of_names(self) -> str:
         """A table that has a column for some findings was meant to have one for each."""
         may_name = self._task.label_kind == "yes or no"
         is_meant = self._scans.findings_column or not any(self._own_columns)
         if not (column := self._column("findings_column") if may_name and is_meant else ""):
-            lacking = [f"`{each}`" for each in self._findings if not self._find([each])]
+            lacking = [f"`{each}`" for each in self._findings if not self._sheet.find([each])]
             fix = "Give each of the job's `data.findings` a column, which may be empty"
             if may_name:
                 fix += ", or name the column that lists them in `scans.findings_column`"
-            raise self._lacks(", ".join(lacking) or "nothing", f"{fix}.")
+            raise self._sheet.lacks(", ".join(lacking) or "nothing", f"{fix}.")
         return column
 
     def _column(self, key: str) -> str:
-        """The heading that this key of `[scans]` stands for, if the table has one."""
+        """Returns the heading that this key of `[scans]` stands for, if the table has one."""
         if not (given := getattr(self._scans, key)):
-            return self._find(_USUAL[key])
-        if not (found := self._find([given])):
-            raise self._lacks(f"`{given}`", f"Change `scans.{key}`.")
+            return self._sheet.find(_USUAL[key])
+        if not (found := self._sheet.find([given])):
+            raise self._sheet.lacks(f"`{given}`", f"Change `scans.{key}`.")
         return found
 
     def _required(self, key: str, purpose: str) -> str:
         if not (found := self._column(key)):
             fix = f"Add it, or name the column that {purpose} in `scans.{key}`."
-            raise self._lacks(f"`{_USUAL[key][0]}`", fix)
+            raise self._sheet.lacks(f"`{_USUAL[key][0]}`", fix)
         return found
-
-    def _find(self, names: Sequence[str]) -> str:
-        alike = ([each for each in self._columns if plain(each) == plain(name)] for name in names)
-        first = next(filter(None, alike), [""])
-        found = next((each for each in first if each in names), first[0])
-        if found and (count := self._columns.count(found)) > 1:
-            raise BadInputError(
-                f"{self.path}: its first line has {count} columns called `{found}`. Keep one."
-            )
-        return found
-
-    def _lacks(self, what: str, fix: str) -> BadInputError:
-        has = ", ".join(self._columns) or "nothing"
-        return BadInputError(f"{self.path}: its first line lacks {what}. {fix} It has: {has}.")
-
-
-def _read(table: Path) -> tuple[str, list[str], list[tuple[int, list[str]]]]:
-    """The separator, the headings, and each row's cells after the number of its first line."""
-    rows, line = [], 1
-    try:
-        with table.open(encoding="utf-8-sig", newline="") as file:
-            delimiter = max(",;\t", key=file.readline().count)
-            file.seek(0)
-            for cells in (reader := csv.reader(file, delimiter=delimiter, strict=True)):
-                rows.append((line, [cell.strip() for cell in cells]))
-                line = reader.line_num + 1
-    except OSError as error:
-        raise BadInputError(
-            f"{table}: {error.strerror}. Put the scans and their labels there, or say where they "
-            "are with `folder` and `labels` in `[scans]`. Both paths start at the folder of the "
-            "file that names them: see docs/how-to/scans.md."
-        ) from None
-    except UnicodeDecodeError:
-        raise BadInputError(f"{table}: not CSV in UTF-8. Save the file as CSV in UTF-8.") from None
-    except csv.Error as error:
-        raise BadInputError(
-            f"{table}: line {line} is not well-formed CSV ({error}). Check its quotation marks, or "
-            "save the file as CSV in UTF-8."
-        ) from None
-    return delimiter, rows[0][1] if rows else [], [row for row in rows[1:] if any(row[1])]

@@ -1,0 +1,43 @@
+# Reading tables as hospitals save them
+
+**The problem.** The reader of 0.2.0 knew three spellings of "no value" and one of each ID, and passed over every column
+that it did not know. Nothing warned of the results:
+
+| Table | Result in 0.2.0 | Now |
+|---|---|---|
+| `N/A` in a list of findings | 100 of 100 unread studies were healthy | Their labels are unknown |
+| `#N/A` as the patient, with a right `PatientID` | 85 of 145 held-out studies were of trained patients | None |
+| `000017` and `17` | 43 of 47 held-out studies were of trained patients | None of 34 |
+| MIMIC's column `split` | Its test rows were trained on | They are held out |
+| VinDr's row for each finding | The advice was to remove rows, and so labels | The rows are merged |
+
+## Decisions
+
+**A word for no value is an empty cell, unless it can mean something else.** `None` and `nil` in a list of findings are
+"no finding" to a person and "no value" to Python. Either guess loses labels in silence, so they are refused. `+`, `x` and
+`*` may be ticks, so they are not blank, although `-` and `?` are. A job's own finding or class of such a name wins.
+A list of words can never be whole: a word in another language, in a list of findings, is still a finding that the job
+lacks. Refusing every unknown name would refuse NIH's table for any job with fewer than its 14 findings.
+
+**IDs are brought to one form, but not by dropping all punctuation and zeros.** That would join site 1's patient 23 to site
+12's patient 3, and the pseudonyms `a01b2` and `a1b02`. A wrong join leaks nothing, but with a column `held_out` it is a
+refusal that the hospital cannot mend. So zeros go only from a number with at most a prefix of letters, and separators
+between digits go only from thousands and from numbers of 8 to 13 digits.
+
+**A job that starts from a run of 0.2.0 draws its patients as that run did.** The first design only tested the old digests
+against the record of trained patients. That was safe, but the new digest of `000017` draws another lot. Nine in ten of the
+drawn patients would then have been trained on already, and a share of 10% would have shrunk to 1%.
+
+**Validation and test rows are both held out.** A hospital has one held-out set. Leaving the test rows out would make a table
+of `train` and `test` behave unlike one of three parts.
+
+**Merging rows needed a guard.** `file,finding,value` with a row for every finding, present or not, was refused before as a
+repeated file. Merged, it would have made every finding present. It is refused by the column that says both 0 and 1 of
+one finding.
+
+**Bytes become text through Beautiful Soup's `UnicodeDammit`.** It tries a byte order mark, UTF-8 and Windows-1252 in that
+order, so a file that 0.2.0 read is read alike. `charset-normalizer` chooses by statistics, which gives no such promise.
+A key for the encoding would have left Excel's usual CSV refused by default.
+
+**Arithmetic 1** keeps its three blanks, its digests, its ignorance of `split`, and its exact file names, since
+`scans.skip_missing_files` has left the others out. What 0.2.0 refused outright is now read under either version.

@@ -1,0 +1,86 @@
+"""What a cell of a table says, in whichever way a person, a database or a spreadsheet spells it.
+
+A run with arithmetic 1 knew only three ways to say "no value", and took any other for a name or an
+ID. It must go on doing so. Any other spelling that it did not know was refused, so no run has it.
+"""
+
+import functools
+import re
+import unicodedata
+from collections.abc import Iterable
+
+_FIRST_BLANKS = ("", "na", "nan")
+# These are compared without their punctuation, which covers `#N/A`, `<NA>`, `n.a.` and `(null)`.
+_NO_VALUE = frozenset(
+    {"na", "nan", "nat", "null", "dbnull", "undefined", "missing", "blank", "empty", "nodata"}
+    | {"novalue", "unknown", "unk", "notknown", "notavailable", "unavailable", "notapplicable"}
+    | {"unread", "notread", "unreported", "notreported", "notrecorded", "notassessed", "notdone"}
+    | {"notspecified", "unspecified", "unlabelled", "unlabeled", "pending", "tbd", "tbc"}
+)
+# Dashes and dots, MySQL's `\N`, and spreadsheets' errors in any language, such as `#DIV/0!`.
+_SIGN_OF_NO_VALUE = re.compile(r"[-\u2010-\u2015\u2212?._/ ]*|\\n|#.*[!?]|#n/?\w|#+|err:\d+")
+_TRUTHS = {"true": 1.0, "yes": 1.0, "y": 1.0, "t": 1.0, "positive": 1.0, "present": 1.0}
+_TRUTHS |= {"false": 0.0, "no": 0.0, "n": 0.0, "f": 0.0, "negative": 0.0, "absent": 0.0}
+_TRUTHS |= {"uncertain": -1.0, "equivocal": -1.0, "indeterminate": -1.0}
+_IS_HELD_OUT = dict.fromkeys(("train", "training"), False) | dict.fromkeys(
+    ("test", "testing", "validate", "validation", "valid", "val", "dev", "heldout", "holdout"), True
+)
+_DECIMAL_COMMA = re.compile(r"[-+]?\d*,\d+(e[-+]?\d+)?")
+_THOUSANDS = re.compile(r"[-+]?[1-9]\d{0,2}[,.]\d{3}")
+
+
+def folded(cell: str) -> str:
+    """Returns the text in small letters, with plain digits and without invisible characters."""
+    if not cell.isascii():
+        shown = "".join(each for each in cell if unicodedata.category(each) != "Cf")
+        cell = unicodedata.normalize("NFKC", shown).replace("\u2212", "-")
+    return cell.strip().casefold()
+
+
+def bare(cell: str) -> str:
+    """Returns only the letters and digits of the folded text."""
+    return re.sub(r"[\W_]+", "", folded(cell))
+
+
+def is_blank(cell: str, arithmetic: int) -> bool:
+    """Returns whether the cell is empty, or says that it has no value."""
+    if arithmetic < 2:
+        return cell.lower() in _FIRST_BLANKS
+    return bare(cell) in _NO_VALUE or bool(_SIGN_OF_NO_VALUE.fullmatch(folded(cell)))
+
+
+@functools.lru_cache(1024)
+def truth(cell: str) -> float | None:
+    """Returns 1 for yes, 0 for no and -1 for uncertain, or None if the cell says none of these."""
+    text = folded(cell)
+    try:
+        value = float(re.sub(r",0*$", "", text))
+    except ValueError:
+        return _TRUTHS.get(text)
+    return value if value in (-1, 0, 1) else None
+
+
+@functools.lru_cache(1024)
+def side(cell: str) -> bool | None:
+    """Returns whether a word such as `train` or `test` holds its study out, or None for another."""
+    return _IS_HELD_OUT.get(bare(cell))
+
+
+def has_decimal_commas(column: Iterable[str]) -> bool:
+    """Returns whether some cell has a comma that cannot be a separator of thousands."""
+    texts = (folded(cell) for cell in column if "," in cell)
+    return any(_DECIMAL_COMMA.fullmatch(each) and not _THOUSANDS.fullmatch(each) for each in texts)
+
+
+def is_ambiguous(cell: str, commas_are_decimal: bool) -> bool:
+    """Returns whether the cell, like `1,234`, has a mark that may only separate the thousands."""
+    return ("." if commas_are_decimal else ",") in cell and bool(_THOUSANDS.fullmatch(folded(cell)))
+
+
+def number(cell: str) -> float | None:
+    """Returns the number, which may have a decimal comma, or None if the cell holds no number."""
+    text = folded(cell)
+    try:
+        return float(text.replace(",", ".") if _DECIMAL_COMMA.fullmatch(text) else text)
+    except ValueError:
+        return None

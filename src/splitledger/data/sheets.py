@@ -1,0 +1,107 @@
+"""Reads a CSV file as people save it, and finds its columns. `tables.py` says what they mean."""
+
+import csv
+import io
+import re
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from bs4.dammit import UnicodeDammit
+
+from splitledger.config.names import plain
+from splitledger.errors import BadInputError
+
+Row = dict[str, str]
+
+_SEPARATOR_LINE = re.compile(r'"?sep=(.)"?[,;\t]*\r?\n?', re.IGNORECASE)  # which Excel obeys
+
+
+class Sheet:
+    """The file's headings and rows. Raises `BadInputError` if it is not CSV."""
+
+    def __init__(self, path: Path, arithmetic: int) -> None:
+        self.path, self._arithmetic = path, arithmetic
+        self._delimiter, self.columns, self._lines = _read(path)
+
+    def find(self, names: Sequence[str]) -> str:
+        """Returns the heading that matches the earliest of these names, or an empty string."""
+        alike = ([each for each in self.columns if plain(each) == plain(name)] for name in names)
+        first = next(filter(None, alike), [""])
+        found = next((each for each in first if each in names), first[0])
+        if found and (count := self.columns.count(found)) > 1:
+            raise BadInputError(
+                f"{self.path}: its first line has {count} columns called `{found}`. Keep one."
+            )
+        return found
+
+    def lacks(self, what: str, fix: str) -> BadInputError:
+        """Returns the error for a column that is not there."""
+        has = ", ".join(self.columns) or "nothing"
+        return BadInputError(f"{self.path}: its first line lacks {what}. {fix} It has: {has}.")
+
+    def take_rows(self, file_column: str) -> Iterator[tuple[int, Row | str]]:
+        """Yields each row's line with its cells, or with what is wrong with it. It can do so once.
+
+        Nothing says which cell a row lacks or has too many, so its labels may have slipped. Only
+        the first line, or else every other line, may end in spare separators.
+        """
+        lines, self._lines = self._lines, []  # or a large table would be held twice
+        width, is_even = len(self.columns), len({len(cells) for _, cells in lines}) == 1
+        for line, cells in lines:
+            row = dict(zip(self.columns, cells + [""] * (width - len(cells)), strict=False))
+            fix = ""
+            if len(cells) < width and (any(self.columns[len(cells) :]) or not is_even):
+                fix = "Give it a cell for each column, which may be empty."
+            elif any(cells[width:]) or (len(cells) > width and not is_even):
+                fix = f"Put quotation marks around a cell that contains {self._delimiter!r}."
+            if fix:
+                yield line, f"it has {len(cells)} cells, and the first line has {width}. {fix}"
+            elif self._has_swallowed_rows(row, file_column):
+                fix = "Close it, or remove it."
+                yield line, f"a quotation mark makes the next rows a part of this one. {fix}"
+            else:
+                yield line, row
+
+    def _has_swallowed_rows(self, row: Row, file_column: str) -> bool:
+        """A cell may have several lines, but not one that looks like a row."""
+        if "".join(row.values()).isprintable():
+            return False
+        inner = [line for cell in row.values() for line in cell.splitlines()[1:]]
+        if not (suffix := Path(row[file_column]).suffix):
+            widths = (line.count(self._delimiter) + 1 for line in inner)
+            return self._arithmetic >= 2 and any(each >= len(self.columns) > 1 for each in widths)
+        place = self.columns.index(file_column)
+        cells = (cell for line in inner for cell in line.split(self._delimiter)[place:][:1])
+        return any(cell.strip().endswith(suffix) for cell in cells)
+
+
+def _read(path: Path) -> tuple[str, list[str], list[tuple[int, list[str]]]]:
+    """Returns the separator, the headings, and each row's cells after the number of its line."""
+    try:
+        text = UnicodeDammit(path.read_bytes(), user_encodings=["utf-8", "windows-1252"])
+    except OSError as error:
+        raise BadInputError(
+            f"{path}: {error.strerror}. Put the scans and their labels there, or say where they "
+            "are with `folder` and `labels` in `[scans]`. Both paths start at the folder of the "
+            "file that names them: see docs/how-to/scans.md."
+        ) from None
+    if "\0" in (text.unicode_markup or "")[:100]:  # as a workbook has
+        raise BadInputError(f"{path}: not CSV in UTF-8. Save the file as CSV in UTF-8.")
+    file = io.StringIO(text.unicode_markup, newline="")
+    heading = next((line for line in file if line.strip()), "")
+    named = _SEPARATOR_LINE.fullmatch(heading)
+    delimiter = named[1] if named else max(",;\t", key=heading.count)
+    file.seek(0)
+    rows, line = [], 1
+    try:
+        for cells in (reader := csv.reader(file, delimiter=delimiter, strict=True)):
+            if any(cells := [*map(str.strip, cells)]):
+                rows.append((line, cells))
+            line = reader.line_num + 1
+    except csv.Error as error:
+        raise BadInputError(
+            f"{path}: line {line} is not well-formed CSV ({error}). Check its quotation marks, or "
+            "save the file as CSV in UTF-8."
+        ) from None
+    rows = rows[1:] if named else rows
+    return delimiter, rows[0][1] if rows else [], rows[1:]
