@@ -19,6 +19,5 @@ hospital that knows of a later snapshot, and reaches only a stale server, can sc
 
 **What the fix broke.** A tester of the fix found that `export` then failed on a read-only state folder. It then did
 without the checkpoint there, and the next tester found that it believed a stale server again. The files of its parts
-alone did not do either, as a third tester showed by deleting one. It now goes by both. [One case is
-open.](a-lone-stale-server-is-believed.md) With no server but a stale one, `export` may still need a state folder that
-it can write to.
+alone did not do either, as a third tester showed by deleting one. It now goes by both. [The last case
+needed a change to the protocol.](a-lone-stale-server-is-believed.md)

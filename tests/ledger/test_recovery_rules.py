@@ -282,6 +282,12 @@ def test_a_job_that_has_ended_says_nothing_of_the_running_jobs_ledger(tmp_path: 
     assert not alliance.declared
 
 
+def test_a_job_is_not_said_to_have_ended_because_one_server_has_missed_its_retry(tmp_path) -> None:
+    stale, current = Server("a", "", ready=True, closed=True), Server("abc", "", ready=True)
+    with pytest.raises(FatalError, match="closed at trunk-0 and open at the other"):
+        Alliance(tmp_path, stale, current).recover()
+
+
 def test_an_old_folder_is_told_which_file_has_a_later_jobs_generation(tmp_path: Path) -> None:
     alliance = Alliance(tmp_path, Server("abc"), Server("abc", generation=Generation((2, 3))))
     with pytest.raises(FatalError, match="generation-later") as refused:

@@ -27,6 +27,7 @@ from splitledger.operations.provision import tried
 from splitledger.protocol.entries import TRUNK
 from splitledger.protocol.notices import JOB_NAME, Inheritance, Plan
 from splitledger.protocol.queue import Queued
+from splitledger.protocol.retries import doubt_about_survey
 from splitledger.protocol.snapshots import usual_snapshot
 
 log = logging.getLogger(__name__)
@@ -179,6 +180,14 @@ async def _inheritance(copy: Copy, path: Path, job: Job, start: Start) -> tuple[
             final = await asyncio.wait_for(asking, OPENING_S)
         except TimeoutError:
             raise FatalError(f"No trunk server answers for job {earlier.name}.") from None
+        if start.snapshot is None and final.may_change_best:  # that server may lack the last scores
+            statuses = await operator.survey()
+            if why := doubt_about_survey(statuses):
+                raise FatalError(
+                    f"Job {earlier.name} may have a better epoch, because {why}. Start those "
+                    "servers, or set `start.snapshot`."
+                )
+            final = max([final, *filter(None, statuses.values())], key=lambda each: each.position)
     snapshots = final.snapshots
     number = usual_snapshot(snapshots) if start.snapshot is None else start.snapshot
     if number >= len(snapshots) or not (trunk := snapshots[number].trunk_blob):

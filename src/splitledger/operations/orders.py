@@ -22,6 +22,7 @@ from splitledger.errors import BadInputError, ClosedError, FatalError
 from splitledger.operations.operator import JOB_HAS_ENDED, Operator
 from splitledger.protocol.entries import Add, Admit, Drain, Pause, Prune, Resume, Stop
 from splitledger.protocol.messages import Status
+from splitledger.protocol.retries import doubt_about_survey
 from splitledger.protocol.roster import FEWEST_STAYING
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.storage.files import files_in, is_in_use, make_folder, write_durably
@@ -58,6 +59,8 @@ def give(
 async def _require_open(operator: Operator) -> None:
     """Many an order would seem to be fulfilled already, while the job that was meant runs on."""
     if (status := await operator.newest()).closed:
+        if why := doubt_about_survey(await operator.survey()):
+            raise FatalError(f"Nothing has changed, because {why}. Start those servers.")
         raise ClosedError(
             JOB_HAS_ENDED.replace("ended", "finished") if status.finished else JOB_HAS_ENDED
         )

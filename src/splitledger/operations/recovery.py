@@ -81,6 +81,18 @@ def _counted(survey: Survey) -> list[str]:
     return _latest_roster(survey).at("serving", "draining")
 
 
+def _require_open(statuses: Mapping[str, Status]) -> None:
+    closed = [server for server, status in statuses.items() if status.closed]
+    if len(closed) == len(statuses):
+        raise ClosedError(JOB_HAS_ENDED)
+    if closed:
+        raise FatalError(
+            f"This job is closed at {', '.join(closed)} and open at the other servers, so some "
+            "have yet to hear that it has ended or been retried. Nothing has changed. Check with "
+            "`splitledger jobs DIR`, and run the command again."
+        )
+
+
 @dataclass
 class _Recovery:
     _operator: Operator
@@ -132,8 +144,7 @@ class _Recovery:
             # A job's own servers may all have left, and only a ledger that works can add others.
             counted = statuses.keys() & _counted(statuses) or statuses
             if all(statuses[server].ready for server in counted):
-                if any(status.closed for status in statuses.values()):  # ready without a ledger
-                    raise ClosedError(JOB_HAS_ENDED)
+                _require_open(statuses)  # as a closed job's server is ready without a ledger
                 # A server stays ready for some seconds without the ledger.
                 if all(await asyncio.gather(*map(self._operator.reaches_the_ledger, counted))):
                     return False

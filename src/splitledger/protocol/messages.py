@@ -192,6 +192,9 @@ class Snapshots(Tagged, frozen=True):
     # If it has shared one: its own, and then the others' of the same snapshot, without their names.
     evaluations: list[Evaluation] = []
     may_change_best: bool = False  # as some hospital has yet to answer for some epoch
+    # The server follows the ledger, or has the job's result for good. If not, see `retries.py`.
+    is_current: bool = False
+    keepers: list[str] = []  # as in `Status`
 
 
 # Between trunk servers.

@@ -103,7 +103,7 @@ async def open_model(
     )
     with contextlib.closing(trunk):
         try:
-            terms, snapshots = await trunk.read_log()
+            terms, snapshots = await trunk.read_log(number)
         except NoServerError:
             if not (trunk_file and (noted := _as_noted(config, trunk_file, number))):
                 raise

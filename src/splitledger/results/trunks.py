@@ -33,8 +33,10 @@ from splitledger.protocol.entries import TRUNK, Begin, Evaluation
 from splitledger.protocol.messages import Snapshots
 from splitledger.protocol.models import Cut, NonFiniteError
 from splitledger.protocol.ports import DeclinedError, LinkError
+from splitledger.protocol.retries import doubt_about_closed
 from splitledger.protocol.snapshots import Snapshot, usual_snapshot
 from splitledger.storage.files import files_in, part_path
+from splitledger.storage.records import records_path
 from splitledger.transport.network import TlsNetwork
 
 log = logging.getLogger(__name__)
@@ -45,7 +47,7 @@ _PATIENCE_S = 10.0  # for a server that is ready, beyond trying each once
 
 
 class NoServerError(FatalError):
-    """No trunk server answers for the job."""
+    """No trunk server that can be believed answers for the job."""
 
 
 class Chosen(NamedTuple):
@@ -84,12 +86,23 @@ class OverTheWire:
         self._servers = random.sample(links.servers, len(links.servers))
         self.may_change_best = False  # when the log was last read
 
-    async def read_log(self) -> tuple[Begin | None, list[Snapshot]]:
-        """One server is believed only for the whole result, as it may have missed a `retry`."""
-        heard = _snapshots_heard(self._state)
+    async def read_log(self, number: int | None = None) -> tuple[Begin | None, list[Snapshot]]:
+        """Returns the furthest list of snapshots, or any in which snapshot `number` is complete.
+
+        A server may have missed a `retry`, so one alone is believed only for the whole result.
+        """
+        heard, witness = _snapshots_heard(self._state)
+        lacking: set[str] = set()
+
+        def has_named(told: Snapshots) -> bool:
+            named = [] if number is None else told.snapshots[number : number + 1]
+            return any(each.complete for each in named)
 
         async def ask(server: str) -> Snapshots:
-            if len((told := await self._boundary.snapshots(server)).snapshots) < heard:
+            told = await self._boundary.snapshots(server)
+            has_last = len(told.snapshots) >= heard or any(each.final for each in told.snapshots)
+            if not (has_last or has_named(told)):
+                lacking.add(server)
                 raise LinkError(f"{server} does not know the last snapshot")
             return told
 
@@ -98,13 +111,23 @@ class OverTheWire:
                 async with asyncio.timeout(_PATIENCE_S):
                     answers[server] = await ask(server)
 
-        told = await self._insist(ask)
-        if told.may_change_best or not any(each.final and each.complete for each in told.snapshots):
+        try:
+            told = await self._insist(ask)
+        except NoServerError:
+            if not lacking:
+                raise
+            raise NoServerError(
+                f"{witness} shows a snapshot {heard - 1}, which no trunk server that answers knows "
+                f"of ({', '.join(sorted(lacking))}). Start the other servers, or name an earlier "
+                "snapshot with `--snapshot`. If all servers answer, that file is not of this run."
+            ) from None
+        if not (has_named(told) or _is_whole_result(told)):
             answers = {self._servers[0]: told}
             await every(map(unless_silent, self._servers[1:]))
             furthest = max(answers, key=lambda server: _progress(answers[server]))
             self._servers.sort(key=lambda server: server != furthest)
-            told = answers[furthest]
+            if not has_named(told := answers[furthest]):
+                _require_current(answers, self._servers)
         self.may_change_best = told.may_change_best
         return told.terms, told.snapshots
 
@@ -168,14 +191,33 @@ class OverTheWire:
         )
 
 
-def _snapshots_heard(state: Path) -> int:
-    """A part's file may be lost, and SQLite cannot open the checkpoint on a read-only disk."""
+def _snapshots_heard(state: Path) -> tuple[int, Path]:
+    """Returns how many snapshots the hospital's own disk knows of, and the file that shows it.
+
+    Either a part's file or the checkpoint may be lost or unreadable, so both are asked.
+    """
     paths = files_in(part_path(state, 0).parent, "*.safetensors")
-    numbers = [int(path.stem) for path in paths if path.stem.isdecimal()]
+    witnesses = {int(path.stem): path for path in paths if path.stem.isdecimal()}
     with contextlib.suppress(OSError):
         if isinstance(checkpoint := disks.read_hospital_state(state), HospitalState):
-            numbers += checkpoint.parts
-    return max(numbers, default=-1) + 1
+            witnesses |= dict.fromkeys(checkpoint.parts, records_path(state))
+    last = max(witnesses, default=-1)
+    return last + 1, witnesses.get(last, state)
+
+
+def _is_whole_result(told: Snapshots) -> bool:
+    is_finished = any(each.final and each.complete for each in told.snapshots)
+    return is_finished and told.is_current and not told.may_change_best
+
+
+def _require_current(answers: dict[str, Snapshots], known: list[str]) -> None:
+    if any(told.is_current for told in answers.values()):
+        return
+    if why := doubt_about_closed({name: told.keepers for name, told in answers.items()}, known):
+        raise NoServerError(
+            f"The run may have a later or better snapshot, because {why}. Have the operator start "
+            "those servers, or name a snapshot with `--snapshot`."
+        )
 
 
 def _progress(told: Snapshots) -> tuple[int, int, bool]:
@@ -189,7 +231,7 @@ class FromTheDisks:
         self._trunk = Trunk(job)
         self._served: dict[int, bytes] = {}  # by snapshot
 
-    async def read_log(self) -> tuple[Begin | None, list[Snapshot]]:
+    async def read_log(self, number: int | None = None) -> tuple[Begin | None, list[Snapshot]]:
         return self._log.state.terms, self._log.state.snapshots
 
     async def features(self, chosen: Chosen, activations: memoryview) -> bytes:

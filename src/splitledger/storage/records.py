@@ -29,6 +29,7 @@ from splitledger.storage.files import (
     files_in,
     identity_of,
     insist,
+    is_in_use,
     move_aside,
     sync_folder,
     write_again,
@@ -341,8 +342,11 @@ def is_malformed(state: Path) -> bool:
 @contextlib.contextmanager
 def records_to_check(state: Path) -> Iterator[RecordReader]:
     """A read that fails raises `OSError`, and so is not called damage."""
+    # SQLite writes an index beside the records even to read them, which an image does not need.
+    is_read_only = not os.access(state, os.W_OK) and records_path(state).exists()
+    reader = RecordImage if is_read_only and not is_in_use(state) else RecordReader
     try:
-        with contextlib.closing(RecordReader(state)) as records:
+        with contextlib.closing(reader(state)) as records:
             yield records
     except MalformedError:
         if is_malformed(state):

@@ -18,6 +18,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.protocol import messages
 from splitledger.protocol.messages import Content, Fetch, FetchLog, Inspect, Inventory, Status
 from splitledger.protocol.ports import LinkError, M
+from splitledger.protocol.retries import doubt_about_survey
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob, digest, first_chain_hash, next_chain_hash
 from splitledger.transport.network import TlsNetwork
@@ -50,16 +51,13 @@ class TrunkServers(contextlib.ExitStack):
 
     def why_stale(self, log: Log) -> str | None:
         """Why there may be more to the log than this. A ready server of an open job has all."""
-        is_over = log.state.finished and not log.state.keeps_best  # or scores may have followed
-        if is_over or not self.silent:
+        if log.state.finished and not log.state.is_best_open:  # or scores may have followed
             return None
-        if ready := [each for each in self.statuses.values() if each.ready]:
-            # Two servers have stored a `retry`, and those that answer may all have missed it.
-            is_settled = log.state.finished and not log.state.is_best_open
-            if is_settled or len(self.silent) < 2 or not all(each.closed for each in ready):
-                return None
-            return f"the job may have been retried, and {', '.join(self.silent)} did not answer"
-        return f"no trunk server is ready, and {', '.join(self.silent)} did not answer"
+        if any(each.ready for each in self.statuses.values()):
+            return doubt_about_survey(dict.fromkeys(self._network.servers) | self.statuses)
+        if self.silent:
+            return f"no trunk server is ready, and {', '.join(self.silent)} did not answer"
+        return None
 
     @property
     def is_any_keeper_silent(self) -> bool:

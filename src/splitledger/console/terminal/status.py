@@ -9,6 +9,7 @@ from splitledger.console.certificates import certificate_warnings
 from splitledger.monitoring.escaping import one_line
 from splitledger.process import waiting_for
 from splitledger.protocol.messages import RaftRole, Status
+from splitledger.protocol.retries import doubt_about_survey
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.snapshots import Snapshot
 
@@ -28,6 +29,9 @@ def describe(
         yield f"{name}: saved {saved:,} of {newest.steps_by_hospital[name]:,} steps{score}{retired}"
     if newest.score_by_hospital:
         yield "each score covers only that site's own findings and studies, which may be few"
+    if why := doubt_about_survey(statuses):
+        yield f"this may be out of date: {why}"
+    is_open = any(each and not each.closed for each in statuses.values())
     for name, place in newest.roster.places.items():
         stage = "" if place.stage == "serving" else f"{place.stage}, "
         if name in newest.retired:
@@ -36,6 +40,8 @@ def describe(
             yield f"{name}: {stage}does not answer"
         else:
             state = "ready" if status.ready else "not ready"
+            if status.closed and is_open:
+                state = "keeps the job closed, although other servers run it"
             held = f"{status.held_bytes >> 20} of {job.trunk_memory_mib} MiB"
             yield f"{name}: {stage}{state}, at log position {status.position:,}, using {held}"
     for name, status in statuses.items():

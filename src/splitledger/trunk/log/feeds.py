@@ -58,7 +58,11 @@ class Feeds:
             raise DeclinedError("not-ready")
         snapshots = [each.as_told_to(hospital) for each in state.snapshots]
         evaluations = _evaluations_for(hospital, state)
-        told = Snapshots(state.terms, snapshots, evaluations, state.may_change_best)
+        is_current = not self._reader.has_closed_log or (state.finished and not state.is_best_open)
+        keepers = [] if is_current else self._peers.holders
+        told = Snapshots(
+            state.terms, snapshots, evaluations, state.may_change_best, is_current, keepers
+        )
         await self._until_written(state.position)
         return told
 
