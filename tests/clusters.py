@@ -141,3 +141,9 @@ class Run:
             *self.report["drained"],
         }
         assert all(each["live"] == each["replayed"] for each in parties.values()), parties
+
+
+def consent_to_pruning(place: Path) -> None:
+    """Edits the job file of a run's folder or a kit, as a site without a mirror would."""
+    path = RunFolder(place).job_file
+    path.write_text(path.read_text().replace("prune_unmirrored = false", "prune_unmirrored = true"))

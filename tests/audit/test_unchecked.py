@@ -14,7 +14,7 @@ from splitledger.audit.replay.command import replay
 from splitledger.audit.sources.servers import TrunkServers
 from splitledger.config.folder import RunFolder
 from tests.alliance.kits import Kits
-from tests.clusters import splitledger, wait_until
+from tests.clusters import consent_to_pruning, splitledger, wait_until
 
 SITE, OTHER = "hospital-0", "hospital-1"
 LIGHT = ("trunk_servers = 2", "batch_size = 2", "[training]", "round_steps = 1")
@@ -23,7 +23,8 @@ LIGHT = ("trunk_servers = 2", "batch_size = 2", "[training]", "round_steps = 1")
 @pytest.fixture
 def kits(tmp_path: Path) -> Iterator[Kits]:
     """Of a run that has finished, with several checkpoints of the trunk."""
-    with Kits(tmp_path, "studies = [80, 80]", *LIGHT, "[data]", "held_out = 8") as kits:
+    tables = "[data]", "held_out = 8", "[disks]", "prune_unmirrored = true"
+    with Kits(tmp_path, "studies = [80, 80]", *LIGHT, *tables) as kits:
         kits.provision("--trial")
         kits.start(*kits.job.nodes)
         assert [kits.processes[name].wait(300) for name in kits.job.hospitals] == [0, 0]
@@ -71,6 +72,22 @@ def test_prune_says_beforehand_that_it_gives_up_the_replay_of_those_steps(kits: 
     prune(kits)
     said = splitledger("replay", kits.kit(SITE), status=3).stdout
     assert "not checked: the first 40 steps, because history is pruned" in said
+
+
+def test_the_operators_job_file_cannot_consent_to_pruning_for_a_hospital(tmp_path: Path) -> None:
+    with Kits(tmp_path, "studies = [80, 80]", *LIGHT, "[data]", "held_out = 8") as kits:
+        kits.provision("--trial")
+        consent_to_pruning(kits.kit(OTHER))
+        kits.start(*kits.job.nodes)
+        assert [kits.processes[name].wait(300) for name in kits.job.hospitals] == [0, 0]
+        consent_to_pruning(kits.root)
+        said = splitledger("prune", kits.root, "--yes", status=1).stderr
+        assert f"destroy their models: {SITE}. " in said
+        assert not any(each["pruned"] for each in kits.status().values())
+
+        consent_to_pruning(kits.kit(SITE))
+        splitledger("start", kits.kit(SITE))
+        prune(kits)
 
 
 def test_a_replay_that_pruning_overtakes_begins_later(kits: Kits, monkeypatch) -> None:

@@ -74,6 +74,7 @@ def test_snapshot_spells_out_a_control_character_in_a_partys_name(monkeypatch, c
 def test_prune_spells_out_a_control_character_in_a_hospitals_name(monkeypatch, capsys) -> None:
     snapshot = Mock(oldest_read=1, steps=1, parts={}, not_mirrored_by=lambda *_: [CONCEALING])
     status = Mock(snapshots=[snapshot], pruned=0, version=1, saved_by_hospital={})
+    status.unmirrored.return_value = [CONCEALING]
     operator = AsyncMock(newest=AsyncMock(return_value=status))
     monkeypatch.setattr("splitledger.learning.numerics.pin", Mock())
     monkeypatch.setattr(change, "RunFolder", lambda _: Mock(is_on_one_machine=False))
@@ -82,7 +83,8 @@ def test_prune_spells_out_a_control_character_in_a_hospitals_name(monkeypatch, c
         "splitledger.operations.orders.give", lambda _, do: asyncio.run(do(operator))
     )
     change.prune(Path("nowhere"))
-    assert "the snapshot: \\x1b[8m" in capsys.readouterr().out
+    printed = capsys.readouterr().out
+    assert "the snapshot: \\x1b[8m" in printed and CONCEALING not in printed
 
 
 @pytest.mark.parametrize("words", [["warn"], ["console", "nowhere", "--html", "page"]], ids=str)

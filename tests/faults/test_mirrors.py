@@ -11,7 +11,7 @@ from splitledger.config.job import Disks, Job
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob
 from splitledger.storage.blobs import blob_path
-from tests.clusters import Run, splitledger, train, wait_until, write_job
+from tests.clusters import Run, consent_to_pruning, splitledger, train, wait_until, write_job
 
 SITE = "hospital-0"
 # Small steps, and a round for each, so that there is soon history to prune.
@@ -74,11 +74,15 @@ def test_a_damaged_mirror_and_another_hospitals_cost_only_time(tmp_path: Path) -
     Run(folder).assert_promises_kept()
 
 
-def test_only_an_operator_prunes_what_is_not_mirrored_also_once_finished(tmp_path: Path) -> None:
+def test_unmirrored_history_is_pruned_only_with_consent_also_once_finished(
+    tmp_path: Path,
+) -> None:
     run = train(tmp_path, QUICK, "disks.history_mib = 80")
     assert "cannot prune" in "".join(map(run.said_by, run.folder.job().servers))
     assert "Nothing has changed" in splitledger("prune", run.folder.root).stdout
+    assert "have no mirror" in splitledger("prune", run.folder.root, "--yes", status=1).stderr
     assert 1 in sums_in(run.folder)
+    consent_to_pruning(run.folder.root)
     said = splitledger("prune", run.folder.root, "--yes").stdout
     oldest = int(said.rpartition("is now ")[2].rstrip(".\n"))
     assert min(sums_in(run.folder)) == checkpoint_of(oldest) + 1 > 128

@@ -15,7 +15,15 @@ from splitledger.storage.blobs import blob_at
 from splitledger.storage.files import part_path
 from splitledger.storage.records import records_path
 from splitledger.transport.network import TlsNetwork
-from tests.clusters import Run, splitledger, train, wait_until, without_descriptors, write_job
+from tests.clusters import (
+    Run,
+    consent_to_pruning,
+    splitledger,
+    train,
+    wait_until,
+    without_descriptors,
+    write_job,
+)
 
 SITE = "hospital-0"
 
@@ -80,6 +88,7 @@ def test_damage_to_old_snapshots_after_pruning_costs_no_weights(tmp_path: Path) 
                 await command(cluster, "pause")
                 await command(cluster, "snapshot")
                 await command(cluster, "resume")
+            consent_to_pruning(folder.root)
             await command(cluster, "prune", "--snapshot", 1, "--yes")
             async with cluster.nodes[SITE].down():
                 for snapshot in range(3):

@@ -236,7 +236,7 @@ SCHEDULES = {
         "wait 1; pause; restore hospital-0; wipe trunk-0; wait 4; resume",
     ),
     "pruning": Schedule(
-        _CHANGING + "trunk_servers = 4\nepochs = 2",
+        _CHANGING + "trunk_servers = 4\nepochs = 2\ndisks.prune_unmirrored = true",
         orders="0.1 keep trunk-1, 0.2 snapshot; until complete 0; keep hospital-*; wait 1;"
         "prune --snapshot 0 --yes; restore trunk-1+hospital-0; wait 2; kill * 0;"
         "add-server trunk-4; restore hospital-1; drain trunk-0; restore hospital-2",

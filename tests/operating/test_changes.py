@@ -15,7 +15,7 @@ from splitledger.errors import FatalError
 from splitledger.operations import orders
 from splitledger.process import waiting_path
 from splitledger.protocol.messages import Status
-from tests.clusters import Run, splitledger, wait_until, write_job
+from tests.clusters import Run, consent_to_pruning, splitledger, wait_until, write_job
 
 QUICK_ROUNDS = "[training]\nround_steps = 1"  # so that there is history to prune
 
@@ -125,6 +125,8 @@ def test_pruning_says_what_it_costs_and_then_costs_that(tmp_path: Path) -> None:
             assert "complete snapshot" in await say(cluster, "prune", status=2)
             await say(cluster, "snapshot")
             assert "rebuild from an empty disk: hospital-" in await say(cluster, "prune")
+            assert "have no mirror" in await say(cluster, "prune", "--yes", status=1)
+            consent_to_pruning(root)
             assert oldest_sums() and not (await cluster.operator.newest()).pruned
             async with cluster.nodes["hospital-0"].paused():
                 shutil.copytree(folder.state("hospital-0"), copy)

@@ -33,7 +33,7 @@ def replace_a_member_that_is_only_asleep(kits: Kits) -> None:
 
 def test_every_kind_of_node_is_replaced_and_each_party_checks_its_own(tmp_path: Path) -> None:
     job = ("studies = [2240]", "trunk_servers = 2", "[training]", "round_steps = 1")
-    with Kits(tmp_path, *job) as kits:
+    with Kits(tmp_path, *job, "[disks]", "prune_unmirrored = true") as kits:
         root, first, later = kits.root, kits.kit("hospital-0"), kits.kit("hospital-1")
         kits.provision("--trial")
         kits.give_a_dns_entry("ledger-2")

@@ -10,6 +10,7 @@ from splitledger.cli.arguments import LiveRun
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.names import name_problem
 from splitledger.config.node import role_of
+from splitledger.config.timing import MIRRORS_PATIENCE_S
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
 from splitledger.monitoring.escaping import one_line
@@ -222,6 +223,11 @@ def prune(
             return status
         print(*map(one_line, describe_pruning(status, number)), sep="\n", flush=True)
         if yes:
+            # In the folder of a `run`, the one job file is each hospital's own.
+            is_asked = folder.job().disks.prune_unmirrored
+            if not (is_asked and folder.is_on_one_machine):
+                wait_s = MIRRORS_PATIENCE_S if is_asked else 0
+                await orders.require_consent_to_prune(operator, number, wait_s)
             status = await orders.prune(operator, number)
             print(f"Pruned. The oldest version of the trunk is now {status.pruned:,}.")
         else:

@@ -132,17 +132,10 @@ class Disks(Section, frozen=True, kw_only=True):
     # steps, and a hospital that then loses both its state disk and its mirror is lost. Set it if
     # the servers' disks cannot hold the whole history. See journal/disks.md.
     history_mib: Count | None = None
-    # Lets `history_mib` hold although a hospital has no mirror. Its gain was not measured apart
-    # from that key's. It is off because such a hospital cannot then recover from the loss of its
-    # state disk. Turn it on only if the hospitals accept that risk. See journal/disks.md.
+    # Lets `history_mib` and `prune` delete history although a hospital has no mirror. Its gain was
+    # not measured apart from theirs. It is off because such a hospital cannot then recover from the
+    # loss of its state disk. Turn it on only if the hospitals accept that. See journal/disks.md.
     prune_unmirrored: bool = False
-
-    def __post_init__(self) -> None:
-        if self.prune_unmirrored and not self.history_mib:
-            raise ValueError(
-                "`prune_unmirrored` needs `history_mib`. Set `history_mib`, or remove "
-                "`prune_unmirrored`."
-            )
 
 
 class Pace(Section, frozen=True, kw_only=True):

@@ -64,6 +64,7 @@ class Mirror:
     _papers: Papers | None = None
 
     def __post_init__(self) -> None:
+        self._consented_as: int | None = None  # the incarnation in which it last waived anything
         self.has_joined = False  # from then on, only a process that is fenced can be behind
         # The snapshots whose parts cannot be made again, once it has checked all of them.
         self.lost_parts: list[int] | None = None
@@ -91,7 +92,8 @@ class Mirror:
     async def keep_waiving(self) -> None:
         while True:
             await asyncio.sleep(MIRROR_EVERY_S)
-            self._store.is_checkpoint_wanted |= self._does_without
+            if self._does_without and self._job.disks.history_mib:
+                self._store.is_checkpoint_wanted = True
             await self._waive(self._store.state.incarnation)
 
     async def waive_the_rest(self, join_again: Callable[[], Awaitable[int]]) -> None:
@@ -114,15 +116,20 @@ class Mirror:
         return self._job.disks.prune_unmirrored and not self._files
 
     async def _waive(self, incarnation: int) -> None:
-        """Steps alone are worth an entry only if the job bounds its history."""
+        """Steps alone are worth an entry only if the job bounds its history.
+
+        A hospital that does without a mirror waives once in any case, as its consent to `prune`.
+        """
         store, before = self._store, self._waived
         now = _Progress(store.checkpointed_steps, 0) if self._does_without else self._mirrored
         has_more_steps = self._job.disks.history_mib and now.steps > before.steps
-        if has_more_steps or now.snapshots > before.snapshots:
+        will_waive = self._job.disks.history_mib and store.state.batches.left
+        is_consent = self._does_without and not will_waive and self._consented_as != incarnation
+        if has_more_steps or is_consent or now.snapshots > before.snapshots:
             snapshots = now.snapshots if self._files else None
             waive = Waive(self._hospital, now.steps, snapshots, incarnation)
             await self._home.waive(store.signer.signed(waive))
-            self._waived = now
+            self._waived, self._consented_as = now, incarnation
 
     async def consult(self) -> None:
         """For when the servers cannot help. It returns only if the mirror cannot either."""

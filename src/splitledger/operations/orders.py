@@ -251,6 +251,24 @@ def snapshot_to_prune_to(status: Status, number: int | None) -> int:
     return count - 1 if number is None else number
 
 
+async def require_consent_to_prune(operator: Operator, number: int, wait_s: float) -> None:
+    """Raises unless each hospital that has no mirror has consented, as to automatic pruning.
+
+    A hospital says so a few seconds after it has started, for which this waits `wait_s`.
+    """
+    until_s = now_s() + wait_s
+    while unwilling := (await operator.newest()).yet_to_consent(number):
+        if now_s() >= until_s:
+            raise FatalError(
+                "Nothing was pruned, because these hospitals have no mirror, so one lost disk "
+                f"would then destroy their models: {', '.join(unwilling)}. Each must set `mirror` "
+                "in its node file, or accept that risk with `prune_unmirrored = true` under "
+                "`[disks]` in its own job.toml, and start its node again. In the folder of a "
+                "`run`, set that key in the folder's job.toml."
+            )
+        await asyncio.sleep(RETRY_S)
+
+
 async def prune(operator: Operator, number: int) -> Status:
     """Waits a while for the hospitals' mirrors, as the log ignores the entry until then."""
 

@@ -72,6 +72,8 @@ class Account(msgspec.Struct):
     needs: dict[int, int] = {}
     # How many snapshots it has found in its mirror since it last joined. None if it has no mirror.
     mirrored: int | None = None
+    # It has no mirror, and has waived steps all the same since it last joined: it consents to that.
+    does_without: bool = False
 
     @property
     def studies(self) -> int:
@@ -95,7 +97,7 @@ class Account(msgspec.Struct):
 
     def note_restart(self, has_mirror: bool) -> None:
         """It may have another mirror now, so nothing is pruned until it has waived again."""
-        self.mirrored = 0 if has_mirror else None
+        self.mirrored, self.does_without = 0 if has_mirror else None, False
         if saved := self.batches.saved:
             self.needs[0] = max(self.needs.get(0, 0), saved)
 

@@ -510,12 +510,22 @@ class Status(Tagged, frozen=True):
     once_stored: int = 0  # how much of the log some server is known to have had on its disk
     closed: bool = False  # it is `ready` without the ledger, as the job has given that up
     mirrored_by_hospital: dict[str, int] = {}  # snapshots, of those that have a mirror
+    doing_without: list[str] = []  # the hospitals that have no mirror, and consent to pruning
     may_mark: bool = True  # there is room for another snapshot
     keepers: list[str] = []  # the servers that may hold replicas. A closed log cannot say.
     to_be_pruned: int = 0  # the oldest version that the coordinator means to keep, once `finished`
     may_change_best: bool = False  # until a `StopWaiting`, even if every hospital has answered
     holds_one_step: bool = False  # its memory has no room for two
     cancelled: bool = False  # which is why it has `stopped`
+
+    def unmirrored(self, number: int) -> list[str]:
+        """Returns the hospitals that could not rebuild a lost disk after pruning to a snapshot."""
+        safe = {*self.retired, *self.mirrored_by_hospital}
+        parties = self.snapshots[number].parts.keys() - safe
+        return [name for name, saved in self.saved_by_hospital.items() if saved and name in parties]
+
+    def yet_to_consent(self, number: int) -> list[str]:
+        return [name for name in self.unmirrored(number) if name not in self.doing_without]
 
 
 class Examine(Tagged, frozen=True):

@@ -44,6 +44,7 @@ def could_count(state: State, hospital: str, entry: Proposal | Order) -> bool:
             if entry.snapshots is not None:
                 mirrored = min(entry.snapshots, len(snapshots))
                 is_news |= account.mirrored is None or account.mirrored < mirrored
+            is_news |= account.does_without != (entry.snapshots is None)
             is_news &= entry.incarnation == account.incarnation
         case _:
             return False

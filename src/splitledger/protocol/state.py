@@ -410,6 +410,7 @@ class State(msgspec.Struct):
         is_current = account is not None and waive.incarnation == account.incarnation
         if account and is_current and self.is_from(waive.hospital, waive):
             account.waive(waive.steps)
+            account.does_without = waive.snapshots is None
             if waive.snapshots is not None:
                 mirrored = min(waive.snapshots, len(self.snapshots))
                 account.mirrored = max(account.mirrored or 0, mirrored)

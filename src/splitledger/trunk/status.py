@@ -95,6 +95,7 @@ class Inspection:
             pruned=state.pruned,
             may_mark=state.may_mark,
             mirrored_by_hospital=state.mirrored_by_hospital(),
+            doing_without=[name for name, each in state.accounts.items() if each.does_without],
             durable=self._archive.durable,
             chain_hash=chain_hash_at(self._archive.durable),
             once_stored=self._archive.once_stored,

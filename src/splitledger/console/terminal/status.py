@@ -101,14 +101,13 @@ def describe_pruning(status: Status, number: int) -> Iterator[str]:
         f"Pruning to snapshot {number} (step {snapshot.steps:,}) frees the sums and checkpoints of "
         f"{rounds:,} of the run's {status.version:,} rounds. The log and every snapshot stay."
     )
-    hospitals = [name for name in status.saved_by_hospital if name not in status.retired]
     mirrored = status.mirrored_by_hospital
     if late := snapshot.not_mirrored_by(number, mirrored):
         yield f"- Pruning waits for these hospitals to mirror the snapshot: {', '.join(late)}."
-    if exposed := [name for name in hospitals if name in snapshot.parts and name not in mirrored]:
+    if exposed := status.unmirrored(number):
         yield (
             f"- These hospitals could no longer rebuild from an empty disk: {', '.join(exposed)}. "
-            "Each needs a mirror, or a copy of its state folder, from after the snapshot."
+            "Each needs a mirror, or must accept that with `disks.prune_unmirrored`."
         )
     yield (
         "- Replay from kits would begin at the snapshot, and could not check the weights before "
