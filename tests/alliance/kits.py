@@ -15,9 +15,13 @@ import subprocess
 import threading
 from pathlib import Path
 
+from msgspec.structs import replace
+
+from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import load_job
-from splitledger.config.node import split_address
+from splitledger.config.node import NodeConfig, split_address
+from splitledger.config.policy import Policy
 from splitledger.identity.credentials import Credentials
 from splitledger.process import dying_with_us
 from tests.clusters import SPLITLEDGER, splitledger, wait_until, write_job
@@ -119,6 +123,13 @@ class Kits(contextlib.ExitStack):
         )
         assert asked.stdout.split()[-1] in done.stdout  # the fingerprint
         splitledger("certificate", "install", self.kit(name), signed)
+
+    def accept_unprotected_labels(self, *names: str) -> None:
+        """Does what a real site must, after its first request, for a job without protection."""
+        for name in names:
+            config = read_toml(path := RunFolder(self.kit(name)).node_file(name), NodeConfig)
+            policy = replace(config.policy or Policy(), allow_unprotected_labels=True)
+            write_toml(path, replace(config, policy=policy))
 
     def start(self, *names: str, command: str = "start") -> None:
         for name in names:

@@ -97,6 +97,7 @@ def test_preflight_names_each_fix(tmp_path: Path) -> None:
         with socket.create_server(split_address(load_kit(kits.kit("ledger-0")).listen)):
             assert "failed: Cannot listen on" in preflight(kits, "ledger-0")["ports"]
         kits.enrol(SITE)
+        kits.accept_unprotected_labels(SITE)
         kits.start("trunk-0")  # with no ledger, as a link can be tried before the run begins
         wait_until(lambda: kits.waiting("trunk-0"))
         found = preflight(kits)

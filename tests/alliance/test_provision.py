@@ -18,6 +18,7 @@ def test_kits_train_with_keys_made_on_site(tmp_path: Path) -> None:
         assert "port 7443 of" in kits.provision(others=("operator-ann",))
         for name in ("hospital-0", "hospital-1", "operator-ann"):
             kits.enrol(name)
+        kits.accept_unprotected_labels(*kits.job.hospitals)
         on_site = kits.credentials("hospital-0")
         at_the_operators = [path.read_bytes() for path in kits.root.rglob("*") if path.is_file()]
         assert on_site.key.read_bytes() not in at_the_operators

@@ -112,6 +112,7 @@ def lose_a_host(home: Path, root: Path) -> str:
         kits.provision()
         for name in kits.job.hospitals:
             kits.enrol(name)
+        kits.accept_unprotected_labels(*kits.job.hospitals)
         kits.begin()
 
         # The host comes back with empty disks, while a hospital needs every old version.

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import math
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -10,6 +11,7 @@ import typer
 
 from splitledger import extras
 from splitledger.cli.arguments import AsJson, JobFile, Kit
+from splitledger.config.policy import asked_of_the_sites
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
 from splitledger.monitoring.escaping import one_line
@@ -39,6 +41,8 @@ def submit(
         f"Job {name} is submitted. Its run ID is {job.run}, and the digest of its code is "
         f"{job.plan and job.plan.code}."
     )
+    for warning in asked_of_the_sites(job.job):
+        print(f"Warning: {warning}", file=sys.stderr)
     if job.is_over or not job.unanswered:
         print(f"The job had already been submitted, and is {copy.queue.state_of(job)}.")
     else:

@@ -3,7 +3,7 @@
 It is read from that file alone. Nothing in a job, in the log or in a message can loosen it.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Annotated
 
 from msgspec import Meta
@@ -15,11 +15,16 @@ from splitledger.errors import BadInputError
 
 class Policy(Section, frozen=True, kw_only=True):
     model_code: tuple[str, ...] = ("stand-in",)  # the digests of the networks that may run here
+    # Accepts a job without `privacy.label_epsilon`, which keeps the accuracy that the protection
+    # costs (docs/explanation/privacy.md has the figures), and which a segmentation needs. It is off
+    # because a trunk server can then read every label. Turn it on if the site trusts the servers
+    # with its labels. See journal/consent-to-unprotected-labels.md.
+    allow_unprotected_labels: bool = False
     # The weakest label protection that is accepted in one job, and for each finding over all the
     # site's jobs. These limits keep an operator from asking for less protection than the site
-    # wants. The gain was not measured. They are off because they refuse every job without
-    # `privacy.label_epsilon`. Set them if the site does not trust the servers with its labels. See
-    # journal/egress.md and journal/label-protection.md.
+    # wants. The gain was not measured. They are off because no one limit suits every site. Set
+    # them if the site does not trust the servers with its labels. See journal/egress.md and
+    # journal/label-protection.md.
     max_label_epsilon: Positive | None = None
     max_total_label_epsilon: Positive | None = None
     # Lets `serve` decline a job that breaks these terms, and approve one of `model_code`, so that
@@ -75,3 +80,13 @@ class Policy(Section, frozen=True, kw_only=True):
                 "exactly from the activations. Ask for a job without that key, or accept the risk "
                 "under `[policy]` in this hospital's node file, with `allow_common_start = true`."
             )
+
+
+def asked_of_the_sites(job: Job) -> Iterator[str]:
+    """Tells an operator what this job needs of the hospitals' policies, which it cannot see."""
+    if job.privacy.label_epsilon is None:
+        yield (
+            "The job has no `privacy.label_epsilon`, so a trunk server could read every label. "
+            "Outside a trial, each hospital refuses the job unless its policy has "
+            "`allow_unprotected_labels = true`."
+        )

@@ -26,6 +26,7 @@ from splitledger.errors import BadInputError, FatalError, OtherTermsError, is_pa
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.history_file import HistoryWriter
 from splitledger.hospital.keeping import keep_model, mirror_of, records_of
+from splitledger.hospital.label_consent import note_asked, require_label_consent
 from splitledger.hospital.metrics import MetricsFiles
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.hospital.papers import PaperFiles
@@ -98,6 +99,7 @@ async def _take_part(
     job = config.own_job()
     policy = config.policy or Policy()
     require_approved(job, policy)
+    require_label_consent(job, config)
     log.info("its site's %s", policy)
     if job.privacy.label_epsilon is None:
         log.warning("this job does not protect labels: a trunk server could infer them")
@@ -166,6 +168,7 @@ async def _take_part(
             raise
 
     async def train_on(records: SqliteRecords, waits: Waits) -> None:
+        note_asked(job, config)
         # New at each start: a thread in which oneDNN once lacked memory never makes a kernel again.
         passes = ThreadWorkers(config.threads, "passes", PASS_NICENESS)
         updates = ThreadWorkers(1, "updates")

@@ -30,12 +30,13 @@ from splitledger.errors import BadInputError
 from splitledger.identity.certificates import PEM, Certificate, subject
 from splitledger.protocol.entries import Voucher
 from splitledger.protocol.signatures import Signer
-from splitledger.protocol.steps import private_digest
+from splitledger.protocol.steps import digest, private_digest
 from splitledger.storage.files import files_in, make_folder, sync_folder, write_durably
 
 CORE_ROLES = ("trunk", "ledger")  # those that the core authority signs
 SECRET_BYTES = 32
 _JOINED = "joined"
+_TRIAL = "trial"
 RENEW = (
     "To renew it, run `splitledger certificate request KIT --used-kit`, and install what the "
     "operator signs"
@@ -168,6 +169,22 @@ class Credentials:
     def has_joined(self) -> bool:
         note = self.enrolment / _JOINED
         return note.exists() and note.read_bytes() == private_digest(self.secret(), b"joined")
+
+    def note_trial(self) -> None:
+        """Records that the hospital's key and secret were made by whoever made the job."""
+        if (proofs := self._proofs_of_a_trial()) and not self.is_of_a_trial():
+            write_private(self.enrolment / _TRIAL, b"\n".join(sorted(proofs)))
+
+    def is_of_a_trial(self) -> bool:
+        """Whether that note was written by someone who had the present key or secret."""
+        note = self.enrolment / _TRIAL
+        return note.exists() and not self._proofs_of_a_trial().isdisjoint(note.read_bytes().split())
+
+    def _proofs_of_a_trial(self) -> set[bytes]:
+        """Either will do, as a key may be renewed, and a wrong secret has a refusal of its own."""
+        contents = (path.read_bytes() for path in (self.key, self.secret_file) if path.exists())
+        whole = (each for each in contents if len(each) >= 2 * SECRET_BYTES)  # or it can be guessed
+        return {digest(b"trial" + each).hex().encode() for each in whole}
 
     def voucher(self, run: str) -> Voucher:
         """By which a hospital's certificate speaks for the key that signs its entries."""

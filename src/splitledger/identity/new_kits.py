@@ -70,6 +70,12 @@ def _require_no_detour(kit: RunFolder, name: str) -> None:
             "kit came so, do not use it, and ask the operator for another. If this hospital has "
             "set that key, add `--used-kit`."
         )
+    if config.policy and config.policy.allow_unprotected_labels:
+        raise BadInputError(
+            f"{node_file}: a new kit must not have `policy.allow_unprotected_labels`, because only "
+            "the hospital may accept that risk. Remove the key. If the hospital does accept the "
+            "risk, set the key after this command."
+        )
 
 
 def _is_one_of(path: Path, written: set[Path]) -> bool:

@@ -12,11 +12,13 @@ from collections.abc import Iterable, Iterator
 from typing import Literal
 
 import filelock
+from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.names import plain
 from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError
+from splitledger.hospital.label_consent import label_refusal
 from splitledger.installation import code
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
@@ -42,12 +44,19 @@ def turn_to_answer(copy: Copy, waits: bool = True) -> Iterator[None]:
 def require_acceptable(copy: Copy, job: Queued, policy: Policy) -> None:
     """Of all that the site's policy asks, but for whose code it is."""
     policy.require_privacy(job.job)
+    if refusal := label_refusal_of(copy, job, policy):
+        raise BadInputError(refusal)
     require_within_total(copy, job, policy)
     if (earlier := started_from(copy, job)) and has_withdrawn_late(earlier, copy.config.name):
         raise BadInputError(
             f"Job {job.name} starts from this site's model of job {earlier.name}, which the site "
             "has declined, and so could not rebuild. Ask for a job that starts from another."
         )
+
+
+def label_refusal_of(copy: Copy, job: Queued, policy: Policy) -> str | None:
+    """Returns why the site refuses the job for its labels. A job that is unanswered is new."""
+    return label_refusal(job.job.with_versions(None), replace(copy.config, policy=policy))
 
 
 def require_one_secret(copy: Copy) -> None:

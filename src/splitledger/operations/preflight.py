@@ -26,6 +26,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, role_of, split_address
 from splitledger.errors import BadInputError, FatalError
+from splitledger.hospital.label_consent import require_label_consent
 from splitledger.identity.credentials import RENEW, Credentials
 from splitledger.learning.network.approval import require_approved
 from splitledger.learning.numerics import slowness_of
@@ -103,6 +104,7 @@ class _Machine:
             "disk": _Check(self._disk, nodes),
             "mirror": _Check(self._mirror, hospital),
             "policy": _Check(self._policy, hospital),
+            "labels": _Check(self._labels, hospital),
             "data": _Check(self._data, hospital, ("policy",)),
             "network": _Check(self._network, computing, ("policy",)),
             "export": _Check(self._export, hospital, ("network",)),
@@ -222,6 +224,14 @@ class _Machine:
     def _policy(self) -> str:
         code = require_approved(self._job, self._config.policy)
         return f"allows this job, whose network is {code}"
+
+    def _labels(self) -> str:
+        require_label_consent(self._job, self._config)
+        if self._credentials.is_of_a_trial():
+            return "not protected from whoever made this kit for a trial, and so had its secret"
+        if (epsilon := self._job.privacy.label_epsilon) is None:
+            return "not protected: a trunk server could read them, which this hospital accepts"
+        return f"protected with epsilon {epsilon:g} for each finding"
 
     def _data(self) -> str:
         from splitledger.data.opening import as_trained, counted, open_held, warnings_of

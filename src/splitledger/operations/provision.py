@@ -23,7 +23,7 @@ from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import MEMBERS, Job, difference
 from splitledger.config.network import STAND_IN
 from splitledger.config.node import Member, NodeConfig, role_of, split_address
-from splitledger.config.policy import Policy
+from splitledger.config.policy import Policy, asked_of_the_sites
 from splitledger.config.scans import Scans
 from splitledger.config.training import length_warning
 from splitledger.config.versions import Versions, require_known_format
@@ -52,6 +52,8 @@ def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[st
     job = tried(job, Path(alliance.job))
     code = _same_code(folder, job, alliance)
     if warning := length_warning(job.total_steps, job.trunk_servers):
+        log.warning(warning)
+    for warning in () if is_trial else asked_of_the_sites(job):
         log.warning(warning)
     grown = job.grown(alliance.admitted)
     names = dict.fromkeys([*grown.nodes, *alliance.hosts, *alliance.others])
@@ -131,6 +133,8 @@ def write_node_file(folder: RunFolder, config: NodeConfig, job: Job, is_trial: b
         config = replace(config, policy=replace(policy, share_scores=job.training.keeps_best))
     if job.data.findings and role_of(config.name) == "hospital" and not config.scans:
         config = replace(config, scans=_in_kit(job, config.name, Path(".."), is_trial))
+    if is_trial and role_of(config.name) == "hospital":
+        Credentials(folder.credentials(config.name)).note_trial()
     write_toml(path, config)
 
 

@@ -20,6 +20,7 @@ from splitledger.errors import FatalError
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.home import HomeServer
+from splitledger.hospital.label_consent import require_label_consent
 from splitledger.hospital.rebuilding import Recomputer
 from splitledger.hospital.servers import Servers
 from splitledger.identity.credentials import Credentials
@@ -50,6 +51,7 @@ class Feed(contextlib.ExitStack):
 
     def recomputer(self, job: Job) -> Recomputer:
         """`job` is the log's, which has this hospital's own count of studies."""
+        require_label_consent(job, self.config)  # as a step's gradients leave again
         home = HomeServer(self.boundary, Servers(self.network, random.Random()), Signal(), Waits())
         passes = ThreadWorkers(self.config.threads, "passes")
         return Recomputer(self.config.name, job, self.model, passes, self.boundary, home)

@@ -7,7 +7,7 @@ from typing import Any
 from splitledger.config.node import role_of
 from splitledger.installation import consent
 from splitledger.installation.copy import Copy
-from splitledger.installation.folders import folder_of
+from splitledger.installation.folders import folder_of, policy_of
 from splitledger.protocol.queue import Queued
 
 _MOST_NAMED = 8
@@ -67,6 +67,8 @@ def in_full(copy: Copy, job: Queued, saved: dict[str, int]) -> Iterator[str]:
         yield from ("", "Label privacy spent by this job and this site's earlier jobs together:")
         yield from spending(copy, [*others, job])
         yield ""
+        if refusal := consent.label_refusal_of(copy, job, policy_of(copy)):
+            yield f"This site cannot approve the job yet. {refusal}"
         yield f"To take part: splitledger approve {copy.kit.root} {job.name}"
         yield f"To stay out:  splitledger decline {copy.kit.root} {job.name}"
 

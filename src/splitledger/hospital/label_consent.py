@@ -1,0 +1,56 @@
+"""Decides whether a hospital takes part in a job that does not protect its labels.
+
+Without `privacy.label_epsilon`, a trunk server can read every label from the gradients. A hospital
+refuses such a job, unless one of its own records says otherwise:
+
+- Its policy has `allow_unprotected_labels`.
+- Its secret was made by `run` or `provision --trial`, whose user can undo label protection anyway.
+  The note that says so has digests of the secret and the key, so nobody else can write one.
+- It had trained in this job before any release asked. A job can claim to be that old, so the
+  hospital must also have a history of the job, and no note that it began the job after being asked.
+"""
+
+from pathlib import Path
+
+from splitledger.config.job import Job
+from splitledger.config.node import NodeConfig
+from splitledger.config.policy import Policy
+from splitledger.config.versions import FIRST
+from splitledger.errors import BadInputError
+from splitledger.identity.credentials import Credentials, write_private
+
+_ASKED = "labels-asked"  # with the job's credentials
+
+
+def require_label_consent(job: Job, config: NodeConfig) -> None:
+    """Raises unless gradients may leave the hospital in this job. `config` is the job's."""
+    if refusal := label_refusal(job, config):
+        raise BadInputError(refusal)
+
+
+def label_refusal(job: Job, config: NodeConfig) -> str | None:
+    """Returns why the hospital refuses the job for its labels' sake, if it does."""
+    if job.privacy.label_epsilon is not None or _began_unasked(job, config):
+        return None
+    is_allowed = (config.policy or Policy()).allow_unprotected_labels
+    if is_allowed or Credentials(Path(config.credentials)).is_of_a_trial():
+        return None
+    return (
+        "The job has no `privacy.label_epsilon`, so a trunk server could read every label of this "
+        "hospital. Ask for a job with that key, or accept the risk under `[policy]` in this "
+        "hospital's node file, with `allow_unprotected_labels = true`."
+    )
+
+
+def note_asked(job: Job, config: NodeConfig) -> None:
+    """Records, before the job's history is opened, that it does not predate the question."""
+    note = Path(config.credentials, _ASKED)
+    if not (note.exists() or _began_unasked(job, config)):
+        write_private(note, b"")
+
+
+def _began_unasked(job: Job, config: NodeConfig) -> bool:
+    if job.privacy.label_epsilon is not None or job.versions != FIRST:
+        return False
+    has_trained = config.history_path.exists() and config.history_path.stat().st_size > 0
+    return has_trained and not Path(config.credentials, _ASKED).exists()

@@ -1,0 +1,121 @@
+"""Only a hospital's own records let a job go without label protection."""
+
+import asyncio
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from splitledger.config.files import write_toml
+from splitledger.config.folder import RunFolder, load_kit
+from splitledger.config.job import Privacy
+from splitledger.config.policy import Policy
+from splitledger.config.versions import FIRST
+from splitledger.console.terminal.jobs import in_full
+from splitledger.errors import BadInputError
+from splitledger.hospital.label_consent import label_refusal, note_asked
+from splitledger.identity.certificates import Certificate
+from splitledger.identity.credentials import Credentials, read_key
+from splitledger.installation import consent
+from splitledger.installation.copy import Copy
+from splitledger.protocol.notices import Offer, Plan, signed
+from tests.alliance.kits import Kits
+from tests.clusters import splitledger
+
+SITE, KEY = "hospital-0", "allow_unprotected_labels"
+
+
+@pytest.fixture(scope="module")
+def real(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Kits]:
+    """An alliance that is no trial, and whose job has no `label_epsilon`."""
+    lines = "studies = [8, 8]", "trunk_servers = 2", "batch_size = 2"
+    with Kits(tmp_path_factory.mktemp("real"), *lines) as kits:
+        kits.provision()
+        kits.enrol(SITE)
+        yield kits
+
+
+@pytest.fixture
+def kit(real: Kits, tmp_path: Path) -> RunFolder:
+    return RunFolder(shutil.copytree(real.kit(SITE), tmp_path / "kit"))
+
+
+def has_trained(kit: RunFolder) -> None:
+    kit.history(SITE).parent.mkdir(exist_ok=True)
+    kit.history(SITE).write_text("a step\n")
+
+
+def test_everybody_is_told_before_anything_leaves(real: Kits, kit: RunFolder) -> None:
+    assert KEY in splitledger("provision", real.file, "--dir", real.root).stderr
+    assert "failed  labels" in splitledger("preflight", kit.root, status=1).stdout
+    assert KEY in splitledger("start", kit.root, status=2).stderr
+    assert not kit.egress(SITE).exists()
+
+
+def test_a_job_cannot_pass_for_an_old_one_or_for_a_trial(kit: RunFolder) -> None:
+    write_toml(kit.job_file, replace(kit.job(), versions=FIRST, folder_format=5))
+    (mirror := kit.root.parent / "mirror").mkdir()
+    write_toml(kit.node_file(SITE), replace(kit.node(SITE), trial=True, mirror=str(mirror)))
+    (kit.credentials(SITE) / "trial").write_bytes(bytes(16))
+    kit.launcher.mkdir()
+    for _ in range(2):  # as the first start leaves records
+        assert KEY in splitledger("start", kit.root, status=2).stderr
+
+
+def test_a_new_kit_may_not_come_with_the_consent(real: Kits, tmp_path: Path) -> None:
+    real.accept_unprotected_labels("hospital-1")
+    words = "certificate", "request", real.kit("hospital-1"), "--out", tmp_path / "csr"
+    assert KEY in splitledger(*words, status=2).stderr
+
+
+def test_a_job_that_the_hospital_began_before_it_was_asked_goes_on(kit: RunFolder) -> None:
+    has_trained(kit)
+    old, config = kit.job().with_versions(FIRST), load_kit(kit.root)
+    note_asked(old, config)
+    assert not label_refusal(old, config)
+    assert label_refusal(kit.job(), config)
+
+
+@pytest.mark.parametrize("epsilon", [None, 2.0])
+def test_a_history_that_follows_the_question_is_no_consent(kit: RunFolder, epsilon) -> None:
+    """The hospital has taken its consent back, or was sent another job file."""
+    old, config = kit.job().with_versions(FIRST), load_kit(kit.root)
+    first = replace(old, privacy=Privacy(label_epsilon=epsilon))
+    willing = replace(config, policy=Policy(allow_unprotected_labels=not epsilon))
+    assert not label_refusal(first, willing)
+    note_asked(first, willing)
+    has_trained(kit)
+    assert label_refusal(old, config)
+
+
+@pytest.mark.parametrize("claim", ["", "versions = {rules = 1, arithmetic = 1}"])
+def test_an_offer_is_refused_until_the_policy_accepts_it(real: Kits, kit: RunFolder, claim) -> None:
+    has_trained(kit)  # in the first job, which must not count for another
+    copy = Copy(kit.node_file(SITE))
+    operator = Credentials(RunFolder(real.root).credentials("operator"))
+    plan = Plan(copy.config.run, "next", f"studies = [64]\n{claim}", "stand-in", {}, {})
+    offer = Offer(plan.run, copy.queue.next_attempt, plan)
+    signer = Certificate.read(operator.certificate).der, read_key(operator.key)
+    asyncio.run(copy.take([signed(offer, *signer)]))
+    job = copy.job(plan.run)
+
+    assert KEY in "".join(in_full(copy, job, {}))
+    with pytest.raises(BadInputError, match=KEY):
+        consent.require_acceptable(copy, job, Policy())
+    consent.require_acceptable(copy, job, Policy(allow_unprotected_labels=True))
+
+
+def test_a_hospital_that_takes_its_consent_back_keeps_its_model(tmp_path: Path) -> None:
+    lines = "studies = [8]", "trunk_servers = 2", "batch_size = 2"
+    with Kits(tmp_path, *lines) as kits:
+        kits.provision()
+        kits.enrol(SITE)
+        kits.accept_unprotected_labels(SITE)
+        kits.start(*kits.job.nodes)
+        assert kits.processes[SITE].wait(200) == 0
+        assert (kits.credentials(SITE).folder / "labels-asked").exists()
+        kits.edit(SITE, f"{KEY} = true", f"{KEY} = false")
+        splitledger("evaluate", kits.kit(SITE))
+        assert KEY in splitledger("replay", kits.kit(SITE), status=2).stderr
