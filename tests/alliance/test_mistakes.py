@@ -109,7 +109,7 @@ def test_each_is_named_with_its_fix_and_loses_nothing(tmp_path: Path) -> None:
 
         splitledger("pause", kits.root)
         kits.start(SITE)
-        wait_until(lambda: "has paused the run" in kits.said_by(SITE))
+        wait_until(lambda: "the run has been paused" in kits.said_by(SITE))
         a_second_process(kits)
         splitledger("resume", kits.root)
         assert kits.processes[SITE].wait(300) == 0

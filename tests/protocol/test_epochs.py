@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.training import Training
+from splitledger.config.versions import FIRST
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import (
     Admit,
@@ -129,6 +130,27 @@ def test_a_hospital_that_stops_sharing_counts_no_more_and_counts_again_once_it_h
     assert best(state) == [3]
     score(state, B, 100, 500, 500)
     assert best(state) == [1]
+
+
+def test_a_run_pauses_once_if_no_hospital_shares_its_scores() -> None:
+    train(state := begun(), 4)
+    assert withhold(state, A, 1, 2) == []
+    assert withhold(state, B, 1) == ["Paused"] and state.paused
+    land(state, Resume(0))
+    assert withhold(state, B, 1, 2) == [] and not state.paused
+
+
+def test_a_hospital_that_never_came_does_not_keep_a_run_without_scores_going() -> None:
+    state = State.initial(JOB, "run")
+    land(state, Begin("job", ""), Join(A, 1, DIGEST, ()), Retire(B))
+    train(state, 2, hospitals=(A,))
+    assert withhold(state, A, 1) == ["Paused"]
+
+
+@pytest.mark.parametrize(("job", "steps"), [(JOB.with_versions(FIRST), 4), (JOB, 20)])
+def test_neither_an_old_run_nor_a_trained_one_pauses_for_scores(job: Job, steps: int) -> None:
+    train(state := begun(job), steps)
+    assert withhold(state, A, 1) + withhold(state, B, 1) == [] and not state.paused
 
 
 def test_a_hospital_whose_scores_are_of_other_studies_counts_no_more() -> None:

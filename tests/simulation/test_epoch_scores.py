@@ -7,6 +7,7 @@ import pytest
 from splitledger.config.job import Job
 from splitledger.config.policy import Policy
 from splitledger.config.training import Training
+from splitledger.config.versions import FIRST
 from splitledger.hospital.store import Store
 from tests.simulation import machines
 from tests.simulation.disk import FakeParts
@@ -53,7 +54,7 @@ def test_a_hospital_that_begins_to_share_shares_its_earlier_epochs_too(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     monkeypatch.setattr(machines, "Policy", lambda **_: Policy(share_scores=False))
-    with serving(JOB) as alliance:
+    with serving(JOB.with_versions(FIRST)) as alliance:  # which does not pause for want of a score
         [hospital], markers = alliance.hospitals, alliance.oracle.replay.markers
         hospital.start()
         alliance.world.run(lambda: len(markers) > 6)

@@ -64,6 +64,16 @@ class Policy(Section, frozen=True, kw_only=True):
                 "job that was submitted, run `splitledger approve` instead."
             )
 
+    def doubt_about_scores(self, job: Job) -> str | None:
+        """Returns a warning if the job chooses its best epoch by scores that the site withholds."""
+        if not job.training.keeps_best or self.share_scores:
+            return None
+        return (
+            "This hospital's scores do not count towards choosing the best epoch, because "
+            "`policy.share_scores` is false. If no hospital shares its scores, the run pauses "
+            "after its first epoch."
+        )
+
     def require_privacy(self, job: Job) -> None:
         epsilon = job.privacy.label_epsilon
         offered = "does not protect labels" if epsilon is None else f"has epsilon {epsilon:g}"
@@ -89,4 +99,10 @@ def asked_of_the_sites(job: Job) -> Iterator[str]:
             "The job has no `privacy.label_epsilon`, so a trunk server could read every label. "
             "Outside a trial, each hospital refuses the job unless its policy has "
             "`allow_unprotected_labels = true`."
+        )
+    if job.training.keeps_best:
+        yield (
+            "`training.keep_best` and `training.patience` go only by the hospitals whose policy "
+            "has `share_scores = true`, which is off by default. If no hospital shares its "
+            "scores, the run pauses after its first epoch."
         )

@@ -374,7 +374,7 @@ class Hospital:
 
     def _note_pause(self, paused: bool) -> None:
         if paused != self.state.paused:
-            log.info("the operator has %s the run", "paused" if paused else "resumed")
+            log.info("the run has been %s", "paused" if paused else "resumed")
         self.state.paused = paused
 
     # Hearing what was decided.

@@ -105,11 +105,8 @@ async def _take_part(
         log.warning("this job does not protect labels: a trunk server could infer them")
     if job.disks.prune_unmirrored and not config.mirror:
         log.warning("has no mirror, and this job prunes history: it cannot survive a lost disk")
-    if job.training.keeps_best and not policy.share_scores:
-        log.warning(
-            "its scores do not count towards choosing the best epoch, because "
-            "`policy.share_scores` is false"
-        )
+    if doubt := policy.doubt_about_scores(job):
+        log.warning(doubt)
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     secret, voucher = credentials.secret(), credentials.voucher(config.run)
     is_served = turn is not None

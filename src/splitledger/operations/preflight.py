@@ -25,6 +25,7 @@ from splitledger import extras
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, role_of, split_address
+from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.label_consent import require_label_consent
 from splitledger.identity.credentials import RENEW, Credentials
@@ -223,7 +224,10 @@ class _Machine:
 
     def _policy(self) -> str:
         code = require_approved(self._job, self._config.policy)
-        return f"allows this job, whose network is {code}"
+        words = f"allows this job, whose network is {code}"
+        if doubt := (self._config.policy or Policy()).doubt_about_scores(self._job):
+            raise DoubtError(f"{words}. {doubt}")
+        return words
 
     def _labels(self) -> str:
         require_label_consent(self._job, self._config)

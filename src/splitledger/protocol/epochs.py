@@ -31,6 +31,12 @@ def to_be_told(snapshots: list[Snapshot], answer: Score | NoScore) -> list[Snaps
     return [each for each in snapshots if 0 < each.epochs == answer.epochs and is_news(each)]
 
 
+def all_withhold(snapshots: list[Snapshot], hospitals: set[str]) -> bool:
+    """Whether all these hospitals have withheld their scores of the first epoch that has them."""
+    first = next((each for each in snapshots if each.epochs and hospitals <= each.parties), None)
+    return first is not None and all(first.scores.get(name) == "withheld" for name in hospitals)
+
+
 def judge(snapshots: list[Snapshot], hospitals: set[str], higher_is_better: bool) -> int:
     """Sets `is_best`, and returns how many later epochs have been judged no better."""
     of_all = (each for each in snapshots if each.epochs and hospitals <= each.parties)

@@ -72,7 +72,7 @@ from splitledger.protocol.entries import (
     Waive,
     decode_entry,
 )
-from splitledger.protocol.epochs import judge, to_be_told
+from splitledger.protocol.epochs import all_withhold, judge, to_be_told
 from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.rounds import round_facts, step_weight, weigh_by_norm
 from splitledger.protocol.signatures import Signed, is_signed_by, vouches_for
@@ -112,6 +112,7 @@ class State(msgspec.Struct):
     stopped: bool = False
     cancelled: bool = False  # which is why it has stopped
     has_stopped_waiting: bool = False  # for the last scores
+    has_paused_for_scores: bool = False  # which it does only once, so that `Resume` overrules it
     rules: int = FIRST.rules  # their version, which the run keeps to its end
 
     def read(self, data: bytes) -> list[Fact]:
@@ -493,7 +494,18 @@ class State(msgspec.Struct):
             account.score = score
         for snapshot in to_be_told(self.snapshots, score):
             snapshot.scores[score.hospital] = score.value if isinstance(score, Score) else score.why
-        return self._judge_epochs()
+        return [*self._judge_epochs(), *self._pause_for_scores()]
+
+    def _pause_for_scores(self) -> list[Fact]:
+        """Refuses to train on towards a best epoch that no hospital's score could choose."""
+        if self.rules == FIRST.rules or self.has_paused_for_scores or self.is_trained:
+            return []
+        accounts = self.accounts.items()
+        hospitals = {name for name, of in accounts if of.incarnation or name not in self.retired}
+        if not all_withhold(self.snapshots, hospitals):
+            return []
+        self.has_paused_for_scores = True
+        return self._pause(Pause(self.pauses))
 
     def _judge_epochs(self) -> list[Fact]:
         assert self.terms is not None

@@ -67,7 +67,9 @@ def in_full(copy: Copy, job: Queued, saved: dict[str, int]) -> Iterator[str]:
         yield from ("", "Label privacy spent by this job and this site's earlier jobs together:")
         yield from spending(copy, [*others, job])
         yield ""
-        if refusal := consent.label_refusal_of(copy, job, policy_of(copy)):
+        if doubt := (policy := policy_of(copy)).doubt_about_scores(settings):
+            yield doubt
+        if refusal := consent.label_refusal_of(copy, job, policy):
             yield f"This site cannot approve the job yet. {refusal}"
         yield f"To take part: splitledger approve {copy.kit.root} {job.name}"
         yield f"To stay out:  splitledger decline {copy.kit.root} {job.name}"

@@ -29,6 +29,8 @@ def describe(
         yield f"{name}: saved {saved:,} of {newest.steps_by_hospital[name]:,} steps{score}{retired}"
     if newest.score_by_hospital:
         yield "each score covers only that site's own findings and studies, which may be few"
+    if job.training.keeps_best:
+        yield from _describe_sharing(newest)
     if why := doubt_about_survey(statuses):
         yield f"this may be out of date: {why}"
     is_open = any(each and not each.closed for each in statuses.values())
@@ -61,6 +63,24 @@ def describe(
         yield describe_snapshot(number, snapshot)
     yield from describe_waits(folder, job.nodes, filter(None, statuses.values()))
     yield from certificate_warnings(folder)
+
+
+def _describe_sharing(status: Status) -> Iterator[str]:
+    """Says whose scores the choice of the best epoch has to do without."""
+    keys, fix = "`keep_best` and `patience`", "`share_scores = true` under `[policy]`"
+    active = [name for name in status.saved_by_hospital if name not in status.retired]
+    answers = (answer for each in status.snapshots for answer in each.scores.items())
+    withheld = {name for name, score in answers if score == "withheld"}
+    if withheld.issuperset(active):
+        then = ", and then run `splitledger resume DIR`" if status.paused else ""
+        yield (
+            f"no hospital shares its scores, so {keys} do nothing. Have a hospital set {fix} and "
+            f"start its node again{then}"
+        )
+    elif withholding := [name for name in active if name in withheld]:
+        yield f"{keys} go without the scores of {some_of(withholding)}, which are not shared"
+    elif not status.score_by_hospital:
+        yield f"{keys} have no score yet, and go only by the hospitals that set {fix}"
 
 
 def describe_steps(status: Status) -> str:
