@@ -4,6 +4,7 @@ import json
 import os
 import py_compile
 import re
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -28,6 +29,7 @@ from splitledger.learning.network.user_code import code_digest, load_function
 from splitledger.protocol.entries import Begin
 from splitledger.results import export
 from splitledger.results.export import export_warning
+from splitledger.transport import _session
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger, write_job
 from tests.repository import ROOT
@@ -430,6 +432,21 @@ def test_nor_may_a_reviewed_file_be_a_link(tmp_path: Path, target: str) -> None:
     job, policy = Job(studies=(32,), network=network), Policy(model_code=(code_digest(network),))
     with pytest.raises(BadInputError, match="is a link out of"):
         in_child(lambda job: approval.require_code(job, policy), job)
+
+
+def test_nor_may_a_compiled_module(tmp_path: Path) -> None:
+    (tmp_path / "network").mkdir()
+    (tmp_path / "elsewhere").mkdir()
+    shutil.copy(_session.__file__, tmp_path / "elsewhere/_session.so")
+    (tmp_path / "elsewhere/unreviewed.py").write_text("print('it runs')")
+    (tmp_path / "network/_session.so").symlink_to("../elsewhere/_session.so")
+    (tmp_path / "network/net.py").write_text(
+        "import pathlib, sys, _session\n"
+        "sys.path.insert(0, str(pathlib.Path(_session.__file__).resolve().parent))\n"
+        "import unreviewed"
+    )
+    done = behind_the_gate(tmp_path / "network", "_session.so")
+    assert "it runs" not in done.stdout and "is a link out of" in done.stderr
 
 
 def test_a_dataset_may_lie_in_the_folder_to_which_the_network_is_linked(tmp_path: Path) -> None:

@@ -34,6 +34,8 @@ from splitledger.whole_files import files_under
 
 log = logging.getLogger(__name__)
 
+_MODULE_SUFFIXES = (*machinery.SOURCE_SUFFIXES, *machinery.EXTENSION_SUFFIXES)
+
 
 def require_approved(job: Job, policy: Policy | None) -> str:
     """Call this before any of the job's code is imported. It returns the code's digest."""
@@ -57,7 +59,8 @@ def require_code(job: Job, policy: Policy | None) -> str:
         reviewed = approved & {_absolute(folder / each) for each in (*covered, *network.files)}
         if network.build != STAND_IN and not lies_in_its_path(network):
             return code  # it is installed, perhaps in the project's own `.venv`
-        for name in (each.relative_to(folder) for each in reviewed if each.suffix == ".py"):
+        modules = (each for each in reviewed if each.name.endswith(_MODULE_SUFFIXES))
+        for name in (each.relative_to(folder) for each in modules):
             if (real / name).resolve() != real / name:  # even one inside shifts its parents
                 raise BadInputError(
                     f"{folder / name} is a link out of its place, and may lead to code that the "
