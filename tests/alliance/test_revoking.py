@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import secrets
+import shutil
 import threading
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -362,6 +363,33 @@ def test_nor_need_the_folder_know_any_certificate_of_the_node(tmp_path: Path, mo
     monkeypatch.setattr(Contacts, "compare_with_all", compare_with_all)
     commands.revoke(kits.root, "hospital-0", False)
     assert unknown.serial in {each.serial_number for each in x509.load_der_x509_crl(told[-1].edge)}
+
+
+@pytest.mark.parametrize("is_in_the_queue", [False, True])
+def test_nor_need_the_folder_know_the_nodes_name(tmp_path, monkeypatch, is_in_the_queue) -> None:
+    """It is a backup from before the hospital's kit was made."""
+
+    async def hear(self: Operator, _: Revoked) -> dict[str, bool]:
+        return dict.fromkeys(self.network.servers, True)
+
+    async def compare_with_all(contacts: Contacts) -> list[str]:
+        await contacts._copy.take([notice] * is_in_the_queue)
+        return [*SERVERS]
+
+    with Kits(tmp_path, "studies = [64]", "trunk_servers = 3") as kits:
+        kits.provision("--trial")
+        backup = RunFolder(shutil.copytree(kits.root, tmp_path / "backup"))
+        kits.provision("--trial", admitted=(64,))
+    later = Certificate.read((lost := kits.credentials("hospital-1")).certificate)
+    serving = Serving(backup.node("operator").run, 1, bytes(16), (), False, bytes(16))
+    notice = signed(serving, later.der, read_key(lost.key))
+    monkeypatch.setattr(Operator, "revoke", hear)
+    monkeypatch.setattr(Contacts, "compare_with_all", compare_with_all)
+    refused = pytest.raises(BadInputError, match=r"old copy.*issued/hospital-1\.0\.pem")
+    with contextlib.nullcontext() if is_in_the_queue else refused:
+        commands.revoke(backup.root, "hospital-1", False)
+    revoked = x509.load_der_x509_crl(Authorities(backup.authorities).revoked().edge)
+    assert [each.serial_number for each in revoked] == [later.serial] * is_in_the_queue
 
 
 def test_a_second_signature_does_not_make_the_newest_certificate_an_older_one(tmp_path) -> None:

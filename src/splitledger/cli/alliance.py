@@ -188,7 +188,7 @@ def revoke(
             heard = await operator.revoke(authorities.revoked())
             return heard, await operator.in_the_run(filter(heard.__getitem__, heard))
 
-    authorities = _authorities(RunFolder(root), node)
+    authorities = _authorities(RunFolder(root), OPERATOR)  # an old copy may not know the node
     folder = leaving.kit_of(RunFolder(root))  # a later job may have only some of the servers
     root = folder.root
     if node == folder.node(OPERATOR).name and not keep_newest:
@@ -207,7 +207,11 @@ def revoke(
             doomed += more
             has_heard, servers = revoke_all(more)
     if not doomed:
-        raise BadInputError(has_none)
+        raise BadInputError(
+            f"{has_none} If this folder is an old copy that lacks the certificate, copy it from "
+            f"the node to {folder.authorities}/issued/{node}.{len(authorities.issued(node))}.pem, "
+            "and run this command again."
+        )
     if not any(has_heard.values()):
         raise FatalError(
             f"The revocation is recorded in {folder.authorities}, but no trunk server has stored "
