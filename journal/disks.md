@@ -92,6 +92,10 @@ The counts of states and passes in a server's memory were fitted to the first th
 | DenseNet-121, as above | 2,250 and 2,231 | 3,070 and 3,418 | 6 and 6 | 1,020 and 1,204 |
 | the same, in a later run that was not fitted to | about 2,250 and 2,258 | about 3,170 and 3,949 | 6 and 9 | about 1,130 and 1,206 |
 
+Every node took more memory than was estimated, by 7% to 25%, and so did a server of
+[the whole main job](whole-job-with-faults.md), by 15%. `run` announces the figure as an upper limit, so both estimates of
+memory have since been raised by a quarter. That margin is fitted to these five runs.
+
 The estimate of time is only a lower limit, and on this machine a poor one: these runs took 4 to 35 times as long.
 
 ## What a review found

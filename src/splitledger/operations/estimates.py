@@ -36,6 +36,7 @@ _LOG_STEP_BYTES = 400
 _RECORDS_STEP_BYTES = 1000  # at a hospital: its history, its egress record and its losses
 _JOURNAL_BYTES = 4 << 20  # SQLite's
 _SERVER_BYTES = 80 << 20  # a server's own process and its rounds' fork, beside its fork server
+_MEMORY_SLACK = 1.25  # nodes took up to a quarter more than what is counted here
 _UNEVEN = 1.5  # times its share of the open steps, at the busiest server
 _ROUND_STATES = 12  # in a coordinator's memory: a few versions, and the copies in its rounds' fork
 _ROUND_SUMS = 16  # and as many arrays of the weights' size, to add up, store and serve
@@ -84,7 +85,8 @@ class Estimate:
             scorers = min(SCORERS_KEPT, math.ceil(len(job.hospitals) / job.trunk_servers))
             rounds_bytes += (LATELY_KEPT + scorers) * self._weights_bytes
         _, fork_server_bytes = self._start
-        return _SERVER_BYTES + fork_server_bytes + passes * pass_bytes + rounds_bytes
+        counted_bytes = _SERVER_BYTES + fork_server_bytes + passes * pass_bytes + rounds_bytes
+        return round(_MEMORY_SLACK * counted_bytes)
 
     def hospital_disk_bytes(self, hospital: str) -> int:
         """Without its scans and their cache."""
@@ -99,7 +101,7 @@ class Estimate:
         job = self._job
         step_bytes = job.batch_size * self._network.hospital_study_bytes + 3 * self._own_state_bytes
         started_bytes, peak_bytes = self._start  # training uses again what the start has freed
-        return max(peak_bytes, started_bytes + job.in_flight * step_bytes)
+        return round(_MEMORY_SLACK * max(peak_bytes, started_bytes + job.in_flight * step_bytes))
 
     @functools.cached_property
     def _start(self) -> tuple[int, int]:
