@@ -66,17 +66,22 @@ class Kits(contextlib.ExitStack):
         subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}"
         listeners = self.job.servers + self.job.members
         self.hosts = {name: f"{subnet}.{n + 1}" for n, name in enumerate(listeners)}
+        self.zones: dict[str, list[str]] = {}
 
-    def provision(
-        self, *options: str, others: tuple[str, ...] = (), admitted: tuple[int, ...] = ()
-    ) -> str:
+    def write_file(self, others: tuple[str, ...] = (), admitted: tuple[int, ...] = ()) -> None:
         lines = [
             'job = "job.toml"',
             f"others = {list(others)}",
             f"admitted = {list(admitted)}",
+            *(f'zones."{zone}" = {nodes}' for zone, nodes in self.zones.items()),
             "[hosts]",
         ]
         self.file.write_text("\n".join(lines + [f'{n} = "{at}"' for n, at in self.hosts.items()]))
+
+    def provision(
+        self, *options: str, others: tuple[str, ...] = (), admitted: tuple[int, ...] = ()
+    ) -> str:
+        self.write_file(others, admitted)
         said = splitledger("provision", self.file, "--dir", self.root, *options).stdout
         for kit in (self.root / "kits").iterdir():
             if not self.kit(kit.name).exists():
@@ -84,6 +89,12 @@ class Kits(contextlib.ExitStack):
                 if host := self.hosts.get(kit.name):  # on one machine, all interfaces are shared
                     self.edit(kit.name, "0.0.0.0", host)
         return said
+
+    def renew_node_file(self, name: str) -> None:
+        """Gives a server or a member the one from the last `provision`."""
+        source, target = RunFolder(self.root).kit(name), RunFolder(self.kit(name))
+        shutil.copy(source.node_file(name), target.node_file(name))
+        self.edit(name, "0.0.0.0", self.hosts[name])
 
     def kit(self, name: str) -> Path:
         return self._moved.get(name, self.home / "machines" / name)

@@ -64,6 +64,24 @@ def test_nodes_that_never_return(tmp_path: Path) -> None:
     run.assert_promises_kept()
 
 
+def test_a_whole_zone_is_cut_off_and_another_is_wiped(tmp_path: Path) -> None:
+    """Without zones, the three servers of zone-0 would hold all replicas of every fifth sum."""
+    run = train(
+        tmp_path,
+        "studies = [640, 640]",
+        "trunk_servers = 5",
+        "zones = 2",
+        "[training]\nround_steps = 1",
+        event(0.1, "isolate", "zone-1", for_s=3),
+        event(0.6, "wipe", "zone-0", for_s=1),
+        event(0.8, "wipe", "hospital-0"),  # which needs every sum to rebuild
+    )
+    restarted = {name for name, starts in run.report["starts"].items() if starts > 1}
+    assert restarted == {"trunk-0", "trunk-1", "trunk-2", "ledger-0", "hospital-0"}
+    assert run.report["saved_steps"] == 40
+    run.assert_promises_kept()
+
+
 def test_slow_and_cut_links(tmp_path: Path) -> None:
     run = train(
         tmp_path,

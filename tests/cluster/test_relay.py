@@ -63,7 +63,7 @@ def test_other_links_go_direct(links: Links) -> None:
 @pytest.mark.parametrize(("outgoing", "incoming"), [(True, True), (True, False), (False, True)])
 def test_a_cut_is_silent_until_it_heals(links: Links, outgoing: bool, incoming: bool) -> None:
     with hospital_to_server(links) as (near, far):
-        with links.cut(HOSPITAL, outgoing, incoming):
+        with links.cut([HOSPITAL], outgoing, incoming):
             time.sleep(1)  # for the relay to read its orders
             for sender, receiver, is_cut in ((near, far, outgoing), (far, near, incoming)):
                 sender.sendall(b"last words")
@@ -72,11 +72,23 @@ def test_a_cut_is_silent_until_it_heals(links: Links, outgoing: bool, incoming: 
         assert [end.recv(99, socket.MSG_WAITALL) for end in (near, far)] == [b"last words"] * 2
 
 
+def test_the_nodes_of_one_cut_still_reach_each_other(links: Links) -> None:
+    with (
+        hospital_to_server(links, "trunk-1") as inside,
+        hospital_to_server(links, "trunk-2") as outside,
+        links.cut([HOSPITAL, "trunk-1"], outgoing=True, incoming=True),
+    ):
+        time.sleep(1)  # for the relay to read its orders
+        for near, _ in inside, outside:
+            near.sendall(b"step")
+        assert inside[1].recv(4) == b"step" and not hears(outside[1])
+
+
 def test_a_member_that_dials_a_peer_is_known_by_its_socket(links: Links) -> None:
     links.know_members({"ledger-0": os.getpgid(0)})
     time.sleep(1)
     with connection(links.peer_address("ledger-1"), links.peer_listens["ledger-1"]) as (near, far):
-        with links.cut("ledger-0", outgoing=True, incoming=True):
+        with links.cut(["ledger-0"], outgoing=True, incoming=True):
             time.sleep(1)
             near.sendall(b"vote")
             assert not hears(far)

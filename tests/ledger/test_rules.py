@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from splitledger.config.node import NodeConfig
+from splitledger.config.zones import Zones
 from splitledger.ledger.layout import Bootstrap
 from splitledger.ledger.member import etcd, process
 from splitledger.ledger.member.backup import Backup
@@ -46,6 +47,24 @@ def test_three_empty_disks_begin_a_run() -> None:
 def test_a_commit_is_found_beside_a_disk_that_lacks_it_and_one_that_has_lost_it() -> None:
     assert chosen(disk("abc"), disk("ab"), EMPTY) == "abc"
     assert chosen(disk("abc"), disk("ab"), disk("a")) == "abc"
+
+
+def test_two_members_of_one_zone_and_a_laggard_wait_for_the_fourth() -> None:
+    """Only the laggard's node file has the zones, as the others have come back with old disks."""
+    zones = Zones(named_s=1, of=dict(zip(MEMBERS, "NNSW", strict=True)))
+    old, laggard = disk("a"), replace(disk("a"), zones=zones)
+    assert verdict(old, old, laggard).on.startswith("ledger-3, as ledger-0 and ledger-1 share a")
+    assert chosen(old, old, laggard, disk("ab")) == "ab"
+    assert isinstance(verdict(replace(old, has_voted=True), old, laggard), BootstrapFrom)
+    assert isinstance(verdict(replace(EMPTY, has_voted=True), old, laggard), Wait)
+    without_one_of_them = dict(zip(MEMBERS[1:], [old, laggard, old], strict=True))
+    assert isinstance(decide(without_one_of_them, FIRST_GENERATION), BootstrapFrom)
+
+
+def test_one_disk_is_enough_beside_a_lost_zone_and_a_member_that_never_took_part() -> None:
+    last = replace(disk("ab"), zones=Zones(named_s=1, of=dict(zip(MEMBERS, "NNSW", strict=True))))
+    assert verdict(EMPTY, EMPTY, EMPTY, last).carried == [b"a", b"b"]
+    assert AWAITED_RECOVERY in verdict(EMPTY, EMPTY, Found(reached=1), last).on
 
 
 def test_a_later_term_goes_before_a_longer_log_and_a_later_epoch_before_both() -> None:

@@ -10,6 +10,7 @@ RULES = ["tests/protocol", "tests/trunk/test_log_guards.py", SEEDS]
 SERVER = [
     "tests/trunk",
     "tests/protocol/test_machines_counted.py",
+    "tests/protocol/test_zones_counted.py",
     "tests/contracts/test_passing_errors.py",
     "tests/simulation/test_callers.py",
     SEEDS,

@@ -83,8 +83,10 @@ def test_shards_begin_on_different_machines_and_not_at_the_coordinator(coordinat
     machines, ring = roster.machines, roster.ring
     chosen = {each: first_of_shard(each, ring, coordinator, machines) for each in ring}
     assert coordinator not in chosen.values()
-    assert machines.count(chosen.values()) == 4
-    assert all(one == other or machines.count([one, other]) == 2 for one, other in chosen.items())
+    assert machines.count_zones(chosen.values()) == 4
+    assert all(
+        one == other or machines.count_zones([one, other]) == 2 for one, other in chosen.items()
+    )
     assert {[*chosen.values()].count(each) for each in chosen.values()} == {4}
 
 

@@ -50,7 +50,9 @@ class Aftermath:
         for member in self._alliance.members:
             member.is_gone = True
             member.go_down(power=False)
-        if len(set(map(self._host_of, self._servers))) == 1:  # as the others have vanished
+        if self._alliance.shape.zones:  # which may be the first that the job hears of them
+            self._alliance.name_the_zones()
+        if len(set(map(self._zone_of, self._servers))) == 1:  # as the others have vanished
             self._enrol()
         self._restart_servers()
         await self._until_whole()
@@ -65,8 +67,13 @@ class Aftermath:
     def _host_of(self, server: Machine) -> str:
         return self._replay.hosts.get(server.name, server.name)
 
+    def _zone_of(self, server: Machine) -> str:
+        alliance = self._alliance
+        return alliance.zone_of(server.name) if alliance.zones.of else self._host_of(server)
+
     def _enrol(self) -> None:
         name = f"trunk-{len(self._alliance.servers) + 10}"
+        self._alliance.put_in_a_zone(name, name)
         self._alliance.servers.append(Machine(self._alliance, name, name))
 
     def _restart_servers(self, leaving: tuple[str, ...] = ()) -> None:
@@ -77,6 +84,7 @@ class Aftermath:
         self, server: Machine, absent: tuple[str, ...] = (), leaving: tuple[str, ...] = ()
     ) -> None:
         addresses = {each.name: f"{self._host_of(each)}:1" for each in self._servers}
+        server.zones = self._alliance.zones
         server.closing = Closing(self._end, self._reached, absent, False, addresses, leaving)
         server.go_down(power=False)
         server.come_up()
@@ -84,8 +92,8 @@ class Aftermath:
     # The servers.
 
     async def lose_a_host(self) -> None:
-        host = self._host_of(self._chance.choice(self._servers))
-        for server in [each for each in self._servers if self._host_of(each) == host]:
+        zone = self._zone_of(self._chance.choice(self._servers))
+        for server in [each for each in self._servers if self._zone_of(each) == zone]:
             server.go_down(power=False)
             server.disk.restore(self._harmed(server))
             server.come_up()

@@ -43,7 +43,7 @@ class Credulous(Nemesis):
 
     def _mates_of(self, server: Machine) -> list[Machine]:
         others = (each for each in self._staying() if each is not server)
-        return [each for each in others if self._hosts_of([each, server]) == 1]
+        return [each for each in others if self._zones_of([each, server]) == 1]
 
     @contextlib.contextmanager
     def _steps_held_open(self) -> Iterator[None]:
@@ -70,7 +70,7 @@ class Credulous(Nemesis):
         chance, staying = self._chance, self._staying()
         first = chance.choice(among)
         faults = [self.wipe, self.wipe, self.roll_back, self.damage]
-        if whole_host and self._hosts_of(staying) > 2:
+        if whole_host and self._zones_of(staying) > 2:
             faults.append(self.vanish)
         fault = chance.choice(faults)
         self._doomed = [first, *self._mates_of(first)] if whole_host else [first]

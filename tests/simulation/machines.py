@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from splitledger.concurrency import Waits, first_cause, now_s
 from splitledger.config.job import MEMBERS
 from splitledger.config.policy import Policy
+from splitledger.config.zones import NO_ZONES
 from splitledger.errors import FatalError, StartAgainError
 from splitledger.hospital.home import PrunedError
 from splitledger.hospital.node import Hospital, HospitalPorts
@@ -57,14 +58,36 @@ class Alliance:
         self.lost_disks: set[str] = set()  # hospitals that may have to rebuild
         self.beyond_rebuilding: list[str] = []  # and could not, for the operator to retire
         self.processes: list[Process] = []
+        self.hosts = {server: shape.host_of(server) for server in shape.job.servers}
+        self.zones = NO_ZONES  # as `provision` has last written them
+        if shape.zones and not shape.is_zoned_later:
+            self.name_the_zones()
+            self.oracle.do_zones_hold = self.oracle.were_zones_first = True
         self.servers = [Machine(self, name, name) for name in shape.job.servers]
         self.hospitals = [Machine(self, name, name) for name in shape.job.hospitals]
         self._patches = contextlib.ExitStack()
         self._patches.enter_context(members_in(world))
         self.members = [Member(name, self.log, self.spawn) for name in MEMBERS]
         for member in self.members:
+            member.zones = self.zones
             member.start()
         world.run(lambda: world.now_s >= 0)
+
+    def name_the_zones(self) -> None:
+        """Does what `provision` does. A node has them only once it is given its new node file."""
+        of = {node: self.zone_of(node) for node in (*self.hosts, *MEMBERS)}
+        self.zones = self.zones.changed_to(of, 0)
+
+    def zone_of(self, node: str) -> str:
+        """Where a server or a member really is, whatever the nodes have been told."""
+        host = self.hosts.get(node, node)
+        return self.shape.zones.get(host, host)
+
+    def put_in_a_zone(self, server: str, host: str) -> None:
+        """For a server that is to be added. A host that the shape lacks is in a new zone."""
+        self.hosts.setdefault(server, host)
+        if self.zones.of:
+            self.name_the_zones()
 
     def spawn(self, name: str, host: str = "", clock_rate: float = 1.0) -> Process:
         self.processes.append(Process(self.world, name, host, clock_rate))
@@ -113,6 +136,7 @@ class Machine:
         self.process: Process | None = None
         self.network: FakeNetwork | None = None
         self.file = alliance.oracle.replay.job.servers  # those that its node file names
+        self.zones = alliance.zones  # likewise
         self.slowness = 1.0  # of its processors
         self.slowed_until_s = 0.0  # when the last work that began while they were slow will end
         self.is_gone = self.is_superseded = False
@@ -269,6 +293,7 @@ class Machine:
             waits=self.disk.waits,
             disk=lambda: messages.Disk(0, self.free_bytes),
             can_be_dialled=lambda: self.has_a_valid_certificate,
+            zones=self.zones,
         )
         model = TrunkHashes(alliance.overflows)
         hosts = {server: shape.host_of(server) for server in shape.job.servers}

@@ -22,6 +22,7 @@ from aiohttp import web
 from splitledger.concurrency import first_cause
 from splitledger.config import node
 from splitledger.config.job import MEMBERS
+from splitledger.config.zones import NO_ZONES
 from splitledger.ledger import client
 from splitledger.ledger.member import disk, etcd, process, recovery_endpoint, startup
 from splitledger.ledger.member.rules import Copy
@@ -48,11 +49,13 @@ class Member:
         self.log = log
         self.disk = Drive()
         self.credentials: Files = {}  # which no loss of the disk takes
+        self.zones = NO_ZONES  # of its node file
         self.process: Process | None = None
         self.etcd: Etcd | None = None  # its latest
         self.endpoint: _RecoveryEndpoint | None = None
         self.waits_for = ""
         self.has_settled = False  # since this was last cleared: an etcd came to vote with the log
+        self.slowed_until_s = 0.0  # when the last work that began on a slow disk will end
         self.is_gone = self.is_excused = False
         self._world, self._spawn = log.world, spawn
         self._outages = 0
@@ -108,7 +111,9 @@ class Member:
 
     async def _run(self, own: Process) -> None:
         paths = {"job": "", "credentials": "credentials", "state": "state"}
-        config = node.NodeConfig(name=self.name, run=RUN, servers={}, members=_PLACES, **paths)
+        config = node.NodeConfig(
+            name=self.name, run=RUN, servers={}, members=_PLACES, zones=self.zones, **paths
+        )
         try:
             await process._Member(config, _TRUST, self.log, self.log).run()
         except Exception as error:
@@ -207,7 +212,10 @@ async def _running(_: None, flags: tuple["_Path", etcd.Cluster]) -> AsyncIterato
 
 async def _at_disk(function: Callable[..., object], *arguments: object) -> object:
     member = _own()
-    await asyncio.sleep(member.log.world.about(0.002 * member.disk.slowness))
+    takes_s = member.log.world.about(0.002 * member.disk.slowness)
+    if member.disk.slowness > 1:
+        member.slowed_until_s = max(member.slowed_until_s, member.log.world.now_s + takes_s)
+    await asyncio.sleep(takes_s)
     is_starved = member.log.wires.starved[member.host] and member.log.world.chance.random() < 0.5
     if is_starved and function.__name__ != "note_reached":  # which sees to its own errors
         raise OSError("too many open files")

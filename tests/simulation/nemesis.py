@@ -39,11 +39,12 @@ class Nemesis:
         self._has_drained = False
         self._images: dict[Machine, list[list[Contents]]] = collections.defaultdict(list)
         self._mirror_images: list[list[Contents]] = []  # of any hospital, at any time
-        self._last_losses: list[tuple[Machine, list[Blob], int]] = []  # all on one host
-        self._doomed: list[Machine] = []  # the servers of the host that is being lost just now
+        self._last_losses: list[tuple[Machine, list[Blob], int]] = []  # all in one zone
+        self._doomed: list[Machine] = []  # the servers of the zone that is being lost just now
         self._half_retired: Machine | None = None  # by an order that may still take effect
         self._member_images: dict[Member, list[Files]] = collections.defaultdict(list)
-        self._last_member_loss: Member | None = None
+        self._last_member_losses: list[Member] = []  # all in one zone
+        self._doomed_members: list[Member] = []
         self.victim: Machine | None = None  # of the last strike at a point
         self.stalls: list[Fault] = [self.kill, self.power, self.pause, self.isolate, self.fill_disk]
         self.faults: list[Fault] = [
@@ -65,6 +66,8 @@ class Nemesis:
             self.faults += of_the_ledger
         of_hosts = [self.lose_a_host, self.lose_a_host, self.strike_a_host, self.isolate_a_host]
         self._always = of_hosts if alliance.shape.hosts else []
+        if self._members_that_share_a_zone():
+            self._always = [*of_hosts, self.lose_two_members_beside_a_laggard]
         if alliance.shape.mirrors or alliance.shape.job.disks.history_mib:
             self._always += [self.lose_a_hospitals_disk] * 2 + [self.cut_off_a_mirror]
             self.faults += [self.spoil_a_mirror] * 4
@@ -92,6 +95,26 @@ class Nemesis:
         fault = self.drain_beside_laggards if self._alliance.shape.hosts else self.hold_up_a_trim
         self._strike(fault, self._chance.choice(self._alliance.servers))
         await asyncio.sleep(self._chance.uniform(1, 6))
+
+    async def name_the_zones_late(self) -> None:
+        """Only some servers get the new node file. A zone is lost once the job is called whole."""
+        alliance, chance = self._alliance, self._chance
+        await asyncio.sleep(chance.uniform(0.3, 3))
+        self._world.note("NEMESIS", "names the zones")
+        alliance.name_the_zones()
+        for member in alliance.members:
+            member.zones = alliance.zones
+            self._strike(self.restart, member)
+        while not await self._operator.is_told_it_is_whole():
+            servers = alliance.in_the_run(alliance.servers)
+            if not any(server.zones == alliance.zones for server in servers):
+                for server in chance.sample(servers, chance.randint(1, len(servers))):
+                    server.zones = alliance.zones
+                    self._strike(self.restart, server)
+            await asyncio.sleep(0.1)
+        alliance.oracle.called_whole_by_zones()
+        if not self._operator.is_calm:
+            self._strike(self.lose_a_host, alliance.servers[0])
 
     async def endanger_a_part(self) -> None:
         """Likewise, as most runs are over before they have pruned and then taken a snapshot."""
@@ -166,10 +189,15 @@ class Nemesis:
 
     async def _calm_down(self) -> None:
         await asyncio.sleep(0.5)
-        while self._unmended:
+        while self._unmended or self._is_a_needed_member_slow():
             await asyncio.sleep(0.1)
         self._armed.clear()
         self._operator.is_calm = True
+
+    def _is_a_needed_member_slow(self) -> bool:
+        """Work that began on a slow disk keeps its length, and a bootstrap may need all four."""
+        members = self._alliance.members if self._members_that_share_a_zone() else []
+        return any(member.slowed_until_s > self._world.now_s for member in members)
 
     def _strike(self, fault: Fault, machine: Machine) -> None:
         self._world.note("NEMESIS", fault.__name__, machine.host)
@@ -261,7 +289,7 @@ class Nemesis:
             if self._alliance.shape.job.retire_after_s > 60:
                 self._later(lambda: self._operator.retire(machine.name))
         elif (
-            self._hosts_of(self._staying()) == 1 or self._has_drained or self._chance.random() < 0.5
+            self._zones_of(self._staying()) == 1 or self._has_drained or self._chance.random() < 0.5
         ):
             for gone in [server for server in servers if server.is_gone]:
                 self._later(lambda name=gone.name: self._operator.retire(name))
@@ -310,7 +338,7 @@ class Nemesis:
             self._for_a_while(self._alliance.log, "outages", 1, lasts_s)
         self._operator.think_better_of_retiring(server.name, waits_s, patience_s)
 
-    # Whole hosts, with all the servers and the ledger member that they have.
+    # Whole hosts, or zones if the run has any, with all their servers and ledger members.
 
     def strike_a_host(self, _: Machine) -> None:
         servers, members = self._on_a_host()
@@ -330,21 +358,63 @@ class Nemesis:
             return
         self._world.seen["host lost with several servers"] += len(servers) > 1
         fault = self._chance.choice([self.wipe, self.roll_back, self.damage, self.vanish])
+        if self._replay.hosts_of(server.name for server in servers) > 1:
+            self._world.seen[f"zone of several hosts lost: {fault.__name__}"] += 1
         self._doomed = servers
         for server in servers:
             self.power(server)
             self._strike(fault, server)
         self._doomed = []
+        self._doom(members)
         for member in members:
             self.power(member)
             self._strike(self.end_member if fault == self.vanish else self.swap_member_disk, member)
+        self._doomed_members = []
+
+    def lose_two_members_beside_a_laggard(self, _: Machine) -> None:
+        """Just after a commit that a third lacks, their zone gets old disks. The fourth sleeps."""
+        chance, pair = self._chance, self._members_that_share_a_zone()
+        late, silent = chance.sample([m for m in self._alliance.members if m not in pair], 2)
+        if late.etcd and late.etcd is self._alliance.log.leader:
+            silent, late = late, silent
+        before = {member: member.image() for member in pair}
+
+        def put_back(member: Member) -> None:
+            self._swap_member_disk(member, before[member])
+
+        def strike() -> None:
+            if self._alliance.oracle.do_zones_hold and self._doom(pair):
+                for member in pair:
+                    self._strike(chance.choice([put_back] * 3 + [self.swap_member_disk]), member)
+                self._doomed_members = []
+                self._strike(chance.choice([self.restart, self.kill, self.pause]), late)
+                self._strike(chance.choice([self.oversleep, self.isolate, self.power]), silent)
+
+        self._for_a_while(late.disk, "slowness", 2000, lasts_s=2)
+        self._at_next("commit", strike, chance.choice([0, 0, self._world.about(0.1)]))
+
+    def _members_that_share_a_zone(self) -> list[Member]:
+        alliance = self._alliance
+        zones = [alliance.zone_of(member.name) for member in alliance.members]
+        shared = max(zones, key=zones.count)
+        members = [member for member in alliance.members if alliance.zone_of(member.name) == shared]
+        return members if len(members) > 1 else []
+
+    def _doom(self, members: list[Member]) -> bool:
+        """Lets a zone's two members be lost as one. What is beside their credentials goes too."""
+        if len(members) > 1 and self._may_lose_member(*members):
+            self._world.seen["two members lost with their zone"] += 1
+            self._doomed_members = members
+            for member in members:
+                member.credentials.clear()
+        return bool(self._doomed_members)
 
     def drain_beside_laggards(self, server: Machine) -> None:
         """Once they have read that a server drains, the others on its host lose the ledger."""
         replay, staying = self._replay, self._staying()
         if server not in staying:
             return
-        mates = [s for s in staying if s is not server and self._hosts_of([s, server]) == 1]
+        mates = [s for s in staying if s is not server and self._zones_of([s, server]) == 1]
 
         def have_read_it() -> bool:
             stage, since = replay.stages[server.name]
@@ -358,10 +428,7 @@ class Nemesis:
 
     def _with_its_host(self, fault: Fault) -> Fault:
         def stall_a_host(server: Machine) -> None:
-            hosts = self._replay.hosts
-            self._doomed = [
-                s for s in self._alliance.servers if hosts[s.name] == hosts[server.name]
-            ]
+            self._doomed = [s for s in self._alliance.servers if self._zones_of([s, server]) == 1]
             for each in self._doomed:
                 self._strike(fault, each)
             self._doomed = []
@@ -371,12 +438,24 @@ class Nemesis:
     def _on_a_host(self) -> tuple[list[Machine], list[Member]]:
         alliance, hosts = self._alliance, self._replay.hosts
         servers = [each for each in alliance.in_the_run(alliance.servers) if each.name in hosts]
+        if alliance.oracle.do_zones_hold and servers:
+            zone = alliance.zone_of(self._chance.choice(servers).name)
+            inside = [
+                node
+                for node in (*servers, *alliance.members)
+                if alliance.zone_of(node.name) == zone
+            ]
+            return [s for s in servers if s in inside], [m for m in alliance.members if m in inside]
         host = hosts[self._chance.choice(servers).name] if servers else ""
         members = [each for each in alliance.members if each.name == host.replace("host", "ledger")]
         return [server for server in servers if hosts[server.name] == host], members
 
-    def _hosts_of(self, servers: list[Machine]) -> int:
-        return self._replay.hosts_of(server.name for server in servers)
+    def _zones_of(self, servers: list[Machine]) -> int:
+        """Each host is a zone, unless the run has been told of others."""
+        names, alliance = [server.name for server in servers], self._alliance
+        if alliance.zones.of:
+            return len(set(map(alliance.zone_of, names)))
+        return self._replay.hosts_of(names)
 
     # Links.
 
@@ -605,13 +684,16 @@ class Nemesis:
             member.is_gone = True
             member.go_down(power=True)
 
-    def _may_lose_member(self, member: Member) -> bool:
-        """One between repairs. It is repaired when it votes again, and has the log."""
-        if last := self._last_member_loss:
-            if not last.has_settled:
-                return False
-            self._world.seen["second ledger disk lost"] += 1
-        self._last_member_loss, member.has_settled = member, False
+    def _may_lose_member(self, *members: Member) -> bool:
+        """Those of one zone between repairs. Each is repaired when it votes and has the log."""
+        if members[0] in self._doomed_members:
+            return True
+        if not all(last.has_settled for last in self._last_member_losses):
+            return False
+        self._world.seen["second ledger disk lost"] += bool(self._last_member_losses)
+        self._last_member_losses = list(members)
+        for member in members:
+            member.has_settled = False
         return True
 
     def snapshot(self, _: Machine) -> None:
@@ -746,7 +828,7 @@ class Nemesis:
         return may_lose
 
     def _may_lose(self, *machines: Machine) -> bool:
-        """Any hospital may lose its disk, and the trunk servers of one host between repairs."""
+        """Any hospital may lose its disk, and the trunk servers of one zone between repairs."""
         if not machines[0].is_server or machines[0] in self._doomed:
             return True
         if half := self._half_retired:
@@ -770,7 +852,7 @@ class Nemesis:
         self._last_losses = [(each, list(each.disk.blobs.visible), position) for each in servers]
 
     def _is_repaired(self, machine: Machine, blobs: list[Blob], position: int) -> bool:
-        """Whatever was on a disk that was lost, and may still matter, is on two hosts again."""
+        """Whatever was on a disk that was lost, and may still matter, is in two zones again."""
 
         def is_safe(holds: Callable[[Disk], bool]) -> bool:
             holders = [server.name for server in self._staying() if holds(server.disk)]

@@ -72,6 +72,8 @@ class Oracle:
         self.lacking_parts: set[str] = set()  # hospitals that were excused for that
         self.proposed_retired: set[str] = set()
         self.kept_for_a_third = 2000  # entries, as the docs promise, unless a test shrinks that
+        # From the start, or from when a job whose zones were named later was called whole.
+        self.do_zones_hold = self.were_zones_first = False
         self._world, self._require = world, world.require
         self._chain_hashes = [first_chain_hash(RUN)]
         self._entries: list[bytes] = []  # the one log
@@ -365,7 +367,8 @@ class Oracle:
             and any(d.records.kept_value(own) for d in self.disks[step.hospital]),
             f"durable: {step} is saved, but its hospital has not recorded it",
         )
-        self._check_replicas(save.blob)
+        if self.were_zones_first or not self.replay.is_in_one_zone(save):  # or it is never saved
+            self._check_replicas(save.blob)
         self._world.seen["saved on two replicas"] += len(save.shard) == 2 < self._enough(3)
 
     def _check_replicas(self, blob: Blob) -> None:
@@ -377,9 +380,22 @@ class Oracle:
         )
 
     def are_enough(self, holders: list[str], copies: int) -> bool:
-        """On so many disks and so many hosts, or on as many as the run has always had."""
+        """On so many disks, hosts and zones, or on as many as the run has always had."""
         hosts = min(copies, self.replay.fewest_hosts)
+        # What was under way when the zones came to hold is promised two of them, and no third.
+        zones = min(copies if self.were_zones_first else 2, self.replay.fewest_zones)
+        if self.do_zones_hold and self.replay.zones_of(holders) < zones:
+            return False
         return len(holders) >= self._enough(copies) and self.replay.hosts_of(holders) >= hosts
+
+    def called_whole_by_zones(self) -> None:
+        """From now on, a run that began without zones is held to them."""
+        self.do_zones_hold = True
+        self._require(self.replay.zones, "whole: the job is called whole, but its log has no zones")
+        self._world.seen["job said to be whole by zones that came later"] += 1
+        for blob in self.replay.needed:
+            self._check_replicas(blob)
+        self._check_trimmed_stay()
 
     def _check_handed_over(self, server: str) -> None:
         """Of what it holds now: anything that it has lost is for repair to make up."""
@@ -472,7 +488,7 @@ class Oracle:
 
         def is_short(blob: Blob) -> bool:
             holders = [name for name in servers if isinstance(shelves[name].get(blob), bytes)]
-            counts = len, self.replay.hosts_of
+            counts = len, self.replay.hosts_of, self.replay.zones_of
             return any(count(holders) < min(3, count(servers)) for count in counts)
 
         return sorted(f"{blob.kind} {blob.label}" for blob in filter(is_short, self.replay.needed))

@@ -86,7 +86,10 @@ class Operator:
 
     def add_server(self, is_on_a_new_host: bool = False) -> None:
         replay, name = self._replay, f"trunk-{len(self._replay.stages)}"
-        address = f"{name if is_on_a_new_host else self._alliance.shape.host_of(name)}:1"
+        host = name if is_on_a_new_host else self._alliance.shape.host_of(name)
+        self._alliance.put_in_a_zone(name, host)
+        # An alliance file has one host for each server, and its zone goes with that host.
+        address = f"{self._alliance.hosts[name] if self._alliance.shape.zones else host}:1"
         self._begin(self._insist(lambda: name in replay.stages, orders.add_server, name, address))
         self._alliance.welcome(name)  # perhaps before the log has heard of it
 
@@ -127,18 +130,37 @@ class Operator:
         if not all(map(self._replay.can_spare, self._retiring)) and not self._is_adding():
             self._world.seen["server added so that another can be retired"] += 1
             self.add_server(is_on_a_new_host=True)
+        if self._lacks_a_second_zone() and not self._is_adding():
+            self._world.seen["server added so that the zones count"] += 1
+            self.add_server(is_on_a_new_host=True)
+        self._replace_members_that_are_missed()
         if self.is_idle and self._replay.saved_in_pause is not None:
             self._begin(self._give(orders.resume))  # a pause that was cut short has landed
+
+    def _lacks_a_second_zone(self) -> bool:
+        alliance, servers = self._alliance, self._replay.servers_at("serving", "draining")
+        return bool(alliance.zones.of) and len(set(map(alliance.zone_of, servers))) < 2
+
+    def _replace_members_that_are_missed(self) -> None:
+        """The ledger may wait for a lost member only if two members share a zone."""
+        members = self._alliance.members
+        gone = [member for member in members if member.is_gone]
+        if len(gone) > 1 or any("share a zone" in member.says() for member in members):
+            for member in gone:
+                self._world.seen["lost member replaced"] += 1
+                member.is_gone, member.zones = False, self._alliance.zones
+                member.disk.files, member.credentials = {}, {}
+                member.come_up()
 
     def _asked_to_retire(self) -> list[str]:
         """The servers that another names in its wait, and that are indeed lost for good.
 
-        It does not take the servers' word that it is needed: with two machines left, it is not.
+        It does not take the servers' word that it is needed: with two zones left, it is not.
         """
         servers, replay = self._alliance.servers, self._replay
         serving = replay.servers_at("serving")
         left = [each.name for each in servers if each.name in serving and not each.is_gone]
-        if len(left) >= 2 and replay.hosts_of(left) >= min(2, replay.hosts_of(serving)):
+        if len(left) >= 2 and replay.zones_of(left) >= min(2, replay.zones_of(serving)):
             return []
         said = " ".join(each.says() for each in servers if each.process)
         lost = (each.name for each in servers if each.is_gone and each.name not in self._retiring)
@@ -175,7 +197,9 @@ class Operator:
     async def is_told_it_is_whole(self) -> bool:
         """By any one server, as `status` asks."""
         server = self._world.chance.choice(self._alliance.in_the_run(self._alliance.servers))
-        status = await self._ask(server.name, Inspect(counts=True), Status)
+        status = await self._ask(
+            server.name, Inspect(counts=True, zoned_s=self._alliance.zones.named_s), Status
+        )
         self._world.seen["job said not to be whole"] += bool(status and not status.whole)
         return bool(status and status.whole)
 
@@ -189,6 +213,7 @@ class Operator:
             return False
         replay, stages = self._replay, {name: at.stage for name, at in status.roster.places.items()}
         is_current = stages == {name: stage for name, (stage, _) in replay.stages.items()}
+        is_current &= status.roster.machines.zones.named_s == replay.zoned_s
         return is_current and (set(status.retired), status.pruned) == (
             replay.retired,
             replay.pruned,
@@ -242,7 +267,7 @@ class Operator:
         with mock.patch.multiple(
             connection, Credentials=mock.Mock(), TlsNetwork=lambda *_, **__: network
         ):
-            operator = connection.Operator(mock.Mock(credentials=""))
+            operator = connection.Operator(mock.Mock(credentials="", zones=self._alliance.zones))
         try:
             if not await operator.finds_a_server():
                 return "cut short"

@@ -36,6 +36,7 @@ from splitledger.protocol.entries import (
     Seal,
     Stop,
     Waive,
+    Zoned,
 )
 from splitledger.protocol.rounds import checkpoint_of, round_facts, step_weight
 from splitledger.protocol.steps import Blob, Step, StepId, digest, private_digest
@@ -87,6 +88,9 @@ class Replay:
         self.fewest_servers = len(job.servers)  # that the run has ever had
         self.hosts: dict[str, str] = {}  # of the servers
         self.fewest_hosts = len(job.servers)  # that have ever served
+        self.zones: dict[str, str] = {}  # of the servers and members, once the log has any
+        self.zoned_s = 0  # when those were named
+        self.fewest_zones = len(job.servers)  # that have served since then
         self._needs_two_hosts = False
         self.pauses = 0  # begun
         self.saved_in_pause: Counter[str] | None = None  # None unless it is paused
@@ -169,6 +173,8 @@ class Replay:
                 self._world.seen["hospital admitted"] += 1
             case Add() | Enlist() | Drain() | Leave():
                 self._rearrange(entry)
+            case Zoned() if entry.zones.named_s > self.zoned_s:
+                self._take_zones(entry)
             case Pause(number=self.pauses) if self.saved_in_pause is None and not self.is_stopped:
                 self.pauses, self.saved_in_pause = self.pauses + 1, Counter()
             case Resume() if entry.number == self.pauses - 1:
@@ -188,6 +194,7 @@ class Replay:
             case Prune():
                 self._prune(entry.snapshot)
         self.fewest_hosts = min(self.fewest_hosts, self.hosts_of(self.servers_at("serving")))
+        self.fewest_zones = min(self.fewest_zones, self.zones_of(self.servers_at("serving")))
         if not (self.is_closing or self.is_stopped) and self._is_out_of_patience():
             self._world.seen["stopped early"] += 1
             self._stop()
@@ -231,12 +238,29 @@ class Replay:
     def hosts_of(self, servers: Iterable[str]) -> int:
         return len({self.hosts.get(server, server) for server in servers})
 
+    def zones_of(self, servers: Iterable[str]) -> int:
+        """Counts hosts while no zones are named, and afterwards only servers that have a zone."""
+        named = self.zones
+        return len({named[s] for s in servers if s in named}) if named else self.hosts_of(servers)
+
+    def is_in_one_zone(self, save: Save) -> bool:
+        return bool(self.zones) and self.zones_of(save.shard) < 2
+
+    def _take_zones(self, entry: Zoned) -> None:
+        of = entry.zones.of
+        if len({of[s] for s in self.servers_at("serving", "draining") if s in of}) < 2:
+            return
+        self._world.seen["zones named in a run under way"] += bool(self.steps and not self.zones)
+        self.zones, self.zoned_s = dict(of), entry.zones.named_s
+        stage = "draining" if self._may_stay_alone(set(self.servers_at("serving"))) else "serving"
+        self.stages |= dict.fromkeys(self.servers_at("draining"), (stage, self.position))
+
     def can_spare(self, node: str) -> bool:
         others = set(self.servers_at("serving", "draining")) - {node}
-        return not self._needs_two_hosts or self.hosts_of(others) >= 2
+        return not self._needs_two_hosts or self.zones_of(others) >= 2
 
     def _may_stay_alone(self, servers: set[str]) -> bool:
-        return (self.hosts_of(servers) if self._needs_two_hosts else len(servers)) >= 2
+        return (self.zones_of(servers) if self._needs_two_hosts else len(servers)) >= 2
 
     def is_complete(self, marker: Marker) -> bool:
         return {TRUNK, *marker.states} - self.retired <= marker.parts.keys()
@@ -345,6 +369,9 @@ class Replay:
 
     def _seal(self, save: Save, seal: Seal) -> None:
         if seal.lease_left_ms <= 0 or save.server in self.retired:
+            self._decide(save.step, "refused")
+        elif self.is_in_one_zone(save):
+            self._world.seen["refused: placed before the zones were read"] += 1
             self._decide(save.step, "refused")
         elif save.version < self.pruned:
             self._world.seen["refused: pruned"] += 1

@@ -33,6 +33,7 @@ REPAIR_SEEDS = range(70_000_000, 80_000_000)  # which lose a host whenever the j
 STATISTICS_SEEDS = range(130_000_000, 140_000_000)  # whose trunk has running statistics
 CLOSED_SEEDS = range(140_000_000, 150_000_000)  # whose faults go on after the job is closed
 FAILED_SEEDS = CLOSED_SEEDS[3::4]  # before it has finished
+ZONED = 1_000_000_000  # a seed that is this much higher is of the same kind, and has zones
 STALL_COST_S = {"hospital": 2.0, "trunk": 5.0}
 RESUME_S = 15.0  # from the end of the last fault to the next saved step
 FINISH_S = 90.0  # and to the end of the job
@@ -50,13 +51,14 @@ class Result:
 
 
 def stalled_in(seed: int) -> Role | None:
+    seed %= ZONED
     if seed in REPAIR_SEEDS or seed in CLOSED_SEEDS:
         return None
     return "trunk" if seed in STALLED_HOST_SEEDS else STALLED.get(seed % 10)
 
 
-def simulate(seed: int, tracing: bool = False) -> Result:
-    world = World(seed, tracing)
+def simulate(whole_seed: int, tracing: bool = False) -> Result:
+    world, seed = World(whole_seed, tracing), whole_seed % ZONED
     shape = Shape.draw(world.chance, stalled_in(seed), seed in LARGE_SEEDS)
     if seed in REPAIR_SEEDS:
         shape = shape.outlasting_repairs(world.chance)
@@ -78,6 +80,8 @@ def simulate(seed: int, tracing: bool = False) -> Result:
         shape = shape.trimming_closely(world.chance)
     if seed in BOUNDED_SEEDS:
         shape = shape.bounding_the_ledger(world.chance)
+    if whole_seed >= ZONED:
+        shape = shape.in_zones(world.chance, may_be_late=seed not in REPAIR_SEEDS)
     world.note("shape", shape)
     alliance = Alliance(world, shape, has_its_ledger=seed % 30 != AGAINST_THE_LEDGER)
     Watchdog(alliance)
@@ -93,7 +97,13 @@ def simulate(seed: int, tracing: bool = False) -> Result:
             world.run(is_over=story.done)
         gap_s = story.result() if story.done() else 0.0
         return Result(
-            seed, world.failure, +world.seen, world.now_s, gap_s, world.nearest_miss, world.trace
+            whole_seed,
+            world.failure,
+            +world.seen,
+            world.now_s,
+            gap_s,
+            world.nearest_miss,
+            world.trace,
         )
     finally:
         points.observers.remove(nemesis.reached)
@@ -110,6 +120,9 @@ async def _story(
     world, stalled = alliance.world, alliance.shape.stalled
     for machine in alliance.servers + alliance.hospitals:
         machine.start()
+    zoning = None
+    if alliance.shape.is_zoned_later and seed not in CLOSED_SEEDS:
+        zoning = asyncio.create_task(nemesis.name_the_zones_late())
     if is_against_trimming:
         await nemesis.mislead_the_trimming()
     if seed in DAMAGED_PART_SEEDS:
@@ -125,7 +138,7 @@ async def _story(
     if seed in FAILED_SEEDS:
         await Aftermath(alliance, operator).follow(has_finished=False)
         return 0.0
-    while awaited := await _awaited(alliance, operator):
+    while awaited := await _awaited(alliance, operator, zoning):
         if operator.holds:
             calm_s = world.now_s
         has_resumed = len(replay.steps) > saved or replay.is_closing
@@ -145,7 +158,11 @@ async def _story(
     return _check_gaps(alliance, nemesis, stalled) if stalled else 0.0
 
 
-async def _awaited(alliance: Alliance, operator: Operator) -> list[str]:
+async def _awaited(
+    alliance: Alliance, operator: Operator, zoning: asyncio.Task[None] | None = None
+) -> list[str]:
+    if zoning and not (zoning.done() and zoning.result() is None):
+        return ["the job to be whole by its new zones"]
     if not operator.is_idle or alliance.beyond_rebuilding:
         return ["the operator's entries"]
     changing = alliance.oracle.replay.servers_at("added", "draining")

@@ -15,7 +15,7 @@ from unittest import mock
 
 import msgspec
 
-from splitledger.config.job import Disks, Job
+from splitledger.config.job import MEMBERS, Disks, Job
 from splitledger.config.training import Training
 
 Role = Literal["hospital", "trunk"]
@@ -60,6 +60,8 @@ class Shape:
     constants: dict[str, float]
     hosts: tuple[str, ...] = ()  # of the servers, by number. Any other has one to itself.
     is_trial: bool = True
+    zones: dict[str, str] = dataclasses.field(default_factory=dict)  # by host and by member
+    is_zoned_later: bool = False  # the run begins with node files that name no zones
     mirrors: tuple[str, ...] = ()  # the hospitals that have one
     has_statistics: bool = False  # the trunk has running statistics
     history_rounds: int = 0  # that fit the job's `history_mib`, since a trunk here is a few bytes
@@ -117,6 +119,29 @@ class Shape:
             training=Training(round_steps=round_steps, staleness_steps=round_steps + 16),
         )
         return dataclasses.replace(self, job=job, hosts=tuple(hosts), is_trial=False)
+
+    def in_zones(self, chance: random.Random, may_be_late: bool) -> "Shape":
+        """With hosts in two to four zones, in blocks, and at most two members in any zone."""
+        choice, count = chance.choice, chance.choice([2, 3, 3, 3, 4])
+        sizes = [choice([1, 2, 2, 3]) for _ in range(count)]
+        if self.stalled:  # the run goes on without a zone only if it has three, and three members
+            count, sizes = 3, [chance.randint(2, 4)] * 3
+        dealt = [number for number, size in enumerate(sizes) for _ in range(size)]
+        servers = len(dealt)
+        dealt += chance.choices(range(count), k=3)  # for servers that are added
+        hosts = [f"rack-{number}-{choice([0, 1, 1, 2, 3])}" for number in dealt]
+        zones = {host: f"zone-{number}" for host, number in zip(hosts, dealt, strict=True)}
+        places = choice([[0, 1, 2, 3], [0, 1, 2, 3], [0, 0, 1, 2], [0, 0, 1, 1], [1, 1, 2, 0]])
+        places = [0, 1, 2, 3] if self.stalled else places
+        zones |= {member: f"zone-{at}" for member, at in zip(MEMBERS, places, strict=True)}
+        return dataclasses.replace(
+            self,
+            job=msgspec.structs.replace(self.job, trunk_servers=servers),
+            hosts=tuple(hosts),
+            zones=zones,
+            is_trial=False,
+            is_zoned_later=may_be_late and not self.stalled and chance.random() < 0.35,
+        )
 
     def to_be_closed(self, chance: random.Random) -> "Shape":
         """With few faults before that, and with any of the features that a finished job keeps."""

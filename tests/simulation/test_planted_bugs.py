@@ -56,6 +56,7 @@ from tests.simulation.run import (
     MIRRORED_SEEDS,
     ON_SHARED_HOSTS,
     REPAIR_SEEDS,
+    ZONED,
     simulate,
 )
 
@@ -63,6 +64,7 @@ SEEDS = range(1000)
 STALL_SEEDS = range(9, 2000, 10)
 LEDGER_SEEDS = SEEDS[AGAINST_THE_LEDGER::10]
 HOST_SEEDS = range(ON_SHARED_HOSTS, 5000, 10)
+ZONE_SEEDS = range(ZONED, ZONED + 1000)
 
 Patch = pytest.MonkeyPatch
 Plant = Callable[[Patch], None]
@@ -255,6 +257,29 @@ def placement_ignores_machines(patch: Patch) -> None:
         peers = copy.copy(self._peers)
         peers.__class__ = type("Blind", (Peers,), {"machines": Machines()})
         return await true.func(dataclasses.replace(self, _peers=peers), *arguments)
+
+
+@breaks("durable", seeds=ZONE_SEEDS)
+def placement_ignores_zones(patch: Patch) -> None:
+    @around(patch, Replicas, "_keep")
+    async def _(true, self, *arguments):
+        peers = copy.copy(self._peers)
+        peers.__class__ = type("Blind", (Peers,), {"machines": Machines(peers.machines.hosts)})
+        return await true.func(dataclasses.replace(self, _peers=peers), *arguments)
+
+
+@breaks("durable", seeds=ZONE_SEEDS)
+def trimming_ignores_zones(patch: Patch) -> None:
+    def copied_through(self: Peers, servers: list[str], copies: int) -> int:
+        lengths = {server: self.durable_on(server) for server in servers}
+        return Machines(self.machines.hosts).copied_through(lengths, copies)
+
+    patch.setattr(Peers, "_copied_through", copied_through)
+
+
+@breaks("final", "epochs", seeds=ZONE_SEEDS[AGAINST_THE_LEDGER::10])
+def a_bootstrap_trusts_two_members_of_one_zone(patch: Patch) -> None:
+    patch.setattr(rules, "_lost_together", lambda _: [])
 
 
 @breaks("repair", seeds=HOST_SEEDS)

@@ -20,6 +20,7 @@ from tests.simulation.run import (
     REPAIR_SEEDS,
     STATISTICS_SEEDS,
     TWIN_SEEDS,
+    ZONED,
     simulate,
 )
 
@@ -142,6 +143,20 @@ def test_seeds_that_strike_a_closed_job_keep_the_promises() -> None:
     assert {result.seed: result.failure for result in results if result.failure} == {}
 
 
+@pytest.mark.parametrize(
+    ("seeds", "wanted"),
+    [
+        (SEEDS[:50], ["two members lost with their zone", "zones named in a run under way"]),
+        (REPAIR_SEEDS[:10], ["host lost as soon as the job was said to be whole"]),
+        (CLOSED_SEEDS[:10], ["closed job: lose_a_host"]),
+    ],
+)
+def test_seeds_that_lose_whole_zones_keep_the_promises(seeds: range, wanted: list[str]) -> None:
+    results = [simulate(ZONED + seed) for seed in seeds]
+    assert {result.seed: result.failure for result in results if result.failure} == {}
+    assert [words for words in wanted if not any(words in each.seen for each in results)] == []
+
+
 def test_some_seeds_are_as_large_as_the_main_job() -> None:
     trace = "\n".join(simulate(LARGE_SEEDS[0], tracing=True).trace or [])
     assert "hospital-39  reports" in trace
@@ -152,7 +167,7 @@ ONCE_FAILED = [41869, 43089, 50872, 58181, 68719, 93918, 244745, 268605, 359684,
 ONCE_FAILED += [209829, 249299, 257769, 268332, 274219, 277069, 315380, 368979, 466871, 499084]
 ONCE_FAILED += [499125, 514970, 612825, 615399, 617875]
 ONCE_FAILED += [3000543, 3001367, 3047946, 3048046, 3076532, 4502967, 6052157, 10602147]
-ONCE_FAILED += [10700372, 8052625, 8058947, 18401353]
+ONCE_FAILED += [10700372, 8052625, 8058947, 18401353, 1000000247, 1000000776]
 
 
 @pytest.mark.parametrize("seed", ONCE_FAILED)

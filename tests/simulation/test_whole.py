@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 
 from splitledger.config.timing import ABSENT_S, CENSUS_S
+from splitledger.config.zones import Zones
 from splitledger.operations import orders
 from splitledger.protocol.messages import Inspect, Status
 from splitledger.protocol.steps import Blob, StepId, digest
@@ -46,6 +47,23 @@ def test_a_job_that_trains_is_whole_at_every_count() -> None:
         run_for(alliance, 1)
         statuses = [status_at(alliance, server) for server in alliance.servers]
         assert [(each.whole, each.shortfall) for each in statuses] == [(True, "")] * 3
+
+
+def test_a_job_that_gains_zones_is_whole_only_once_its_replicas_have_moved() -> None:
+    with training_on(*"abcd", is_trial=False) as alliance:
+        *north, south = alliance.servers
+        south.disk.failing += 1
+        run_for(alliance, 4)
+        stop_training(alliance)
+        of = {server.name: "north" for server in north} | {south.name: "south"}
+        north[1].zones = Zones(named_s=1, of=of)
+        north[1].go_down(power=False)
+        north[1].come_up()
+        run_for(alliance, 10)
+        assert status_at(alliance, north[0]).shortfall.startswith("two zones are not known to hold")
+        south.disk.failing -= 1
+        run_for(alliance, 10)
+        assert status_at(alliance, north[0]).whole and lacking(alliance, south) == []
 
 
 @pytest.mark.parametrize("fault", ["full", "down"])

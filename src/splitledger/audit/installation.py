@@ -12,17 +12,27 @@ from typing import NamedTuple
 import msgspec
 
 from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.config.zones import NO_ZONES, Zones, latest
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials
 from splitledger.identity.revocations import lists_of
 from splitledger.protocol.belief import Signed, belief_in
-from splitledger.protocol.notices import Dismissed, Enrolled, Notice, Offer, author_of, holder_of
+from splitledger.protocol.notices import (
+    Dismissed,
+    Enrolled,
+    Notice,
+    Offer,
+    ZonesNamed,
+    author_of,
+    holder_of,
+)
 from splitledger.storage.files import files_in
 
 
 class Installation(NamedTuple):
     addresses: dict[str, str]  # of every server that there has ever been
     gone: set[str]
+    zones: Zones = NO_ZONES  # the latest that a server has told of
 
 
 def read_installation(folder: RunFolder) -> Installation:
@@ -37,6 +47,7 @@ def read_installation(folder: RunFolder) -> Installation:
     enrolled: dict[str, str] = {}
     planned: dict[str, str] = {}
     gone: set[str] = set()
+    zones = NO_ZONES
     signed = (
         Signed(author, holder_of(notice.certificate).serial, notice.statement)
         for notice in notices
@@ -52,7 +63,9 @@ def read_installation(folder: RunFolder) -> Installation:
                 planned |= plan.servers
             case Dismissed(run=config.run, server=server, has_left=True):
                 gone.add(server)
-    return Installation(enrolled | planned | config.servers, gone)
+            case ZonesNamed(run=config.run):
+                zones = latest(zones, statement.zones)
+    return Installation(enrolled | planned | config.servers, gone, zones)
 
 
 def _notices_in(kit: RunFolder) -> Iterator[Notice]:

@@ -18,6 +18,7 @@ from splitledger.audit.installation import Installation, read_installation
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
+from splitledger.config.zones import NO_ZONES, Zones, latest
 from splitledger.protocol.entries import TRUNK, Admitted, Marked, Refused, Saved, concerned
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Item
@@ -47,6 +48,7 @@ class Log:
     spares: dict[str, str] = field(default_factory=dict)
     # Later servers whose disks are at hand while none has to stand in. They may have copies.
     extras: list[str] = field(default_factory=list)
+    zones: Zones = NO_ZONES  # the installation's, which may have been named since the job closed
 
     def facts(self, kind: type[F]) -> list[F]:
         return [item.fact for item in self.items if isinstance(item.fact, kind)]
@@ -105,7 +107,9 @@ class Log:
 
     @property
     def machines(self) -> Machines:
-        return Machines(Machines.at(self.spares).hosts | self.state.roster.machines.hosts)
+        logged = self.state.roster.machines
+        hosts = Machines.at(self.spares).hosts | logged.hosts
+        return Machines(hosts, latest(logged.zones, self.zones))
 
 
 def read_facts(folder: RunFolder) -> Log:
@@ -122,6 +126,7 @@ def _kept_by(installation: Installation, log: Log, folder: RunFolder) -> Log:
         for name, address in sorted(installation.addresses.items())
         if name not in installation.gone and log.state.roster.stage_of(name) in (None, "added")
     }
+    log = replace(log, zones=installation.zones)
     if gone := installation.gone.intersection(log.keepers):
         return replace(log, gone=frozenset(gone), spares=later)
     return replace(log, extras=[name for name in later if folder.state(name).exists()])

@@ -47,9 +47,11 @@ def provision(
 ) -> None:
     """Create the certificate authorities and a kit for each node. Run it again to add nodes."""
     numerics.pin()
-    from splitledger.operations.provision import provision
+    from splitledger.operations.layout import what_it_survives
+    from splitledger.operations.provision import provision, zones_in
 
     folder = RunFolder(root)
+    is_new, before = not folder.authorities.exists(), zones_in(folder)
     new, own = provision(alliance_file, folder, trial), folder.node(OPERATOR)
     ports = sorted({split_address(address)[1] for address in own.servers.values()})
     named = ", ".join(new) if len(new) <= 3 else len(new)
@@ -58,6 +60,12 @@ def provision(
         f"Hospitals make outgoing connections to port {', '.join(map(str, ports))} of the trunk "
         "servers."
     )
+    print(*map(escaping.one_line, what_it_survives(own)), sep="\n")
+    if own.zones != before and not is_new:
+        print(
+            "The zones have changed. Copy each server's and each member's node file to its "
+            "machine, and restart those nodes one at a time. The replicas then move."
+        )
     print(f"Keep {folder.authorities} private: its keys can sign a certificate for any node.")
     if not trial:
         print("Next, each hospital runs `splitledger certificate request KIT`.")
@@ -224,11 +232,12 @@ def revoke(
             f"so the folder may be an old copy. Copy that certificate to {folder.authorities}/"
             f"issued/{node}.{len(authorities.issued(node))}.pem, and run this command again."
         )
-    machines, others = Machines.at(servers), [server for server in servers if server != node]
+    machines = Machines.at(servers, folder.node(OPERATOR).zones)
+    others = [server for server in servers if server != node]
     absent = [server for server in others if not has_heard.get(server)]
-    # Servers on two machines can save steps by themselves, and a list on one can be lost.
+    # Servers on two machines can save steps by themselves, and a list in one zone can be lost.
     holders = servers.keys() & filter(has_heard.__getitem__, has_heard)
-    if machines.count(absent) > 1 or not machines.survive_a_loss(holders, among=others):
+    if machines.count_machines(absent) > 1 or not machines.survive_a_loss(holders, among=others):
         raise FatalError(
             f"The revocation is recorded in {folder.authorities}, but {', '.join(absent)} did not "
             f"store it, so {node} may not be shut out yet. Run this command again when more "

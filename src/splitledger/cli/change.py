@@ -100,7 +100,7 @@ def retire(root: LiveRun, node: Annotated[str, typer.Argument(metavar="NODE")]) 
         asyncio.run(leaving.retire(copy, node))
     else:
         orders.give(folder, orders.retire, node)
-    print(f"{node} is retired.")
+    print(f"{node} is retired.", *_of_its_machine(folder, node, is_lost=True))
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -147,7 +147,7 @@ def drain(
         orders.give(folder, orders.drain, server)
         has_begun()
         orders.give(folder, orders.until_drained, server, wait_s, extra_s=wait_s)
-    print(f"{server} has left. Its machine can be turned off.")
+    print(f"{server} has left.", *_of_its_machine(folder, server, is_lost=False))
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -239,6 +239,32 @@ def prune(
         asyncio.run(prune_finished_run(folder, say_and_prune))
     else:
         orders.give(folder, say_and_prune)
+
+
+def _of_its_machine(folder: RunFolder, node: str, is_lost: bool) -> list[str]:
+    """Says what else runs on the machine of a server that has left, if `node` is a server."""
+    from splitledger.installation.leaving import kit_of
+    from splitledger.operations.layout import neighbours_of
+
+    if role_of(node) != "trunk" or folder.is_on_one_machine:
+        return []
+    neighbours = neighbours_of(node, kit_of(folder).node(OPERATOR))
+    if neighbours is None:
+        return ["Before you turn its machine off, check that no ledger member runs there."]
+    members = [name for name in neighbours if role_of(name) == "ledger"]
+    servers = [name for name in neighbours if name not in members]
+    words = []
+    if members:
+        advice = "If that machine is lost," if is_lost else "Keep that machine on, or first"
+        words += [
+            f"The ledger member {', '.join(members)} is on the same machine. {advice} replace the "
+            "member, as the ledger stops while two members are away."
+        ]
+    if servers:
+        words += [f"That machine is also needed until {', '.join(servers)} has left."]
+    if not (neighbours or is_lost):
+        words += ["No other server or member is on its machine, which can be turned off."]
+    return words
 
 
 def _how_to_start(folder: RunFolder) -> str:

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 from msgspec.structs import replace
 
@@ -19,6 +20,7 @@ from splitledger.config.folder import load_kit, node_file_in
 from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.config.timing import adopt
+from splitledger.config.zones import Zones, latest
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import numerics
 from splitledger.monitoring.logs import LogFormat, start_logging
@@ -98,6 +100,7 @@ def trunk(
     among: Annotated[list[str] | None, typer.Option(hidden=True)] = None,
     leaving: Annotated[list[str] | None, typer.Option(hidden=True)] = None,
     remake: Annotated[list[str] | None, typer.Option(hidden=True)] = None,
+    zones: Annotated[str | None, typer.Option(hidden=True)] = None,
     whole: Annotated[bool, typer.Option("--whole", hidden=True)] = False,
 ) -> None:
     """Run a trunk server."""
@@ -108,7 +111,10 @@ def trunk(
         from splitledger.trunk.process import run_server
 
         with asyncio.Runner(loop_factory=WakefulLoop) as runner:  # for the leases
-            config = replace(config, listen=listen or config.listen)
+            told = msgspec.json.decode(zones or "{}", type=Zones)
+            config = replace(
+                config, listen=listen or config.listen, zones=latest(config.zones, told)
+            )
             servers = dict(each.split("=", 1) for each in among or [])
             parts = (each.rpartition("=") for each in remake or [])
             remakes = [(site, int(snapshot)) for site, _, snapshot in parts]

@@ -111,7 +111,9 @@ class Drill:
                 async with node.paused():
                     await self._last(event.for_s)
             case "isolate" | "mute" | "deafen":
-                cut = self._links.cut(node.name, event.action != "deafen", event.action != "mute")
+                target = event.target or ""
+                inside = self._job.targets(target) if self._job.is_a_zone(target) else [node.name]
+                cut = self._links.cut(inside, event.action != "deafen", event.action != "mute")
                 with cut, self._logbook.outage(node.name, restarts=False):
                     await self._last(event.for_s)
             case "vanish":

@@ -9,12 +9,12 @@ import contextlib
 import socket
 import subprocess
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 import msgspec
 
 from splitledger.cluster.machine import HOST, free_addresses, usable_cores
-from splitledger.cluster.relay import Conditions, Plan, Route
+from splitledger.cluster.relay import Conditions, Cut, Plan, Route
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.errors import FatalError
@@ -40,8 +40,7 @@ class Links(contextlib.ExitStack):
         self._paces = {name: pace for pace in job.pace for name in job.targets(pace.target)}
         self._relayed: dict[tuple[str | None, str], socket.socket] = {}
         self._relays: list[subprocess.Popen[bytes]] = []
-        self._mute: collections.Counter[str] = collections.Counter()
-        self._deaf: collections.Counter[str] = collections.Counter()
+        self._cuts: list[Cut] = []
         self._members: dict[str, int] = {}
         for link in _relayed_links(job):
             self._relayed[link] = self.enter_context(socket.create_server((HOST, 0), backlog=1024))
@@ -78,15 +77,14 @@ class Links(contextlib.ExitStack):
         self._announce()
 
     @contextlib.contextmanager
-    def cut(self, node: str, outgoing: bool, incoming: bool) -> Iterator[None]:
-        self._mute[node] += outgoing
-        self._deaf[node] += incoming
+    def cut(self, nodes: Iterable[str], outgoing: bool, incoming: bool) -> Iterator[None]:
+        """Parts these nodes from all others. They still reach each other."""
+        self._cuts.append(cut := Cut(frozenset(nodes), outgoing, incoming))
         self._announce()
         try:
             yield
         finally:
-            self._mute[node] -= outgoing
-            self._deaf[node] -= incoming
+            self._cuts.remove(cut)
             self._announce()
 
     def _through_relay(self, dialler: str | None, target: str) -> str | None:
@@ -112,7 +110,7 @@ class Links(contextlib.ExitStack):
 
     def _announce(self) -> None:
         for relay in self._relays:
-            _tell(relay, Conditions(set(+self._mute), set(+self._deaf), self._members))
+            _tell(relay, Conditions(self._cuts, self._members))
 
 
 def _relayed_links(job: Job) -> list[tuple[str | None, str]]:

@@ -40,7 +40,7 @@ from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import write_private
 from splitledger.learning.network.user_code import code_digest, copy_code, folder_of, is_copied
 from splitledger.ledger.member.etcd import find_etcd
-from splitledger.operations.provision import node_config, write_node_file
+from splitledger.operations.provision import node_config, write_node_file, zones_for
 from splitledger.protocol.lease import lease_for
 from splitledger.storage.files import exclusive, files_in, make_folder
 from splitledger.whole_files import DRAFT
@@ -234,6 +234,7 @@ def write_node_files(job: Job, run: str, folder: RunFolder, links: Links) -> Non
     """Written afresh at every start, because the last one's ports may have been taken since."""
     make_folder(folder.node_file(OPERATOR).parent)
     servers = [name for name in links.listens if role_of(name) == "trunk"]
+    zones = zones_for(folder, job.zone_by_node)
     for name in (*job.nodes, OPERATOR):
         role = role_of(name)
         members = {
@@ -245,6 +246,7 @@ def write_node_files(job: Job, run: str, folder: RunFolder, links: Links) -> Non
             run,
             servers={server: links.address(name, server) for server in servers},
             members=members,
+            zones=zones,
             listen=links.listens.get(name),
             listen_peer=links.peer_listens.get(name),
             threads=_threads(job, role),

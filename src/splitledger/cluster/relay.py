@@ -47,9 +47,21 @@ class Plan(msgspec.Struct):
     paces: dict[str, Pace]
 
 
+class Cut(msgspec.Struct, frozen=True):
+    """Parts some nodes, which still reach each other, from all the rest."""
+
+    nodes: frozenset[str]
+    outgoing: bool  # nothing that they send arrives
+    incoming: bool  # nothing arrives at them
+
+    def stops(self, sender: str, receiver: str) -> bool:
+        if (is_from_inside := sender in self.nodes) == (receiver in self.nodes):
+            return False
+        return self.outgoing if is_from_inside else self.incoming
+
+
 class Conditions(msgspec.Struct):
-    mute: set[str] = set()  # nothing that these nodes send arrives
-    deaf: set[str] = set()  # nothing arrives at these
+    cuts: list[Cut] = []
     members: dict[str, int] = {}  # the process group of each ledger member
 
 
@@ -90,7 +102,7 @@ class Relay:
                 self._tasks.create_task(self._listen(route))
 
     def _passes(self, sender: str, receiver: str) -> bool:
-        return sender not in self._conditions.mute and receiver not in self._conditions.deaf
+        return not any(cut.stops(sender, receiver) for cut in self._conditions.cuts)
 
     async def _listen(self, route: Route) -> None:
         with socket.socket(fileno=route.listener) as listener:

@@ -14,8 +14,9 @@ from msgspec.structs import replace
 
 from splitledger.config.files import Section, read_toml
 from splitledger.config.job import Count, Job, check_members, load_job
-from splitledger.config.names import Sites, by_name, check_names
+from splitledger.config.names import Sites, by_name, check_names, plain
 from splitledger.config.node import Member, role_of
+from splitledger.config.zones import MOST_ZONE_CHARACTERS
 from splitledger.errors import BadInputError
 
 Port = Annotated[int, Meta(ge=1, le=65_000)]
@@ -30,6 +31,7 @@ class Threads(Section, frozen=True, kw_only=True):
 class Alliance(Section, frozen=True, kw_only=True):
     job: str
     hosts: dict[str, str]  # of each trunk server and ledger member. Hospitals listen nowhere.
+    zones: dict[str, tuple[str, ...]] = {}  # the servers and members that may be lost together
     admitted: Sites = ()  # the studies of each hospital that joins a run under way
     others: tuple[str, ...] = ()  # more operators
     port: Port = 7443
@@ -47,6 +49,7 @@ class Alliance(Section, frozen=True, kw_only=True):
                     f"`hosts.{name}` cannot be {host!r}. Give a host name or an IPv4 address, "
                     "without a port."
                 )
+        self._check_zones()
         check_names("admitted", self.admitted)
         check_members("hosts", self.members)
         for name in self.others:
@@ -59,6 +62,41 @@ class Alliance(Section, frozen=True, kw_only=True):
                 "`port` and `ledger_port` give two nodes on one host the same port. Choose numbers "
                 "that are further apart."
             )
+
+    def _check_zones(self) -> None:
+        spellings: dict[str, str] = {}
+        found: dict[str, str] = {}
+        for zone, nodes in self.zones.items():
+            if not (plain(zone) and zone.isprintable() and len(zone) <= MOST_ZONE_CHARACTERS):
+                raise ValueError(
+                    f"`zones`: a zone cannot be called {zone!r}. Give it a name of 1 to "
+                    f"{MOST_ZONE_CHARACTERS} printable characters."
+                )
+            if (other := spellings.setdefault(plain(zone), zone)) != zone:
+                raise ValueError(
+                    f"`zones.{other}` and `zones.{zone}` look like one zone, but would count as "
+                    "two. List its nodes under one name."
+                )
+            for node in nodes:
+                if node not in self.hosts:
+                    raise ValueError(
+                        f"`zones.{zone}` has {node!r}, which is not under `[hosts]`. List only "
+                        "trunk servers and ledger members, by name."
+                    )
+                if found.setdefault(node, zone) != zone:
+                    raise ValueError(
+                        f"`zones.{found[node]}` and `zones.{zone}` both have {node}. List each "
+                        "node in one zone."
+                    )
+        if self.zones and (missing := [node for node in self.hosts if node not in found]):
+            raise ValueError(
+                f"`zones` leaves out {', '.join(missing)}. List every node of `[hosts]` in its "
+                "zone, even one that has left the run."
+            )
+
+    @property
+    def zone_by_node(self) -> dict[str, str]:
+        return {node: zone for zone, nodes in self.zones.items() for node in nodes}
 
     @property
     def servers(self) -> dict[str, str]:
@@ -98,6 +136,11 @@ def load_alliance(path: Path) -> tuple[Alliance, Job]:
         raise BadInputError(
             f"{path}: `admitted` has {min(twice)}, which is in the job's `studies` already. "
             "Give each later hospital a new name, as in `admitted = { st-marys = 5000 }`."
+        )
+    if job.zones:
+        raise BadInputError(
+            f"{alliance.job}: `zones` works only with `splitledger run`, on one machine. Remove "
+            f"it, and name the zones under `[zones]` in {path}."
         )
     if job.start or job.event or job.pace:
         raise BadInputError(

@@ -162,6 +162,7 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
     # it if you want one bound for all steps. See journal/measured-leases.md.
     lease_s: Positive | None = None
     trunk_servers: Annotated[int, Meta(ge=1, le=1000)] = 3
+    zones: Count | None = None  # for `run`, which deals the servers to so many: see `zone_by_node`
     trunk_memory_mib: Count = 512
     retire_after_s: Positive = 86_400.0  # a hospital absent for this long is retired
     start: Start | None = None
@@ -207,7 +208,13 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
             )
         for index, pace in enumerate(self.pace):
             _check_target(f"pace[{index}]", pace.target, [*self.hospitals, EVERY_HOSPITAL])
-        groups = ["leader", EVERY_HOSPITAL, "trunk-*", "ledger-*", "*"]
+        if self.zones and self.zones > self.trunk_servers:
+            raise ValueError(
+                f"`zones` is {self.zones}, but there are only {self.trunk_servers} trunk servers "
+                "to deal out. Lower `zones`, or raise `trunk_servers`."
+            )
+        zones = in_order({*self.zone_by_node.values()})
+        groups = [*zones, "leader", EVERY_HOSPITAL, "trunk-*", "ledger-*", "*"]
         for index, event in enumerate(self.event):
             if event.action != "snapshot":
                 _check_target(f"event[{index}]", event.target, [*self.nodes, *groups])
@@ -242,6 +249,17 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
     @property
     def nodes(self) -> list[str]:
         return [*self.members, *self.servers, *self.hospitals]
+
+    @property
+    def zone_by_node(self) -> dict[str, str]:
+        """The zones of `run`. Servers lie in consecutive blocks, and ledger-K lies in zone-K."""
+        if not self.zones:
+            return {}
+        zones, first = self.zones, self.trunk_servers
+        dealt = (n * zones // first if n < first else n % zones for n in range(len(self.servers)))
+        numbers = dict(zip(self.servers, dealt, strict=True))
+        numbers |= {member: number for number, member in enumerate(MEMBERS)}
+        return {node: f"zone-{number}" for node, number in numbers.items()}
 
     @property
     def total_steps(self) -> int:
@@ -290,7 +308,13 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
         """The nodes that an event or a pace may mean. Only one of them is the `leader`."""
         if target == EVERY_HOSPITAL:
             return self.hospitals
+        if self.is_a_zone(target):
+            return [node for node, zone in self.zone_by_node.items() if zone == target]
         return self.members if target == "leader" else fnmatch.filter(self.nodes, target)
+
+    def is_a_zone(self, target: str) -> bool:
+        """A hospital may have such a name too, and is then what the target means."""
+        return target in self.zone_by_node.values() and target not in self.planned
 
     def studies_of(self, hospital: str) -> int:
         return self.counted.get(hospital) or self.planned_of(hospital)
@@ -419,4 +443,6 @@ def load_job(path: Path) -> Job:
 def _check_target(place: str, target: str | None, known: list[str]) -> None:
     if target not in known:
         problem = "is missing" if target is None else f"cannot be {target!r}"
-        raise ValueError(f"`{place}.target` {problem}. Use one of: {as_choices(known)}.")
+        needs_zones = place.startswith("event") and str(target).startswith("zone-")
+        fix = "Set or raise `zones`, or use" if needs_zones else "Use"
+        raise ValueError(f"`{place}.target` {problem}. {fix} one of: {as_choices(known)}.")

@@ -15,6 +15,7 @@ from splitledger.config.names import Sites, check_names, is_hospital, name_probl
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.config.versions import require_known_format
+from splitledger.config.zones import NO_ZONES, Zones
 from splitledger.errors import BadInputError
 
 Address = Annotated[str, Meta(pattern=r"^[!-~]+:[0-9]{1,5}\Z", max_length=300)]
@@ -37,6 +38,7 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     state: str
     servers: dict[str, Address]
     members: dict[str, Member] = {}  # a hospital never reaches the ledger
+    zones: Zones = NO_ZONES
     listen: Address | None = None  # a hospital never listens
     listen_peer: Address | None = None  # ledger members only
     history: str | None = None  # hospitals only

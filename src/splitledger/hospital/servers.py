@@ -5,7 +5,7 @@ that answers. A step asks at the server that has just finished another, because 
 a connection that is in constant use runs at full speed. If that is full, it is redirected.
 If step after step at a server is slower on the wire than the link allows, the hospital leaves it.
 
-Servers that share a machine often fail together, so after a failure it turns to another machine.
+The servers of a zone often fail together, so after a failure it turns to another zone.
 """
 
 import collections
@@ -96,7 +96,7 @@ class Servers:
         return self._chance.choice(trusted or self._failed_longest_ago())
 
     def _failed_longest_ago(self) -> list[str]:
-        """By machine first. All that tie, since a file names one machine's servers in a row."""
+        """By zone first. All that tie, since a file names one zone's servers in a row."""
 
         def failed_s(server: str) -> tuple[float, float]:
             beside = next((some for some in self._together if server in some), [server])
@@ -113,7 +113,7 @@ class Servers:
         return [s for s in self._ready if s in known and not self._has_failed(s)]
 
     def _apart(self) -> list[str]:
-        """The trusted servers on whose machine no other has failed lately."""
+        """The trusted servers in whose zone no other has failed lately."""
         beside = self._beside_failures()
         return [server for server in self._trusted() if server not in beside]
 

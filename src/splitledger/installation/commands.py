@@ -26,6 +26,7 @@ from splitledger.protocol.messages import Revoked
 from splitledger.protocol.notices import Cancelled, LeftOut, Offer, Removed, Statement, Warranted
 from splitledger.protocol.queue import NO_SITE, NO_START, Queued
 from splitledger.protocol.release import QUEUE
+from splitledger.protocol.roster import ZONES_NOT_IN_FORCE
 from splitledger.storage.files import make_folder
 
 log = logging.getLogger(__name__)
@@ -109,8 +110,10 @@ async def look(copy: Copy, name: str | None = None) -> tuple[dict[str, int], dic
 
 async def running_repair(copy: Copy) -> dict[str, str]:
     """What the running job lacks of being whole. Only an operator may have that counted."""
-    if not (job := copy.queue.running) or role_of(copy.config.name) != "operator":
+    if role_of(copy.config.name) != "operator":
         return {}
+    if not (job := copy.queue.running):
+        return {"the earlier jobs": f"zones, as {ZONES_NOT_IN_FORCE}" * copy.has_later_zones}
     shortfall = "no count can be made, as no trunk server answers for it"
     config = lay_out(copy, job)
     with contextlib.closing(Operator(config)) as operator, contextlib.suppress(TimeoutError):
@@ -232,11 +235,13 @@ async def decline(copy: Copy, name: str) -> Queued:
                 f"recover from a lost disk. Nothing is declined. Decline job {heirs[0]} first."
             )
         holders = await say(copy, contacts, consent.answer(copy, job, "declined"))
-        if not Machines.at(copy.servers).are_enough(holders, 3, among=copy.servers):
+        machines = Machines.at(copy.servers, copy.config.zones)
+        if not machines.are_enough(holders, 3, among=copy.servers):
             log.warning(
-                "Fewer than three trunk machines have stored this, so one that lies could hide it "
+                "Fewer than three trunk %ss have stored this, so one that lies could hide it "
                 "from this site if an image of its disk is restored. Run the command again when "
-                "more servers answer."
+                "more servers answer.",
+                machines.unit,
             )
         return copy.job(job.run)
 
@@ -386,7 +391,7 @@ def _warn_of_silence(copy: Copy, answering: list[str], so_it: str) -> None:
 
 
 def _require_kept(copy: Copy, holders: list[str]) -> None:
-    """Like a saved step, a notice must be on two machines."""
+    """Like a saved step, a notice must be in two zones."""
     if not copy.survive_a_loss(holders):
         takers = f"only {', '.join(holders)} has" if holders else "no trunk server has"
         raise FatalError(

@@ -116,14 +116,17 @@ class Contacts(contextlib.ExitStack):
 
     @property
     def has_heard_all(self) -> bool:
-        """Whether this copy has every notice that was on two machines when this process began.
+        """Whether this copy has every notice that was in two zones when this process began.
 
         A restored hospital waits for all, as one of the two may leave out what it has answered.
         """
         if self.silent and self._copy.may_be_restored:
             return False
-        machines = Machines.at(servers := self._copy.servers)
-        return machines.count(self.silent) <= min(1, max(0, machines.count(servers) - 2))
+        servers, silent = self._copy.servers, self.silent
+        machines = Machines.at(servers, self._copy.config.zones)  # which no lying server has named
+        has_zones = all(map(machines.zone_of, silent))
+        counts = machines.count_machines, *[machines.count_zones] * has_zones
+        return any(count(silent) <= min(1, max(0, count(servers) - 2)) for count in counts)
 
     def unaware_of(self, removal: Removed) -> list[str]:
         """The servers that may yet begin a job that needs the removed one, or have done so."""

@@ -21,6 +21,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.job import load_job
 from splitledger.config.names import is_hospital
 from splitledger.config.node import load_node, role_of
+from splitledger.config.zones import latest
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
@@ -100,8 +101,17 @@ class Copy:
         return {name: at for name, at in enrolled.items() if name not in gone} or enrolled
 
     @property
+    def machines(self) -> Machines:
+        return Machines.at(self.enrolled, latest(self.config.zones, self.queue.zones))
+
+    @property
+    def has_later_zones(self) -> bool:
+        """Whether this node's file has zones that no trunk server is known to have."""
+        return self.config.zones.named_s > self.queue.zones.named_s
+
+    @property
     def leaving(self) -> set[str]:
-        """None, while two commands that have crossed would leave all servers on one machine."""
+        """None, while two commands that have crossed would leave all servers in one zone."""
         return self.queue.leaving if self.can_spare(()) else set()
 
     @property
@@ -112,17 +122,17 @@ class Copy:
     def can_spare(self, servers: Collection[str]) -> bool:
         """As well as all that have been told to leave."""
         others, enrolled = self.servers.keys() - {*self.queue.leaving, *servers}, self.enrolled
-        return Machines.at(enrolled).survive_a_loss(others, among=enrolled)
+        return self.machines.survive_a_loss(others, among=enrolled)
 
     def survive_a_loss(self, holders: Collection[str]) -> bool:
-        """Whether these are on two machines that stay, if the installation ever had two."""
+        """Whether these are in two zones that stay, if the installation ever had two."""
         staying, enrolled = {*holders}.intersection(self.staying), self.enrolled
-        return Machines.at(enrolled).survive_a_loss(staying, among=enrolled)
+        return self.machines.survive_a_loss(staying, among=enrolled)
 
     def is_deserted(self, job: Queued) -> bool:
         """So many of its own servers have left that it needs those which have kept it."""
         remaining, enrolled = {*job.roster} - self.queue.gone, self.enrolled
-        are_enough = Machines.at(enrolled).survive_a_loss(remaining, among=enrolled)
+        are_enough = self.machines.survive_a_loss(remaining, among=enrolled)
         return len(remaining) < len(job.roster) and not are_enough
 
     def runs_on(self, job: Queued, server: str) -> bool:

@@ -63,6 +63,7 @@ class Duty(NamedTuple):
     closed_at: int = 0  # the position up to which it waits for a closed job's log
     is_unfinished: bool = False  # so a hospital has no model to make, and only keeps what it has
     remakes: tuple[tuple[str, int], ...] = ()  # the parts that retired sites may make, by snapshot
+    zoned_s: int = 0  # when the zones were named that a closed job's replicas must lie in
 
 
 class Node:
@@ -266,7 +267,8 @@ class Member(Node):
         async with self._backing_up:
             self._compared_s.pop(job.run, None)
         if not await backups.restore(self._copy, self._contacts, job):
-            return f"trunk servers on two machines, which may have its backup of job {job.name}"
+            apart = self._copy.machines.in_words("two")
+            return f"trunk servers {apart}, which may have its backup of job {job.name}"
         note_servers(self._copy)  # those of the first job's node file may all have left
         # Or four new members would begin the ledger of a job that has a log afresh.
         reached = self._job(duty).reached

@@ -56,7 +56,8 @@ async def retire(copy: Copy, server: str) -> None:
 
         if copy.queue.running and not _can_spare(copy, server):  # which only a trial allows
             await _order(copy, contacts, from_the_job)
-            log.warning("%s leaves only this job, as later jobs need a second machine.", server)
+            unit = copy.machines.unit
+            log.warning("%s leaves only this job, as later jobs need a second %s.", server, unit)
             return
         _require_spared(copy, contacts.waiting, server)
         await _order(copy, contacts, from_the_job)
@@ -69,6 +70,8 @@ async def drain(copy: Copy, server: str, wait_s: float, has_begun: Callable[[], 
     async with commands.up_to_date(copy) as contacts:
         _require_known(copy, server)
         _require_spared(copy, contacts.waiting, server)
+        if copy.has_later_zones:
+            raise orders.zones_not_in_force(server)
         has_left = server in copy.queue.gone
         if not (has_left or server in contacts.waiting):
             raise orders.unanswered_drain(server)
@@ -88,7 +91,7 @@ async def drain(copy: Copy, server: str, wait_s: float, has_begun: Callable[[], 
 async def _dismiss(copy: Copy, contacts: Contacts, server: str, has_left: bool) -> None:
     """Between jobs no log puts two such commands in order, so each speaks first and then looks.
 
-    If they would leave one machine, both have spoken to that machine. So one at least sees the
+    If they would leave one zone, both have spoken to a server there. So one at least sees the
     other, and takes its word back. Until then that counts for nothing: see `Copy.leaving`.
     """
     copy.read_again()
@@ -231,9 +234,9 @@ def _can_spare(copy: Copy, server: str) -> bool:
 
 def _require_spared(copy: Copy, answering: Iterable[str], server: str) -> None:
     if not _can_spare(copy, server):
-        raise BadInputError(orders.on_one_machine(server))
+        raise BadInputError(orders.in_one_zone(server, copy.machines))
     if not copy.survive_a_loss({*answering} - {server}):
         raise FatalError(
             f"Too few trunk servers other than {server} answer, so {server} is still needed. Start "
-            "servers on two other machines, and run the command again."
+            f"other servers {copy.machines.in_words('two')}, and run the command again."
         )

@@ -74,10 +74,10 @@ def _count_servers(copy: Copy) -> int:
 
 def _check_fit(copy: Copy, path: Path, job: Job) -> None:
     enrolled = copy.config.own_job().hospitals
-    if job.event or job.pace:
+    if job.event or job.pace or job.zones:
         raise BadInputError(
-            f"{path}: `event` and `pace` work only with `splitledger run`, on one machine. Remove "
-            "them."
+            f"{path}: `event`, `pace` and `zones` work only with `splitledger run`, on one "
+            "machine. Remove them."
         )
     if strangers := [site for site in job.hospitals if site not in enrolled]:
         raise BadInputError(
@@ -94,21 +94,22 @@ def _check_machines(copy: Copy, path: Path, name: str, job: Job) -> None:
             f"{path}: `trunk_servers` is {job.trunk_servers}, but the alliance has {count}. "
             "Lower it, or remove it to use them all."
         )
+    together = copy.machines.in_words("one")
     if not copy.survive_a_loss(job.servers) and copy.named(name):
         raise BadInputError(
             f"There is a job {name} already, which `splitledger jobs` shows. It cannot be offered "
-            "again, as these servers have left or are on one machine. For a new job, give `--name` "
+            f"again, as these servers have left or are {together}. For a new job, give `--name` "
             "a new name."
         )
     if not copy.survive_a_loss(job.servers) and job.trunk_servers == count < len(copy.enrolled):
         raise BadInputError(
             f"{copy.node_file} lacks trunk-{count}, which has never been started, and the servers "
-            "before it are on one machine. Copy the node file from the latest `provision`."
+            f"before it are {together}. Copy the node file from the latest `provision`."
         )
     if not copy.survive_a_loss(job.servers):
         raise BadInputError(
-            f"{path}: `trunk_servers` is {job.trunk_servers}, which puts all the job's servers on "
-            "one machine, whose loss would lose saved steps. Raise it, or remove it."
+            f"{path}: `trunk_servers` is {job.trunk_servers}, which puts all the job's servers "
+            f"{together}, whose loss would lose saved steps. Raise it, or remove it."
         )
 
 

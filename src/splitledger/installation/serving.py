@@ -16,6 +16,7 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Literal, NoReturn
 
+import msgspec
 from msgspec.structs import replace
 
 from splitledger.concurrency import now_s, race
@@ -57,6 +58,7 @@ from splitledger.protocol.notices import (
     ServerReport,
     Serving,
     SiteReport,
+    ZonesNamed,
     rank_of,
 )
 from splitledger.protocol.queue import Queued
@@ -491,8 +493,13 @@ class _Server(Party):
         return [*super()._chores(), *own, self._settle_removals]
 
     async def _enrol(self) -> None:
-        """The nodes that were provisioned before this server learn of it from the queue."""
+        """The nodes that were provisioned before this server learn of it from the queue.
+
+        They learn of the zones in its node file in the same way.
+        """
         config, queue = self._copy.config, self._copy.queue
+        if self._copy.has_later_zones and not self._contacts.network.trust.is_revoked:
+            await self._contacts.say(ZonesNamed(config.run, config.zones))
         is_known = self._name in (*queue.by_run[config.run].job.servers, *queue.surely_enrolled)
         if not is_known and (address := config.servers.get(self._name)):
             await self._contacts.say(Enrolled(config.run, address))
@@ -552,7 +559,8 @@ class _Server(Party):
         servers, leaving = sorted(self._copy.servers), sorted(self._copy.leaving)
         among = (*servers,), self._contacts.absent, (*leaving,)
         remakes = tuple(self._copy.queue.retired_heirs_of(job))
-        return Duty(job.run, job.attempt, True, reached, *among, job.closed_at, remakes=remakes)
+        duty = Duty(job.run, job.attempt, True, reached, *among, job.closed_at, remakes=remakes)
+        return duty._replace(zoned_s=self._copy.machines.zones.named_s)
 
     def _wants_code_of(self, job: Queued) -> bool:
         return not job.is_removed and self._name not in self._copy.queue.gone
@@ -598,7 +606,8 @@ class _Server(Party):
         uncopied = f"a copy of the code of: {', '.join(bare)}" if bare else ""
         present = self._copy.servers.keys() - self._contacts.absent
         is_alone = self._kept() and not self._copy.survive_a_loss(present)
-        alone = "a trunk server on a second machine, to hold the earlier jobs" if is_alone else ""
+        second = f"a trunk server {self._copy.machines.in_words('a second')}"
+        alone = f"{second}, to hold the earlier jobs" if is_alone else ""
         return "; ".join(filter(None, [super()._describe_repairs(), unsaved, uncopied, alone]))
 
     def _not_begun(self) -> list[Queued]:
@@ -638,6 +647,7 @@ class _Server(Party):
         among = [f"--among={server}={self._copy.enrolled[server]}" for server in duty.servers]
         among += [f"--leaving={server}" for server in duty.leaving]
         among += [f"--remake={site}={snapshot}" for site, snapshot in duty.remakes]
+        among += [f"--zones={msgspec.json.encode(self._copy.machines.zones).decode()}"]
         self._was_whole[duty.run] = duty.is_closed and self._is_whole(duty)
         whole = ["--whole"] if self._was_whole[duty.run] else []
         return ["--listen", f"{self.inboxes}/{job.label}", *closing, *among, *without, *whole]

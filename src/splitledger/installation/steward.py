@@ -233,7 +233,7 @@ class _Watch:
         return [site for site in _scoring(job, status) if site not in final.scores]
 
     async def _end_of_log(self, job: Queued, status: Status) -> int | None:
-        """Where the log may be closed, once the sites have scored and two machines have it all."""
+        """Where the log may be closed, once the sites have scored and two zones have it all."""
         if unheard := self._yet_to_judge(job, status):
             self.awaited = f"{', '.join(unheard)} to score the epochs of job {job.name}"
             return None
@@ -256,8 +256,9 @@ class _Watch:
         if roster.machines.survive_a_loss(holders, serving := roster.at("serving")):
             return end
         self.awaited = (
-            f"a second machine to store all of job {job.name}, which has trained all its steps. "
-            f"Start or replace one of: {', '.join(s for s in serving if s not in holders)}"
+            f"a second {roster.machines.unit} to store all of job {job.name}, which has trained "
+            f"all its steps. Start or replace one of: "
+            f"{', '.join(s for s in serving if s not in holders)}"
         )
         return None
 

@@ -44,6 +44,7 @@ class Operator:
         credentials = Credentials(Path(config.credentials))
         credentials.require_valid(config.name)
         self.network = TlsNetwork(credentials, config.servers, proxy=config.proxy, job=job)
+        self.zones = config.zones
         self._marking = asyncio.Lock()
         self._position = 0  # of the last status that it went by
 
@@ -113,7 +114,8 @@ class Operator:
         shortfall = "no count can be made, as no trunk server is ready"
         ready = {name: each.position for name, each in statuses.items() if each and each.ready}
         for server in sorted(ready, key=ready.__getitem__, reverse=True):
-            if status := await self.ask(server, Inspect(counts=True), Status):
+            question = Inspect(counts=True, zoned_s=self.zones.named_s)
+            if status := await self.ask(server, question, Status):
                 shortfall = status.shortfall
                 break
         return {
@@ -214,7 +216,7 @@ class Operator:
         return (await self.until(lambda now: len(now.snapshots) > number)).snapshots[number]
 
     async def retire(self, node: str) -> bool:
-        """Returns False if the run cannot spare that server's machine."""
+        """Returns False if the run cannot spare that server's zone."""
         after = await self.propose(
             Retire(node), lambda now: node in now.retired or not now.roster.may_retire(node)
         )

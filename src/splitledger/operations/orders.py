@@ -21,9 +21,10 @@ from splitledger.config.timing import MIRRORS_PATIENCE_S, ORDER_PATIENCE_S, RETR
 from splitledger.errors import BadInputError, ClosedError, FatalError
 from splitledger.operations.operator import JOB_HAS_ENDED, Operator
 from splitledger.protocol.entries import Add, Admit, Drain, Pause, Prune, Resume, Stop
+from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Status
 from splitledger.protocol.retries import doubt_about_survey
-from splitledger.protocol.roster import FEWEST_STAYING
+from splitledger.protocol.roster import FEWEST_STAYING, ZONES_NOT_IN_FORCE
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.storage.files import files_in, is_in_use, make_folder, write_durably
 
@@ -144,15 +145,20 @@ async def retire(operator: Operator, node: str) -> None:
     if not any(node in (*each.saved_by_hospital, *each.roster.places) for each in known):
         raise BadInputError(f"The run has no hospital or trunk server {node}. Check the name.")
     if not await operator.retire(node):
-        raise BadInputError(on_one_machine(node))
+        raise BadInputError(in_one_zone(node, (await operator.until(bool)).roster.machines))
 
 
-def on_one_machine(server: str) -> str:
+def in_one_zone(server: str, machines: Machines) -> str:
     return (
-        f"Without {server}, all trunk servers would be on one machine, whose loss would lose saved "
-        "steps. First put a server on another machine under `[hosts]` in the alliance file, run "
-        "`splitledger provision` and `splitledger add-server`, and start the new server."
+        f"Without {server}, all trunk servers would be {machines.in_words('one')}, whose loss "
+        f"would lose saved steps. First put a server {machines.in_words('another')} under "
+        "`[hosts]` in the alliance file, run `splitledger provision` and `splitledger add-server`, "
+        "and start the new server."
     )
+
+
+def zones_not_in_force(server: str) -> FatalError:
+    return FatalError(f"{server} may still be needed, as {ZONES_NOT_IN_FORCE}.")
 
 
 async def add_server(
@@ -193,9 +199,11 @@ async def drain(operator: Operator, server: str) -> None:
     if not statuses.get(server):
         raise unanswered_drain(server)
     staying = [name for name in roster.at("serving") if name != server]
-    if roster.machines.count(staying) < roster.fewest_machines > 1:
-        raise BadInputError(on_one_machine(server))
-    where = " on different machines" if roster.fewest_machines > 1 else ""
+    if operator.zones.named_s > roster.machines.zones.named_s:
+        raise zones_not_in_force(server)
+    if roster.machines.count_zones(staying) < roster.fewest_machines > 1:
+        raise BadInputError(in_one_zone(server, roster.machines))
+    where = f" {roster.machines.in_words('two')}" if roster.fewest_machines > 1 else ""
     too_few = (
         f"Fewer than {FEWEST_STAYING} servers that answer would remain{where}. Add or start a "
         "server first."

@@ -11,8 +11,7 @@ every node file up to date with the alliance file, keeping what a site has said 
 import itertools
 import logging
 import shutil
-import socket
-from concurrent.futures import ThreadPoolExecutor
+import time
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -20,18 +19,19 @@ from msgspec.structs import replace
 from splitledger.config.alliance import Alliance, load_alliance
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
-from splitledger.config.job import MEMBERS, Job, difference
+from splitledger.config.job import Job, difference
 from splitledger.config.network import STAND_IN
 from splitledger.config.node import Member, NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy, asked_of_the_sites
 from splitledger.config.scans import Scans
 from splitledger.config.training import length_warning
 from splitledger.config.versions import Versions, require_known_format
+from splitledger.config.zones import NO_ZONES, Zones
 from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import CORE_ROLES, Credentials
 from splitledger.learning.network.user_code import code_digest, copy_code, folder_of
-from splitledger.protocol.machines import FEWEST_MACHINES, Machines
+from splitledger.operations.layout import check_layout
 from splitledger.whole_files import copy_whole, make_folder, write_whole
 
 log = logging.getLogger(__name__)
@@ -47,8 +47,7 @@ def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[st
     job = job.with_versions(_provisioned_versions(folder))
     _check_folder(folder, job, alliance)
     if not is_trial:
-        _check_machines(alliance_file, alliance, job)
-        _check_addresses(alliance_file, alliance, folder)
+        check_layout(alliance_file, alliance, job, folder)
     job = tried(job, Path(alliance.job))
     code = _same_code(folder, job, alliance)
     if warning := length_warning(job.total_steps, job.trunk_servers):
@@ -58,13 +57,14 @@ def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[st
     grown = job.grown(alliance.admitted)
     names = dict.fromkeys([*grown.nodes, *alliance.hosts, *alliance.others])
     new = [name for name in names if not folder.kit(name).job_file.exists()]
+    zones = zones_for(folder, alliance.zone_by_node)
     authorities = Authorities.found(folder.authorities)
     if code:
         write_whole(folder.code_digest, f"{code}\n".encode())
     for name, kit in {OPERATOR: folder, **{name: folder.kit(name) for name in names}}.items():
         _give_credentials(name, kit, alliance, authorities, is_trial)
         make_folder(kit.node_file(name).parent)
-        write_node_file(kit, _placed(name, authorities.run, alliance), grown, is_trial)
+        write_node_file(kit, _placed(name, authorities.run, alliance, zones), grown, is_trial)
         _give_job(name, kit, job, is_trial)
         if code and _has_code_beside_it(job) and (is_trial or role_of(name) != "hospital"):
             copy_code(job.network, kit.code)  # after the job file, by which `sources` knows a copy
@@ -75,6 +75,17 @@ def _provisioned_versions(folder: RunFolder) -> Versions | None:
     """Returns the versions of the job that this folder was provisioned for, if it has been."""
     provisioned = [folder, *folder.kits()] if folder.authorities.exists() else []
     return next((each.job().versions for each in provisioned if each.job_file.exists()), None)
+
+
+def zones_in(folder: RunFolder) -> Zones:
+    """Returns the zones with which the folder's node files were last written."""
+    path = folder.node_file(OPERATOR)
+    return read_toml(path, NodeConfig).zones if path.exists() and path.stat().st_size else NO_ZONES
+
+
+def zones_for(folder: RunFolder, zone_by_node: dict[str, str]) -> Zones:
+    """Returns the zones for the folder's next node files, which outrank those of its last."""
+    return zones_in(folder).changed_to(zone_by_node, time.time())
 
 
 def provisioned_studies(folder: RunFolder, hospital: str, expected: int | None) -> int:
@@ -93,6 +104,7 @@ def node_config(
     run: str,
     servers: dict[str, str],
     members: dict[str, Member],
+    zones: Zones,
     listen: str | None,
     listen_peer: str | None,
     threads: int,
@@ -109,6 +121,7 @@ def node_config(
         egress=str(up.egress(name)) if role_of(name) == "hospital" else None,
         servers=servers,
         members=members,
+        zones=zones,
         listen=listen,
         listen_peer=listen_peer,
         threads=threads,
@@ -239,56 +252,6 @@ def _has_code_beside_it(job: Job) -> bool:
     return path is not None and folder_of(job.network) == Path(path).resolve()
 
 
-def _check_machines(path: Path, alliance: Alliance, job: Job) -> None:
-    """No machine's loss may lose a saved step. A server that is added later can only help."""
-    for one, other in itertools.combinations(MEMBERS, 2):
-        if alliance.hosts[one].lower() == alliance.hosts[other].lower():
-            raise BadInputError(
-                f"{path}: `hosts.{one}` and `hosts.{other}` are both {alliance.hosts[one]}, so the "
-                f"loss of that machine could lose saved steps. Give each of the {len(MEMBERS)} "
-                "ledger members a host of its own, which trunk servers may share. For a trial, "
-                "give `--trial`."
-            )
-    if Machines.at(alliance.servers).count(job.servers) < FEWEST_MACHINES:
-        fix = f"Give `hosts.{job.servers[-1]}` another host."
-        if job.trunk_servers == 1:
-            fix = f"Raise `trunk_servers` in {alliance.job}, and give `hosts.trunk-1` another host."
-        raise BadInputError(
-            f"{path}: `hosts` puts every trunk server of the job on {alliance.hosts['trunk-0']}, "
-            f"so the loss of that machine would lose saved steps. {fix} The server may share a "
-            "ledger member's host. For a trial, give `--trial`."
-        )
-
-
-def _check_addresses(path: Path, alliance: Alliance, folder: RunFolder) -> None:
-    """Nodes know a machine by its host's spelling, so one that is spelt twice would count twice."""
-    hosts = {name: host.lower() for name, host in alliance.hosts.items()}
-    with ThreadPoolExecutor(32) as threads:
-        addresses = dict(zip(hosts, threads.map(_addresses_of, hosts.values()), strict=True))
-    for one, other in itertools.combinations(hosts, 2):
-        shared = addresses[one] & addresses[other]
-        if not shared or hosts[one] == hosts[other] or role_of(one) != role_of(other):
-            continue
-        if role_of(one) == "ledger":
-            fix = "Give each ledger member a machine of its own."
-        elif all(folder.kit(name).job_file.exists() for name in (one, other)):
-            continue  # a server's host cannot be changed, and stays in the file after it has left
-        else:
-            fix = "Spell that machine's host in the same way on every line."
-        raise BadInputError(
-            f"{path}: `hosts.{one}` and `hosts.{other}` both lead to {min(shared)}, but would "
-            f"count as two machines, so the loss of that one could lose saved steps. {fix} For a "
-            "trial, give `--trial`."
-        )
-
-
-def _addresses_of(host: str) -> set[str]:
-    try:
-        return {str(found[4][0]) for found in socket.getaddrinfo(host, None, socket.AF_INET)}
-    except (OSError, UnicodeError):  # its name need not exist yet, or be known here
-        return set()
-
-
 def _give_credentials(
     name: str, kit: RunFolder, alliance: Alliance, authorities: Authorities, is_trial: bool
 ) -> None:
@@ -347,13 +310,14 @@ def _copy_folder(source: Path, target: Path) -> None:
         shutil.copymode(path, target / path.name)
 
 
-def _placed(name: str, run: str, alliance: Alliance) -> NodeConfig:
+def _placed(name: str, run: str, alliance: Alliance, zones: Zones) -> NodeConfig:
     role, own = role_of(name), alliance.members.get(name)
     return node_config(
         name,
         run,
         servers=alliance.servers,
         members=alliance.members if role != "hospital" else {},
+        zones=zones,
         listen=_on_every_interface(own.client if own else alliance.servers.get(name)),
         listen_peer=_on_every_interface(own.peer if own else None),
         threads=alliance.threads.trunk if role == "trunk" else alliance.threads.hospital,

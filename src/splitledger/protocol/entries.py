@@ -12,6 +12,7 @@ import msgspec
 
 from splitledger.config.job import difference
 from splitledger.config.node import Address
+from splitledger.config.zones import Zones
 from splitledger.errors import FatalError, OtherTermsError
 from splitledger.protocol.models import RoundFacts
 from splitledger.protocol.release import RELEASE
@@ -57,7 +58,7 @@ class Begin(Tagged, frozen=True):
     authority: bytes = b""  # the certificate of the one that signs hospitals'
     metric: str = "score"  # the name of the number in a `Score`, which the network's task gives
     hosts: dict[str, str] = {}  # of the trunk servers: see `machines.py`
-    fewest_machines: int = 1  # below which no drain or retirement may bring them
+    fewest_machines: int = 1  # or zones, below which no drain or retirement may bring them
     trunk_numerics: str = ""  # unless they are the hospitals', which `numerics` are
     higher_is_better: bool = True  # of `metric`
 
@@ -339,6 +340,12 @@ class Leave(Tagged, frozen=True):
     since: Number
 
 
+class Zoned(Tagged, frozen=True):
+    """A server's node file has later zones than the log. `roster.py` says when they count."""
+
+    zones: Zones
+
+
 class Pause(Tagged, frozen=True):
     """A hospital that reads this fact submits no more steps. Its open steps continue."""
 
@@ -393,6 +400,7 @@ Entry = (
     | Waive
     | Enlist
     | Leave
+    | Zoned
     | Elect
     | Order
 )
@@ -469,7 +477,7 @@ class Stopped(Tagged, frozen=True):
 class Rearranged(Tagged, frozen=True):
     """The set of servers, or what they keep, has changed. No hospital is told this fact."""
 
-    entry: Add | Enlist | Drain | Leave | Elect | Prune
+    entry: Add | Enlist | Drain | Leave | Zoned | Elect | Prune
 
 
 Fact = (

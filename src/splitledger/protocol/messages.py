@@ -176,7 +176,7 @@ class News(Tagged, frozen=True):
     ready: list[str]  # the servers that take steps
     addresses: dict[str, Address] = {}  # of the servers that were added to the run
     version: Number = 0  # of the trunk, the newest
-    together: list[list[str]] = []  # the servers of each machine that has several
+    together: list[list[str]] = []  # the servers of each zone that has several
     length: Number = 0  # of the whole feed, for a rebuild to tell how far it has come
 
 
@@ -321,6 +321,7 @@ class Holdings(msgspec.Struct, frozen=True, array_like=True):
     parts: Number  # it has those of so many snapshots, from the first on
     durable: Number  # how much of the log
     is_checked: bool  # it has read all its files since it started
+    zoned_s: Number = 0  # when the zones by which it places replicas were named
 
 
 class AddUp(Tagged, frozen=True):
@@ -365,6 +366,7 @@ class CheckIn(Tagged, frozen=True):
 
     generation: Number
     waiting: Waiting
+    zoned_s: Number = 0  # when the zones in its node file were named
 
 
 class Addresses(Tagged, frozen=True):
@@ -470,6 +472,7 @@ class Inspect(Tagged, frozen=True):
     seen: tuple[Number, Digest] | None = None
     counts: bool = False  # whether the job is whole, which takes some seconds
     reads_on: bool = False  # the server is ready only if it has first read the log to its end
+    zoned_s: Number = 0  # when the asker's zones were named. No job is whole by earlier ones.
 
 
 class Inventory(Tagged, frozen=True):

@@ -22,6 +22,7 @@ from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.node import Address, role_of
+from splitledger.config.zones import Zones
 from splitledger.protocol.entries import Tagged, encode
 from splitledger.protocol.steps import Blob, Digest, Number
 
@@ -174,6 +175,13 @@ class Enrolled(Tagged, frozen=True):
     address: Address
 
 
+class ZonesNamed(Tagged, frozen=True):
+    """A server's node file has later zones than the queue. `run` is the first job's."""
+
+    run: RunId
+    zones: Zones
+
+
 class Grown(Tagged, frozen=True):
     """Servers have been added to a job's log, and are to start their processes for it."""
 
@@ -209,7 +217,7 @@ class Ended(Tagged, frozen=True):
     attempt: Count
     failure: Words  # empty if the job has finished
     hospitals: tuple[str, ...]
-    final_position: Number = 0  # with a final snapshot: two machines have the log so far
+    final_position: Number = 0  # with a final snapshot: two zones have the log so far
     known: tuple[str, ...] = ()  # every site in its log, retired or not, if the server has read it
 
 
@@ -231,6 +239,7 @@ Statement = (
     | SiteReport
     | Serving
     | Enrolled
+    | ZonesNamed
     | Grown
     | Began
     | ServerReport
@@ -242,7 +251,7 @@ Statement = (
 _MAY_SAY: dict[str, tuple[type[Statement], ...]] = {
     "operator": (Offer, LeftOut, Cancelled, Removed, Dismissed),
     "hospital": (Answer, SiteReport, Serving),
-    "trunk": (Enrolled, Grown, Began, ServerReport, Reached, Ended, Denied),
+    "trunk": (Enrolled, ZonesNamed, Grown, Began, ServerReport, Reached, Ended, Denied),
 }
 
 
@@ -352,6 +361,8 @@ def rank_of(statement: Statement) -> tuple[tuple[int, ...], bytes]:
             rank = statement.turn, statement.has_joined
         case Dismissed():
             rank = statement.has_left, statement.turn
+        case ZonesNamed():
+            rank = (statement.zones.named_s,)
         case Grown():
             rank = (statement.servers,)
         case Answer() | LeftOut() | Enrolled():

@@ -22,6 +22,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from splitledger.config.job import Job
+from splitledger.config.zones import NO_ZONES, latest
 from splitledger.protocol.entries import encode
 from splitledger.protocol.notices import (
     Answer,
@@ -41,6 +42,7 @@ from splitledger.protocol.notices import (
     ServerReport,
     SiteReport,
     Statement,
+    ZonesNamed,
     rank_of,
 )
 from splitledger.protocol.steps import digest
@@ -298,6 +300,8 @@ class Queue:
         self.by_run = jobs
         self.enrolled = {key[2]: it.address for key, it in both if isinstance(it, Enrolled)}
         self.surely_enrolled = {key[2] for key, it in said.items() if isinstance(it, Enrolled)}
+        named = (each.zones for each in said.values() if isinstance(each, ZonesNamed))
+        self.zones = latest(NO_ZONES, *named)
         offered = {each.run for each in said.values() if isinstance(each, Offer)}
         plans = (job.plan for job in self.jobs if job.plan and job.run in offered)
         self.planned = {name: at for plan in plans for name, at in plan.servers.items()}

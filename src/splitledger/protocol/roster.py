@@ -8,7 +8,8 @@ A server counts for nothing until it *enlists*, so one that is added and never s
 up. It *leaves* only when all that it holds is on servers that stay. `Retire` removes one at any
 stage.
 
-Outside a trial, neither `Drain` nor `Retire` counts if it would leave the run on a single machine.
+`Zoned` names the zones, at the start of a run or at any later time. Outside a trial, none of
+`Drain`, `Retire` and `Zoned` counts if it would leave the run in a single zone.
 """
 
 from typing import Literal
@@ -16,12 +17,17 @@ from typing import Literal
 import msgspec
 
 from splitledger.config.node import host_of
+from splitledger.config.zones import Zones
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import Add, Begin, Drain, Enlist, Leave
-from splitledger.protocol.machines import Machines
+from splitledger.protocol.machines import FEWEST_ZONES, Machines
 
 Stage = Literal["added", "serving", "draining", "drained", "retired"]
 FEWEST_STAYING = 2  # or a drain would leave the run on a single disk
+ZONES_NOT_IN_FORCE = (
+    "the latest zones of the alliance file are not in force. Restart the trunk servers with their "
+    "new node files, and make sure that the job has servers in two of those zones"
+)
 
 
 class Place(msgspec.Struct):
@@ -34,11 +40,11 @@ class Roster(msgspec.Struct):
     places: dict[str, Place]  # of all that were ever in the run, in the order of their numbers
     first_count: int  # how many the run began with
     machines: Machines = msgspec.field(default_factory=Machines)
-    fewest_machines: int = 1
+    fewest_machines: int = 1  # or zones, once they are named
 
     def begin(self, terms: Begin) -> None:
         self.machines.hosts = {name: at for name, at in terms.hosts.items() if name in self.places}
-        self.fewest_machines = min(terms.fewest_machines, self.machines.count(self.places))
+        self.fewest_machines = min(terms.fewest_machines, self.machines.count_zones(self.places))
 
     def read(self, entry: Add | Enlist | Drain | Leave, position: int) -> bool:
         """Returns whether the entry counts."""
@@ -60,9 +66,33 @@ class Roster(msgspec.Struct):
         place.since = position
         return True
 
+    def would_take(self, zones: Zones) -> bool:
+        """Says whether a `Zoned` entry with these zones would count."""
+        if zones.named_s <= self.machines.zones.named_s:
+            return False
+        count = Machines(self.machines.hosts, zones).count_zones(self.at("serving", "draining"))
+        return count >= self.fewest_machines
+
+    def take(self, zones: Zones, position: int) -> None:
+        """Puts the zones in force. A drain begins anew, as it has handed over by the old ones."""
+        self.machines.zones = zones
+        for server in self.at("draining"):
+            self.places[server].since = position
+        self._keep_enough(position)
+
+    def is_in_one_zone(self, shard: tuple[str, ...]) -> bool:
+        """Says whether named zones forbid this shard, as when its server had not read of them."""
+        machines = self.machines
+        if not machines.zones.of or (count := machines.count_zones(shard)) >= FEWEST_ZONES:
+            return False
+        return count < machines.count_zones(self.at("serving"))
+
     def retire(self, server: str, position: int) -> None:
-        """If too few would stay, those that were draining must stay too."""
         self.places[server].stage, self.places[server].since = "retired", position
+        self._keep_enough(position)
+
+    def _keep_enough(self, position: int) -> None:
+        """Makes the servers that are draining stay, if too few others would."""
         if not self.would_do(self.at("serving")):
             for place in map(self.places.__getitem__, self.at("draining")):
                 place.stage, place.since = "serving", position
@@ -73,20 +103,22 @@ class Roster(msgspec.Struct):
     def may_retire(self, server: str) -> bool:
         """A trial may lose even its last server."""
         others = (name for name in self.at("serving", "draining") if name != server)
-        return self.fewest_machines == 1 or self.machines.count(others) >= self.fewest_machines
+        return (
+            self.fewest_machines == 1 or self.machines.count_zones(others) >= self.fewest_machines
+        )
 
     def would_do(self, staying: list[str]) -> bool:
         """Whether these servers could take over from all that are draining."""
-        is_spread = self.machines.count(staying) >= self.fewest_machines
+        is_spread = self.machines.count_zones(staying) >= self.fewest_machines
         return is_spread and len(staying) >= FEWEST_STAYING
 
     def require_apart(self, server: str, hosts: dict[str, str]) -> None:
         """Stops a server that its own file's `hosts` show to have moved in with another."""
-        host, logged = hosts.get(server), self.machines.of(server)
+        host, logged = hosts.get(server), self.machines.host_of(server)
         if host in (None, logged) or server not in self.machines.hosts:
             return
         for other in self.at("serving", "draining"):
-            theirs = self.machines.of(other)
+            theirs = self.machines.host_of(other)
             if theirs != logged and host in (theirs, hosts.get(other)):
                 raise FatalError(
                     f"The run has {server} on the machine {logged}, but its node file puts it on "
@@ -117,7 +149,7 @@ class Roster(msgspec.Struct):
 
     @property
     def ring(self) -> list[str]:
-        """All that were ever in the run, so that neighbours are on different machines."""
+        """All that were ever in the run, so that neighbours are in different zones."""
         return self.machines.spread(self.places)
 
     @property

@@ -70,6 +70,7 @@ from splitledger.protocol.entries import (
     Stopped,
     StopWaiting,
     Waive,
+    Zoned,
     decode_entry,
 )
 from splitledger.protocol.epochs import all_withhold, judge, to_be_told
@@ -162,6 +163,8 @@ class State(msgspec.Struct):
                 return self._admit(entry)
             case Add() | Enlist() | Drain() | Leave():
                 return self._rearrange(entry)
+            case Zoned():
+                return self._take_zones(entry)
             case Elect():
                 return self._elect(entry)
             case Pause() | Resume():
@@ -193,6 +196,8 @@ class State(msgspec.Struct):
             return self._refuse(Refuse(save.step, "lease-expired"))
         if not self._can_apply(save):
             return self._refuse(Refuse(save.step, "forbidden"))
+        if self.roster.is_in_one_zone(save.shard):
+            return self._refuse(Refuse(save.step, "not-durable"))
         account = self.accounts[save.step.id.hospital]
         if save.version < self.pruned:
             account.note_need(self.pruned)  # so that its next try is not overtaken as well
@@ -580,6 +585,12 @@ class State(msgspec.Struct):
         if isinstance(entry, Leave):
             self.retired.append(entry.server)
             return [Rearranged(entry), Retired(entry.server)]
+        return [Rearranged(entry)]
+
+    def _take_zones(self, entry: Zoned) -> list[Fact]:
+        if not self.roster.would_take(entry.zones):
+            return []
+        self.roster.take(entry.zones, self.position)
         return [Rearranged(entry)]
 
     def _elect(self, elect: Elect) -> list[Fact]:

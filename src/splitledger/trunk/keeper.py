@@ -24,6 +24,7 @@ from splitledger.config.timing import (
     LONGEST_LEASE_S,
     LOOK_S,
 )
+from splitledger.config.zones import NO_ZONES, Zones
 from splitledger.protocol import messages
 from splitledger.protocol.budget import Budget
 from splitledger.protocol.entries import Begin
@@ -68,6 +69,7 @@ class ServerPorts:
     rounds_bytes: int = 0  # that computing rounds takes, whatever the trunk's size
     can_be_dialled: Callable[[], bool] = lambda: True  # old connections outlive a certificate
     is_under_serve: bool = False
+    zones: Zones = NO_ZONES  # of its node file
 
 
 @dataclass(frozen=True)
@@ -96,7 +98,7 @@ class Keeper:
 
         self.archive = archive = Archive(job, run, ports.records, ports.generation, require_terms)
         self._state = archive.state
-        self._peers = peers = Peers(name, archive.state.roster, network)
+        self._peers = peers = Peers(name, archive.state.roster, network, ports.zones)
         self._reader = reader = LogReader(
             terms, archive, peers, ports.ledger, network, waits, ports.generation
         )
@@ -177,7 +179,7 @@ class Keeper:
                 await asyncio.sleep(CLOSED_WRITE_S)
                 if self.archive.disk_stall_s > CLOSED_WRITE_S:
                     others = [s for s in self._peers.keepers(0) if s not in (self._name, *absent)]
-                    if (machines := self._peers.machines).count(others) >= 2:
+                    if (machines := self._peers.machines).count_zones(others) >= 2:
                         told = zip(others, await every(map(self._pruned_on, others)), strict=True)
                         await self._repair.drop_sums(machines.copied_through(dict(told), 2))
 

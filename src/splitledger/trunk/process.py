@@ -21,7 +21,7 @@ from splitledger.learning.network.approval import require_code
 from splitledger.ledger.client import EtcdLedger
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
 from splitledger.protocol.budget import budget_for, holds_a_pass, left_by_rounds
-from splitledger.protocol.machines import FEWEST_MACHINES, Machines
+from splitledger.protocol.machines import FEWEST_ZONES, Machines
 from splitledger.protocol.models import ModelError
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
@@ -85,7 +85,7 @@ async def run_server(config: NodeConfig, closing: Closing | None = None) -> None
             model.terms(),
             authority=Certificate.read(credentials.edge_authority).der,
             hosts=Machines.at(config.servers).hosts,
-            fewest_machines=1 if config.trial else FEWEST_MACHINES,
+            fewest_machines=1 if config.trial else FEWEST_ZONES,
         )
         check_budget(job, Path(config.job), model.pass_bytes, model.weights_bytes)
         credits = config.credits or 2 * job.numerics.passes_at_once(config.threads)
@@ -150,6 +150,7 @@ async def _live(
                 ROUNDS_FORK_BYTES,
                 can_be_dialled=lambda: not network.trust.certificate_obstacle,
                 is_under_serve=is_inbox(config.listen or ""),
+                zones=config.zones,
             )
             server = make(ports)
             archive = server.archive

@@ -18,6 +18,8 @@ from splitledger.protocol.ports import DeclinedError
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 
+_AWAITED_ZONES = "a node file with the latest zones. Copy it from its kit, and restart the member"
+
 
 @dataclass
 class Inspection:
@@ -29,7 +31,7 @@ class Inspection:
     _holds_all: Callable[[], bool]  # the replicas and snapshots that it should
     _waits: Waits
     _disk: Callable[[], Disk | None] = lambda: None
-    _shortfall: Callable[[], Awaitable[str]] | None = None  # why the job is not whole
+    _shortfall: Callable[[int], Awaitable[str]] | None = None  # why the job is not whole
     _keepers: Callable[[], list[str]] = list
     _to_be_pruned: Callable[[], int] = lambda: 0
 
@@ -37,8 +39,9 @@ class Inspection:
         self._members: dict[str, tuple[str, float]] = {}  # what each waits for, and when it said so
 
     def note(self, member: str, said: CheckIn) -> None:
+        is_stale = said.zoned_s < self._archive.state.roster.machines.zones.named_s
         if said.generation == self._archive.generation.number:
-            self._members[member] = said.waiting, now_s()
+            self._members[member] = said.waiting or _AWAITED_ZONES * is_stale, now_s()
 
     def _waiting(self) -> dict[str, str]:
         since_s = now_s() - 1.5 * CHECK_IN_EVERY_S
@@ -66,7 +69,8 @@ class Inspection:
             was_ready = await self._reader.read_to_the_end()
         if request.seen and await self._reader.contradicts(*request.seen):
             raise DeclinedError("forked")
-        shortfall = await self._shortfall() if request.counts and self._shortfall else None
+        count = self._shortfall if request.counts else None
+        shortfall = await count(request.zoned_s) if count else None
         finished = state.finished
         is_written = finished and await self._archive.until_durable(state.position, ANSWER_S)
         return Status(

@@ -1,6 +1,7 @@
 """Checks the trunk servers' blobs: the gradients of steps, and rounds' sums and checkpoints."""
 
 import collections
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -20,7 +21,7 @@ _LOST = "is on no trunk server's disk"
 
 
 def check_blobs(folder: RunFolder, log: Log, findings: Findings) -> None:
-    """Every blob is whole, and all that is needed to remake the trunk is on enough machines."""
+    """Every blob is whole, and all that is needed to remake the trunk has enough copies."""
     servers = log.keepers
     paths = {
         path: name
@@ -69,20 +70,23 @@ def check_replicas(
     kept = (blob for snapshot in log.state.snapshots for blob in snapshot.blobs)
     needed |= {blob: "a hospital's statistics of round" for blob in kept if blob not in needed}
     machines = log.machines
-    on_disks, on_machines = min(REPLICAS, len(servers)), min(REPLICAS, machines.count(servers))
+    counts: dict[str, Callable[[list[str]], int]] = {
+        "on fewer than {} disks": len,
+        "on fewer than {} machines": machines.count_machines,
+        "in fewer than {} zones": machines.count_zones,
+    }
+    due = {words: min(REPLICAS, count(servers)) for words, count in counts.items()}
     scarce = collections.defaultdict(list)
     for blob, what in needed.items():
         if not (found := holders.get(blob)) and is_any_silent:
             findings.unchecked.append(f"{what} {blob.label}, which no server that answers has")
         elif not found:
             findings.problems.append(f"{what} {blob.label} {_LOST}")
-        elif len(found) < on_disks:
-            scarce[f"{on_disks} disks"].append(f"{what} {blob.label}")
-        elif machines.count(found) < on_machines:
-            scarce[f"{on_machines} machines"].append(f"{what} {blob.label}")
+        elif short := [words for words, count in counts.items() if count(found) < due[words]]:
+            scarce[short[0].format(due[short[0]])].append(f"{what} {blob.label}")
     for wanted, (example, *more) in scarce.items():
         others = f", and so are {len(more)} more blobs" if more else ""
-        words = f"{example} is on fewer than {wanted}{others}"
+        words = f"{example} is {wanted}{others}"
         if log.is_settled and is_any_silent:
             findings.unchecked.append(f"{words}, but a later server did not answer")
         else:

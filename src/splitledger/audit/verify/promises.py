@@ -186,17 +186,21 @@ def _recorded_on_enough_disks(log: Log) -> Iterator[str]:
 
 
 def _recorded_on_enough_machines(log: Log) -> Iterator[str]:
-    """Only a trial can come down to one machine. It is then not held to two again."""
+    """Only a trial can come down to one machine. It is then not held to two again.
+
+    Zones need no check here, as the log refuses a step whose gradient is in only one of them.
+    """
     machines, staying = log.state.roster.machines, set(log.job.grown(()).servers)
-    fewest = min(FEWEST_REPLICAS, machines.count(staying))
+    fewest = min(FEWEST_REPLICAS, machines.count_machines(staying))
     for item in log.items:
         match item.fact:
             case Rearranged(entry=Enlist(server=server)):
                 staying.add(server)
             case Rearranged(entry=Drain(server=server)) | Retired(node=server):
                 staying.discard(server)
-                fewest = max(min(fewest, machines.count(staying)), log.state.roster.fewest_machines)
-            case Saved(save=save) if machines.count(save.shard) < fewest:
+                left = min(fewest, machines.count_machines(staying))
+                fewest = max(left, log.state.roster.fewest_machines)
+            case Saved(save=save) if machines.count_machines(save.shard) < fewest:
                 step = save.step.id.text(log.run)
                 yield f"step {step} was saved with its gradient on one machine"
 

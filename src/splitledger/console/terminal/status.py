@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 
 from splitledger.cluster.new_nodes import grown
 from splitledger.config.folder import RunFolder
+from splitledger.config.names import as_choices
 from splitledger.console.certificates import certificate_warnings
 from splitledger.monitoring.escaping import one_line
 from splitledger.process import waiting_for
@@ -52,6 +53,10 @@ def describe(
     for name in statuses if not newest.ready else ():  # whose log may be old or empty
         if name not in newest.roster.places and not statuses[name]:
             yield f"{name}: does not answer, and may have been added"
+    zones = newest.roster.machines.zones
+    for zone in () if newest.closed else zones.names:  # a closed job's log may have old ones
+        nodes = [node for node in zones.nodes_in(zone) if node not in newest.retired]
+        yield one_line(f"zone {zone}: {as_choices(nodes) or 'no node is left'}")
     if newest.whole:
         yield "the job is whole: all that it needs has enough replicas"
     elif newest.shortfall:

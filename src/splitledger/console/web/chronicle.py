@@ -23,6 +23,7 @@ from splitledger.protocol.entries import (
     Saved,
     Score,
     Stopped,
+    Zoned,
     decode_entry,
 )
 from splitledger.protocol.messages import Surroundings, Vitals
@@ -247,7 +248,9 @@ def _describe(fact: Fact) -> str | None:
             return f"history was pruned to snapshot {number}"
         case Rearranged(entry=Elect(server=server)):
             return f"{server} was elected coordinator"
-        case Rearranged(entry=entry) if not isinstance(entry, Prune):
+        case Rearranged(entry=Zoned(zones=zones)):
+            return f"the zones became: {', '.join(zones.names) or 'one for each machine'}"
+        case Rearranged(entry=entry) if not isinstance(entry, Prune | Zoned):
             verbs = {"Add": "was added", "Enlist": "began to serve", "Drain": "began to drain"}
             return f"{entry.server} {verbs.get(type(entry).__name__, 'was drained')}"
     return None

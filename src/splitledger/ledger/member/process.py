@@ -97,7 +97,7 @@ async def _keep_in_touch(network: TlsNetwork, member: "_Member", generation: int
         waiting = (member.waiting_on or "")[:MAX_WAITING_CHARACTERS]
         with contextlib.suppress(LinkError):
             async with network.dial(network.servers[turn % len(network.servers)]) as channel:
-                await channel.send(CheckIn(generation, waiting))
+                await channel.send(CheckIn(generation, waiting, member.zones.named_s))
                 network.learn((await channel.receive(Addresses)).added)
 
 
@@ -132,10 +132,12 @@ class _Member:
             config, generation, self._others, self._endpoints, self._read_disk, self._say_waiting
         )
         self.waiting_on: str | None = None
+        self.zones = config.zones
         self._patience_s = MEMBER_PATIENCE_S
         self._failed_to_start = False  # its last etcd failed by itself, before it could vote
         self._standing_back_s = MEMBER_PATIENCE_S  # grows with each such etcd, until one votes
         self._has_voted = False  # its last etcd
+        self._has_ever_voted = False  # any etcd of this process
         self._others_wait = False  # any of them, when it last looked
 
     async def run(self) -> None:
@@ -185,7 +187,8 @@ class _Member:
             self._say_waiting("the other members to go ahead, as its own etcd failed to start")
             await asyncio.sleep(self._standing_back_s - MEMBER_PATIENCE_S)
         self._say_waiting("its disk to be read")
-        return await self._outlast_errors(lambda: self._at_disk.run(self._disk.read))
+        found = await self._outlast_errors(lambda: self._at_disk.run(self._disk.read))
+        return replace(found, has_voted=self._has_ever_voted, zones=self.zones)
 
     async def _outlast_errors(self, call: Callable[[], Awaitable[T]]) -> T:
         while True:
@@ -252,7 +255,7 @@ class _Member:
         with contextlib.suppress(OSError):  # they stay until the next etcd settles
             await self._at_disk.run(self._disk.clear_for, folder)
         log.info("voting")
-        self._has_voted = True
+        self._has_voted = self._has_ever_voted = True
         self._patience_s = self._standing_back_s = MEMBER_PATIENCE_S
         self._say_waiting(None)
 

@@ -11,6 +11,10 @@ has every committed entry, and the most recent copy is such a one:
 
 The three that bootstrap run no etcd, so no earlier cluster can commit again.
 
+Two members that share a zone may lose their disks together. A bootstrap that read those two and a
+third could miss a commit, so it waits for the fourth member. It need not wait if one of the two has
+voted since its process started, because that member did not go down with a lost zone.
+
 That is the whole argument. The rest of `decide` only notices losses beyond the fault model.
 """
 
@@ -20,6 +24,7 @@ from typing import NamedTuple
 import msgspec
 
 from splitledger.config.job import MEMBERS
+from splitledger.config.zones import NO_ZONES, Zones, latest
 from splitledger.ledger.layout import Bootstrap
 from splitledger.protocol.generations import AWAITED_RECOVERY, AWAITED_RECOVERY_WITHOUT, Generation
 
@@ -61,6 +66,13 @@ class Found(msgspec.Struct, frozen=True):
     epoch: int = 0  # the highest in which it has started an etcd
     remembers: bool = False  # not if the disk is plainly empty or damaged
     reached: int = 0  # a position that was committed, which is noted outside the state folder
+    has_voted: bool = False  # since its process started, so the disk is not one that it found then
+    zones: Zones = NO_ZONES  # of its node file
+
+    @property
+    def is_blank(self) -> bool:
+        """Whether nothing shows, inside or outside its state folder, that it ever took part."""
+        return not (self.copy or self.remembers or self.epoch or self.reached or self.has_voted)
 
 
 class BootstrapFrom(NamedTuple):
@@ -77,10 +89,15 @@ def decide(disks: Mapping[str, Found], generation: Generation) -> BootstrapFrom 
     absent = " or ".join(member for member in MEMBERS if member not in disks)
     if len(disks) < QUORUM:
         return Wait(f"{absent}, as the ledger needs {QUORUM} of its {len(MEMBERS)} members")
+    if (pair := _lost_together(disks)) and absent:
+        both = " and ".join(pair)
+        return Wait(f"{absent}, as {both} share a zone, and may both have lost their disks")
     copies = [disk.copy for disk in disks.values() if disk.copy]
     believed = [copy for copy in copies if sum(map(copy.contradicts, copies)) < _SOUND_DISKS]
     best = max([Copy(0, 0, generation.start, []), *believed], key=lambda copy: copy.rank)
     remembering = sum(disk.remembers for disk in disks.values()) - (len(copies) - len(believed))
+    # Beside a lost zone, a member that has never taken part has had nothing to forget.
+    remembering += bool(pair) and any(disks[name].is_blank for name in disks if name not in pair)
     reached = max(disk.reached for disk in disks.values())
     if best.position < reached:
         loss = (
@@ -96,3 +113,11 @@ def decide(disks: Mapping[str, Found], generation: Generation) -> BootstrapFrom 
         return BootstrapFrom(bootstrap, best.entries)
     awaited = AWAITED_RECOVERY_WITHOUT.format(absent) if absent else AWAITED_RECOVERY
     return Wait(f"{awaited}, because {loss}")
+
+
+def _lost_together(disks: Mapping[str, Found]) -> list[str]:
+    """Returns the members of a zone that may all have forgotten something, if any zone has two."""
+    zones = latest(*(disk.zones for disk in disks.values()))  # an old disk has an old node file
+    doubted = [name for name, disk in disks.items() if not (disk.has_voted and disk.remembers)]
+    by_zone = ([name for name in zones.nodes_in(zone) if name in doubted] for zone in zones.names)
+    return next((members for members in by_zone if len(members) > 1), [])

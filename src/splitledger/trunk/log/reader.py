@@ -30,7 +30,7 @@ from splitledger.config.timing import (
     timing,
 )
 from splitledger.errors import DrainedError, FatalError
-from splitledger.protocol.entries import NO_OP, Begin, Entry, encode
+from splitledger.protocol.entries import NO_OP, Begin, Entry, Zoned, encode
 from splitledger.protocol.generations import (
     AWAITED_LOG,
     AWAITED_RECOVERY,
@@ -56,7 +56,7 @@ from splitledger.trunk.membership.peers import Peers
 
 MAX_UNWRITTEN = 5000  # entries held in memory for a slow disk
 TRIM_ENTRIES = 1000  # the ledger keeps this many that are archived, for servers just behind
-KEPT_FOR_A_THIRD = 2000  # and at most this many more, which only two machines have archived
+KEPT_FOR_A_THIRD = 2000  # and at most this many more, which have only two copies
 _AWAITED_TRIMMED = f"{AWAITED_LOG}. If all wait for that, use `splitledger recover`"
 _PAGE_ENTRIES = 500
 _PAGE_BYTES = 1 << 19
@@ -165,6 +165,7 @@ class LogReader:
             self._caught_up
             and not self._halted.done()
             and self._state.roster.counts(self._peers.name)
+            and not self._has_later_zones()
             and now_s() - self._heard_s < timing().out_of_touch_s
             and self._archive.disk_stall_s < timing().silence_s
         )
@@ -306,14 +307,25 @@ class LogReader:
             while not (await self.propose(None if self._state.terms else self._terms)):
                 pass
         self._caught_up = True
+        await race(self._keep_zones_current(), self._keep_hearing())
+
+    async def _keep_hearing(self) -> None:
         while True:
             await asyncio.sleep(QUIET_LOG_S / 3)
             with self._waits.on("the ledger"):
                 while now_s() - self._heard_s >= QUIET_LOG_S:
                     await self.propose(None)
 
+    def _has_later_zones(self) -> bool:
+        return bool(self._state.terms) and self._state.roster.would_take(self._peers.own_zones)
+
+    async def _keep_zones_current(self) -> None:
+        """Brings its node file's zones into the log, which may first need a server in a second."""
+        while await self._archive.until(self._has_later_zones):
+            await self.propose(Zoned(self._peers.own_zones))
+
     async def keep_trimming(self) -> None:
-        """On the coordinator: deletes from the ledger what three machines have.
+        """On the coordinator: deletes from the ledger what has three copies.
 
         Two will do once the third is far behind, as they do for a blob. A bootstrap must carry all
         that is not trimmed, so a ledger that waited for the third would grow until none could.

@@ -8,7 +8,8 @@ that is not ready, or has lately been slow, is *suspected*: it still counts, but
 
 A closed job's log can name no new server, and retire none. So `serve` says which servers there are.
 Those that the log does not name are *spares*. They come last in the ring, and so hold replicas only
-where the job has fewer than three machines of its own left.
+where the job has fewer than three machines or zones of its own left. Nor can that log take new
+zones, so a closed job goes by those that this server was started with, if they are later.
 """
 
 import logging
@@ -17,7 +18,8 @@ from collections.abc import Collection, Iterable, Mapping
 
 from splitledger.concurrency import now_s
 from splitledger.config.timing import ABSENT_S, SUSPECT_S, timing
-from splitledger.protocol.machines import FEWEST_MACHINES, Machines
+from splitledger.config.zones import NO_ZONES, Zones, latest
+from splitledger.protocol.machines import FEWEST_ZONES, Machines
 from splitledger.protocol.messages import Health, Heartbeat, Slowness
 from splitledger.protocol.ports import Network
 from splitledger.protocol.roster import Roster
@@ -27,8 +29,11 @@ log = logging.getLogger(__name__)
 
 
 class Peers:
-    def __init__(self, name: str, roster: Roster, network: Network) -> None:
+    def __init__(
+        self, name: str, roster: Roster, network: Network, zones: Zones = NO_ZONES
+    ) -> None:
         self.name = name
+        self.own_zones = zones  # of its node file. An open job goes only by those in its log.
         self.coordinator = ""  # the sender of the last heartbeat
         self.ready: list[str] = []  # the servers that take steps, in the order of the ring
         self.slowness = Slowness()  # of the hospitals
@@ -45,7 +50,9 @@ class Peers:
     @property
     def machines(self) -> Machines:
         logged = self._roster.machines
-        return Machines(self._hosts | logged.hosts) if self._hosts else logged
+        if not self._hosts:
+            return logged
+        return Machines(self._hosts | logged.hosts, latest(logged.zones, self.own_zones))
 
     def share_among(self, servers: Mapping[str, str], leaving: Collection[str]) -> None:
         """Of a closed job. `servers` has their addresses, and any other server is gone for good."""
@@ -101,7 +108,7 @@ class Peers:
 
     @property
     def at_hand(self) -> list[str]:
-        """Those by which it is judged how many machines a job could be on.
+        """Those by which it is judged how many zones a job could be in.
 
         For a closed job that is the whole installation, though the job's log may have let some go.
         """
@@ -136,7 +143,7 @@ class Peers:
             return False
         keepers, healths = self.keepers(0), self._healths
         roomy = [server for server in keepers if server in healths and healths[server].has_room]
-        return not self.machines.are_enough(roomy, FEWEST_MACHINES, keepers)
+        return not self.machines.are_enough(roomy, FEWEST_ZONES, keepers)
 
     @property
     def is_spared(self) -> bool:
@@ -179,11 +186,11 @@ class Peers:
         self._suspected_until_s[server] = now_s() + SUSPECT_S
 
     def archived_on(self, replicas: int) -> int:
-        """How much of the log is known to be on so many machines, now and after every drain."""
+        """How much of the log is known to have so many copies, now and after every drain."""
         return min(self._copied_through(each, replicas) for each in (self.ring(0), self.keepers(0)))
 
     def kept_by_others(self) -> int:
-        """How much of the log is on two machines, without this server and any that drain."""
+        """How much of the log is in two zones, without this server and any that drain."""
         others = (server for server in self.keepers(0) if server != self.name)
         return self._copied_through(others, 2)
 

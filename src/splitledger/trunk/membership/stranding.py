@@ -1,11 +1,11 @@
-"""Says which machine is missing, when too few are left for a step to be saved.
+"""Says which zone is missing, when too few are left for a step to be saved.
 
-A step needs replicas on two machines. A server that reads the ledger, but has heard of no live
-server on a second machine for some seconds, is *stranded*. It tells the operator and the hospitals
+A step needs replicas in two zones. A server that reads the ledger, but has heard of no live
+server in a second zone for some seconds, is *stranded*. It tells the operator and the hospitals
 the cause, and starts no step. Each step would be refused, and the refusals would fill a ledger that
 cannot be trimmed meanwhile. No step's safety rests on this.
 
-The log needs two machines too. So a live server does not count if it is so far behind that the
+The log needs two zones too. So a live server does not count if it is so far behind that the
 ledger has grown large. Its disk may be full, or it may be cut off from the ledger.
 """
 
@@ -32,11 +32,11 @@ class Stranding:
     words: str = ""  # for what it waits, or none
 
     def __post_init__(self) -> None:
-        self._archived = self._state.position  # the most that two machines are known to have had
+        self._archived = self._state.position  # the most that two zones are known to have had
 
     @property
     def is_stranded(self) -> bool:
-        """It ends with the first news of a second machine, and not only at the next look."""
+        """It ends with the first news of a second zone, and not only at the next look."""
         return bool(self.words and self._missing())
 
     async def run(self) -> None:
@@ -60,7 +60,7 @@ class Stranding:
         if machines.are_enough(present, FEWEST_REPLICAS, keepers):
             return []
         absent = [server for server in keepers if server not in present]
-        apart = [server for server in absent if machines.count([*present, server]) > 1]
+        apart = [server for server in absent if machines.count_zones([*present, server]) > 1]
         return apart or absent
 
     def _is_of_use(self, server: str) -> bool:
@@ -70,17 +70,18 @@ class Stranding:
 
     def _describe(self, missing: list[str]) -> str:
         machines = self._peers.machines
-        hosts = list(dict.fromkeys(map(machines.of, missing)))
-        unit = "machines" if machines.count(self._peers.keepers(0)) > 1 else "servers"
+        zones, unit = list(dict.fromkeys(map(machines.zone_of, missing))), machines.unit
+        are_several = machines.count_zones(self._peers.keepers(0)) > 1
+        places = machines.in_words("two") if are_several else "on two servers"
         which = ", ".join(missing[:4]) + (" and others" if missing[4:] else "")
         words = (
-            f"a trunk server on the machine {' or '.join(hosts[:4])} ({which}), as every step is "
-            f"kept on two {unit}. Start that server, or fix its link or its disk"
+            f"a trunk server {machines.in_words('the')} {' or '.join(zones[:4])} ({which}), as "
+            f"every step is kept {places}. Start that server, or fix its link or its disk"
         )
-        if len(hosts) == 1:  # or it is more likely that this server is the one that is cut off
+        if len(zones) == 1:  # or it is more likely that this server is the one that is cut off
             retire = f"`splitledger retire DIR {missing[0]}`"
             if self._state.roster.fewest_machines > 1:
-                retire = f"`splitledger add-server` for a new machine, and then {retire}"
+                retire = f"`splitledger add-server` for a new {unit}, and then {retire}"
             likewise = ", and retires the others likewise" if missing[1:] else ""
             words += f". If it will never return, the operator runs {retire}{likewise}"
         return words[:MAX_WAITING_CHARACTERS]

@@ -1,4 +1,4 @@
-"""Blobs on three machines: `placement.py` puts them there, and `repair.py` keeps them there.
+"""Three copies of each blob: `placement.py` puts them there, and `repair.py` keeps them there.
 
-`census.py` counts them, and so says whether the job could lose a machine.
+`census.py` counts them, and so says whether the job could lose a zone.
 """

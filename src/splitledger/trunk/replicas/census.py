@@ -1,12 +1,12 @@
 """Counts the copies of all that a job needs, and has more made where there are too few.
 
-A job is *whole* when each thing that it needs is known to be on two machines that stay. Only then
-may another machine be lost. No server can tell that from its own disk: its share in `repair.py`
+A job is *whole* when each thing that it needs is known to be in two zones that stay. Only then
+may another zone be lost. No server can tell that from its own disk: its share in `repair.py`
 leaves out what it kept for a server that was full, and the gradients that the log has yet to name.
 So it asks every server what it holds.
 
 A running job always has something on its way to a second disk. So a thing counts as *short* only if
-it is so at two looks. What came after the first look was put on two machines by `placement.py`.
+it is so at two looks. What came after the first look was put in two zones by `placement.py`.
 """
 
 import asyncio
@@ -26,6 +26,7 @@ from splitledger.config.timing import ANSWER_S, CENSUS_S, FLUSH_S, LOOK_S, REPAI
 from splitledger.protocol.entries import Round, encode
 from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, AskHoldings, Content, Holdings
 from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network
+from splitledger.protocol.roster import ZONES_NOT_IN_FORCE
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob, StepId
 from splitledger.trunk.log.archive import Archive
@@ -40,7 +41,7 @@ Answers = dict[str, Holdings]  # by server
 
 
 class _Short(NamedTuple):
-    """What is on too few machines."""
+    """What is in too few zones."""
 
     blobs: dict[Blob, list[str]]  # each with its holders, the oldest first
     parts: int  # how many snapshots' parts it takes to make up for that, or 0
@@ -71,14 +72,22 @@ class Census:
             raise DeclinedError("not-ready")
         await channel.send(Content(), encode(await self._own_holdings()))
 
-    async def shortfall(self) -> str:
-        """Why the job is not whole, in words, or none if it is. It is counted afresh each time."""
+    async def shortfall(self, zoned_s: int = 0) -> str:
+        """Says why the job is not whole, or nothing if it is. It is counted afresh each time.
+
+        `zoned_s` is when the zones by which the asker wants it counted were named.
+        """
+        in_force = self._peers.machines.zones
+        if max(zoned_s, self._peers.own_zones.named_s) > in_force.named_s:
+            return ZONES_NOT_IN_FORCE
         # A step that is saved during the count may be left out of it, though it is over by the end.
         doubted = {*filter(self._may_hide_a_step, self._peers.holders)}
         if not (counted := await self._count(only_checked=True)):
             return "no count can be made, as the server that was asked is behind the log"
         short, answers = counted
         silent = [name for name in self._peers.holders if name not in answers]
+        if self._peers.machines.zones != in_force:
+            return "no count can be made, as the zones have just changed"
         hiding = any(name in doubted or self._may_hide_a_step(name) for name in silent)
         if not (any(short) or hiding):
             return ""
@@ -143,7 +152,7 @@ class Census:
                 if could_do and now_s() < until_s:
                     made += await self._replicas.add_to(blob, holders)
         if made:
-            log.info("has made %d replicas again that were on too few machines", made)
+            log.info("has made %d replicas again that had too few copies", made)
         return len(short.blobs)
 
     # Counting.
@@ -180,7 +189,9 @@ class Census:
             return None
         asked = list(filter(self._peers.is_live, self._peers.holders))
         said = zip(asked, await every(map(self._holdings_of, asked)), strict=True)
-        answers = {server: holdings for server, holdings in said if holdings}
+        # A server that has yet to read of the zones may still place replicas by the old ones.
+        zoned_s = self._peers.machines.zones.named_s
+        answers = {server: held for server, held in said if held and held.zoned_s >= zoned_s}
         furthest = max((holdings.durable for holdings in answers.values()), default=0)
         is_current = self._reader.has_closed_log or await self._archive.until(
             lambda: self._state.position >= furthest, ANSWER_S
@@ -206,6 +217,7 @@ class Census:
             parts=self._parts_held(),
             durable=self._archive.durable,
             is_checked=self._is_checked(),
+            zoned_s=self._peers.machines.zones.named_s,
         )
 
     async def _needed(self, answers: Answers) -> dict[Blob, None]:
@@ -299,8 +311,8 @@ class Census:
             *(f"{count:,} {names[kind]}{'s' * (count > 1)}" for kind, count in kinds.items()),
             *(["a part of a snapshot"] if short.parts else []),
         ]
-        has_several = self._peers.machines.count(self._peers.at_hand) > 1
-        places = "machines" if has_several else "disks"
+        machines = self._peers.machines
+        places = f"{machines.unit}s" if machines.count_zones(self._peers.at_hand) > 1 else "disks"
         return f"two {places} are not known to hold {', '.join(things)}"
 
 

@@ -1,8 +1,8 @@
-"""Keeps each blob on three machines, and finds it again.
+"""Keeps each blob in three zones, and finds it again.
 
-A blob is durable once three machines have it on disk. When only two can be reached two will do,
-since that still survives the loss of a machine, and `repair.py` makes the third replica later.
-`protocol/machines.py` says how replicas are counted in a run that has fewer machines than that.
+A blob is durable once three zones have it on disk. When only two can be reached two will do, since
+that still survives the loss of a zone, and `repair.py` makes the third replica later.
+`protocol/machines.py` says what a zone is, and how replicas are counted in a run that has fewer.
 """
 
 import asyncio
@@ -45,7 +45,7 @@ def first_of_shard(server: str, ready: list[str], coordinator: str, machines: Ma
     Of N ready servers, the last √N do that, apart from the coordinator. So what each of them takes
     in for a step, and what the coordinator takes in for a round, both grow only with √N.
 
-    One on the server's own machine is passed over, or the server's own disk would count for nothing
+    One in the server's own zone is passed over, or the server's own disk would count for nothing
     and the gradient would be sent once more.
     """
     if server not in ready or len(ready) == 1:
@@ -54,7 +54,9 @@ def first_of_shard(server: str, ready: list[str], coordinator: str, machines: Ma
     last = [each for each in reversed(ready) if each != coordinator][:count]
     turn = ready[::-1].index(server) % count
     in_turn = last[turn:] + last[:turn]
-    return min(in_turn, key=lambda each: each != server and machines.count([each, server]) == 1)
+    return min(
+        in_turn, key=lambda each: each != server and machines.count_zones([each, server]) < 2
+    )
 
 
 @dataclass
@@ -209,31 +211,34 @@ class Replicas:
     def _next_to_try(
         self, ring: list[str], tried: list[str], expected: list[str], overdue: set[str]
     ) -> str | None:
-        """The best server that would add to the `expected` holders, on a new machine if it can.
+        """The best server that would add to the `expected` holders, in a new zone if it can.
 
-        The servers of a machine are often slow together, so they are not waited for one by one.
+        The servers of a zone are often slow together, so they are not waited for one by one.
         """
         peers, machines = self._peers, self._peers.machines
-        taken, late = set(map(machines.of, expected)), set(map(machines.of, overdue))
+        late_zones = set(map(machines.zone_of, overdue))
+        avoided = [
+            (place_of, set(map(place_of, servers)))
+            for servers in (overdue, expected)
+            for place_of in (machines.zone_of, machines.host_of)
+        ]
 
         def is_worth_it(server: str) -> bool:
             if not peers.is_live(server):  # which may be out of date, so two are tried in any case
                 return machines.would_add(server, tried, FEWEST_REPLICAS)
-            copies = FEWEST_REPLICAS if machines.of(server) in late else REPLICAS
+            copies = FEWEST_REPLICAS if machines.zone_of(server) in late_zones else REPLICAS
             return len(expected) < REPLICAS or machines.would_add(server, expected, copies)
 
         def rank(server: str) -> tuple[bool, ...]:
-            return not peers.is_live(server), *(
-                machines.of(server) in some for some in (late, taken)
-            )
+            return not peers.is_live(server), *(of(server) in places for of, places in avoided)
 
         untried = peers.best_first(server for server in ring if server not in tried)
         return min(filter(is_worth_it, untried), key=rank, default=None)
 
     def _seems_slow(self, server: str, holders: list[str]) -> bool:
-        """It is suspected, or another on its machine is and none there has yet stored this blob."""
-        peers, machine = self._peers, self._peers.machines.of(server)
-        beside = [each for each in peers.ring(0) if peers.machines.of(each) == machine]
+        """It is suspected, or another in its zone is and none there has yet stored this blob."""
+        peers, zone = self._peers, self._peers.machines.zone_of(server)
+        beside = [each for each in peers.ring(0) if peers.machines.zone_of(each) == zone]
         is_proven = any(each in holders for each in beside)
         return any(map(peers.is_suspected, [server] if is_proven else [server, *beside]))
 

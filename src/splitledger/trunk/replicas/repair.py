@@ -1,9 +1,9 @@
 """Fetches the replicas that this server's disk lacks, and deletes those that it need not keep.
 
 Nobody hands out replicas. The log says which blobs matter, the ring says which three servers should
-hold each, on different machines, and every server fetches what it finds itself short of. That one
-rule refills an empty disk, replaces a damaged file, and makes up for a machine that is gone. It
-does not show that there are enough replicas: `census.py` counts them.
+hold each, in different zones, and every server fetches what it finds itself short of. That one rule
+refills an empty disk, replaces a damaged file, makes up for a zone that is gone, and moves replicas
+when the zones change. It does not show that there are enough: `census.py` counts them.
 
 A blob that the log can no longer need is deleted, once that much of the log is on this disk. So a
 log that `splitledger recover` takes from the servers never needs a blob that they have deleted.
@@ -35,6 +35,7 @@ class _Outlook(NamedTuple):
     present: list[str]
     places: int  # in the ring. Each new one moves some replicas, even if its server never serves.
     first_kept: int  # the checkpoint before which all is pruned
+    zoned_s: int = 0  # when the zones were named
 
 
 def history_in(entry: Round, first_kept: int) -> Iterator[Blob]:
@@ -76,7 +77,7 @@ class Repair:
     def settled(self) -> bool:
         """Whether this disk has been checked for damage, and holds all that it should.
 
-        A machine that is left alone has done all that it can, but that settles nothing.
+        A zone that is left alone has done all that it can, but that settles nothing.
         """
         peers = self._peers
         return (
@@ -114,7 +115,8 @@ class Repair:
 
     def _outlook(self) -> _Outlook:
         present = [server for server in self._peers.keepers(0) if not self._peers.is_absent(server)]
-        return _Outlook(present, len(self._state.roster.places), checkpoint_of(self._state.pruned))
+        places, first_kept = len(self._state.roster.places), checkpoint_of(self._state.pruned)
+        return _Outlook(present, places, first_kept, self._peers.machines.zones.named_s)
 
     async def _refill_rounds(self) -> None:
         while True:
@@ -206,7 +208,7 @@ class Repair:
                 await self._blobs.drop(garbage)
 
     async def _make_room(self) -> None:
-        """A disk that is full can take no `Prune`, so it will do that two other machines have."""
+        """A disk that is full can take no `Prune`, so it will do that two other zones have."""
         peers = self._peers
         while True:
             position, pruned = peers.pruned_at
