@@ -55,7 +55,9 @@ def test_a_later_job_is_found_when_the_state_folder_moves_and_moves_back(
 def test_an_order_for_a_closed_job_is_not_called_done(
     alliance: RunFolder, monkeypatch: pytest.MonkeyPatch, order: object
 ) -> None:
-    status = mock.Mock(closed=True, finished=True, position=9, steps_left=0, paused=False)
+    status = mock.Mock(
+        closed=True, keepers=[], finished=True, position=9, steps_left=0, paused=False
+    )
     status.snapshots = [mock.Mock(final=True)]
     for question in "inspect", "ask":
         monkeypatch.setattr(orders.Operator, question, mock.AsyncMock(return_value=status))
