@@ -54,3 +54,21 @@ conversion. A mask is laid on the scan as stored, and both are then turned, so m
 dcm2niix v1.0.20260724 writes a picture without a position bottom row first, with both of NIfTI's codes at 0, and does
 not invert MONOCHROME1. Its files are known by `Time=` in the description. They could be flipped, but nothing shows
 whether they are negatives, so they are refused.
+
+## What a model was never trained on
+
+`predict` must know which findings a hospital has labelled, and whether its model has met a grey scan.
+
+| Where the fact lives | Verdict |
+|---|---|
+| Worked out from the table whenever it is needed | The table may have changed for a later job, and says nothing of an earlier one. |
+| In the record of studies, with the credentials | It outlasts the state, but is the same for every snapshot, and `fit` has no such record. |
+| In the first state, from all the labels | A correction to an unread study would change the first state, and so every rebuild. |
+| In the state, set by each saved step | Chosen. Snapshots, mirrors, rebuilds, replays, `[start]` and `fit` then carry it with no code of their own. |
+
+The flags travel in the step's private gradient. At first they were booleans, and were left out once they were all set.
+That broke `baseline`, which averages gradients as one array of floats with one header.
+
+An untrained finding is NaN in an exported model, since a list in `about.json` is easily missed. That would be wrong for
+a softmax: `torch.argmax` picks a NaN, so every pixel would become the structure that was never drawn. Such a class also
+keeps its metric, since a sensitivity of 0 is true, and the mean would be too good without it.

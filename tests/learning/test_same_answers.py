@@ -29,6 +29,7 @@ from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.optimisers import Rule, update
 from splitledger.learning.studies import Batch, Studies
 from splitledger.learning.trunk import Trunk
+from splitledger.learning.untrained import Untrained
 from splitledger.learning.wire import wire_of
 from splitledger.protocol.models import RoundFacts
 from splitledger.results import predict
@@ -96,6 +97,7 @@ class Trained:
             network=network,
             own_part=self.own,
             origin={},
+            untrained=Untrained(self.own, network, FINDINGS),
             bottom=network.bottom_of(self.job, SECRET),
             chosen=None,
             trunk=SimpleNamespace(features=features),

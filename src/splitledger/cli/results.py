@@ -116,6 +116,10 @@ def predict(
         async with open_model(folder, config, snapshot, from_disks) as model:
             if masks and model.network.task.label_kind != "mask":
                 raise BadInputError("This network does not predict masks. Leave `--masks` out.")
+            if warning := model.untrained.warning():
+                if masks and model.untrained.is_wholly:
+                    raise BadInputError(f"{warning} Choose a later snapshot with `--snapshot`.")
+                _say(f"Warning: {warning} Such cells are left empty.")
             new = (
                 scoring.in_dataset(str(scans[0]), model)
                 if is_dataset
@@ -274,6 +278,8 @@ def _exported(
     """In the form that `out` names, or else in the best that the network allows."""
     from splitledger.results.export import WAY_OUT, UnexportableError, as_program, as_weights
 
+    if warning := model.untrained.warning():
+        _say(f"Warning: {warning} The file's about.json lists such findings as `untrained`.")
     if not out or out.suffix == _PROGRAM:
         try:
             return out or Path(stem + _PROGRAM), as_program(model, trunk_part)

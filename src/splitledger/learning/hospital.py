@@ -8,7 +8,7 @@ import numpy as np
 import torch
 
 from splitledger.config.job import Job
-from splitledger.learning import draws, hyperparameters, optimisers, privacy
+from splitledger.learning import draws, hyperparameters, optimisers, privacy, untrained
 from splitledger.learning.augmentation import augmented
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.definition import Loss
@@ -69,9 +69,9 @@ class BottomAndHead:
         self.held_out_batches = math.ceil(studies.held_out_count / job.batch_size)
 
     def initial_state(self) -> bytes:
-        return optimisers.first_state(
-            self._bottom.initial | self._network.head.initial, self._start
-        )
+        drawn = self._bottom.initial | self._network.head.initial
+        state = optimisers.first_state(drawn, self._start)
+        return untrained.with_first_record(state, self._job, self._network, self._start)
 
     def read(self, batch: int) -> Batch:
         """A batch as it is trained: protected as the job says, and then augmented.
@@ -88,8 +88,16 @@ class BottomAndHead:
         return augmented(augment, self._network.images(scans), labels, *self.chance_key(batch))
 
     def begin(self, state: bytes, batch: int) -> HospitalPass:
-        key = self.chance_key(batch)
-        return _Pass(self._network, self._bottom, self.loss, decode(state), self.read(batch), key)
+        weights, read, key = decode(state), self.read(batch), self.chance_key(batch)
+
+        def true_scans() -> Floats:
+            """Noise and augmentation would hide that a scan is grey."""
+            if self._network.augment is None and self._job.privacy.scan_noise is None:
+                return read.scans
+            return self._studies.training(self._order.places_in(batch)).scans
+
+        record = untrained.of_batch(weights, self._network, true_scans, read.labels)
+        return _Pass(self._network, self._bottom, self.loss, weights, read, key, record)
 
     def is_finite_alone(self, batch: int) -> bool:
         """Tries a batch on the first weights and with no trunk, so only its studies can fail."""
@@ -131,6 +139,7 @@ class BottomAndHead:
         optimisers.update(state, gradients, parts, rules, self._network.optimisers)
         for part in parts:
             part.blend_statistics(state, gradients)
+        untrained.note(state, gradients)
 
     def held_out_activations(self, state: bytes, batch: int) -> memoryview:
         images = self._images(self._held_out(batch))
@@ -161,6 +170,7 @@ class BottomAndHead:
     def score(self, state: bytes, results: list[bytes]) -> Scores:
         predictions, labels, loss = self.held_out(results)
         measures = self.task.measure(predictions, labels, self.findings)
+        measures = untrained.Untrained(state, self._network, self.findings).measured(measures)
         return Scores(loss, self.task.metric, measures, self.task.higher_is_better)
 
     def unlearned(self) -> dict[str, Measure]:
@@ -190,7 +200,9 @@ class _Pass:
         weights: Tensors,
         batch: Batch,
         key: tuple[draws.Key, ...],
+        record: Tensors,
     ) -> None:
+        self._record = record
         self._network, self._loss, self._weights, self._key = network, loss, weights, key
         self._targets = torch.tensor(batch.labels)
         images = network.images(batch.scans)
@@ -224,4 +236,4 @@ class _Pass:
         received = wire.unpack_gradient(activation_gradient, wire.bitmaps_in(self.activations))
         gradients = self._bottom.gradients(self._bottom.output, received, self._head)
         require_finite("the bottom's gradient is", gradients.values())
-        return encode(without_minus_zero(gradients) | self._head_gradients)
+        return encode(without_minus_zero(gradients) | self._head_gradients | self._record)

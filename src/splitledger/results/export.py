@@ -30,7 +30,7 @@ from splitledger.learning.network.agreement import DrawsInAnyLayout
 from splitledger.learning.network.building import BuiltNetwork, blamed, build_network, network_of
 from splitledger.learning.network.cutting import InParts
 from splitledger.learning.network.definition import Setting, SplitNetwork
-from splitledger.learning.network.joined import fill, joined, restored, tensors_of
+from splitledger.learning.network.joined import fill, joined, restored, tensors_of, withholding
 from splitledger.learning.network.user_code import folder_of, load_function, sources
 from splitledger.learning.tensors import decode
 from splitledger.learning.trunk import Trunk
@@ -57,7 +57,8 @@ def export_warning(job: Job) -> str | None:
 
 def as_program(model: OwnModel, trunk_part: bytes) -> bytes:
     whole = _of_the_parts(_trained(model, trunk_part))
-    return _program(whole, model.job, model.network, _about(model))
+    about = _about(model)
+    return _program(withholding(whole, about), model.job, model.network, about)
 
 
 def as_weights(model: OwnModel, trunk_part: bytes) -> bytes:
@@ -149,8 +150,10 @@ def _require_alike(copy: nn.Module, original: nn.Module, scans: Tensor) -> None:
 
     words = f"the copy gives other scores for a batch of {len(scans)}"
     wanted = scored(original)
-    allowed = max(1e-4, 1e-5 * float(wanted.abs().max()))  # a regression's unit may be any
-    torch.testing.assert_close(scored(copy), wanted, atol=allowed, rtol=0, msg=words)
+    allowed = max(1e-4, 1e-5 * float(wanted.nan_to_num().abs().max()))  # a unit may be any
+    torch.testing.assert_close(
+        scored(copy), wanted, atol=allowed, rtol=0, equal_nan=True, msg=words
+    )
 
 
 def _require_same_logits(copy: nn.Sequential, original: nn.Sequential, scans: Tensor) -> None:
@@ -215,6 +218,7 @@ def _about(model: OwnModel) -> dict[str, object]:
     return {
         **model.origin,
         "findings": model.findings,
+        **({"untrained": untrained} if (untrained := model.untrained.findings) else {}),
         "input_shape": model.network.input_shape,
         "input": "float32, scans × input_shape; black is -2 and white 2; resized bilinearly with "
         "antialiasing. If it was trained from a Dataset, scaled as that was.",

@@ -5,6 +5,7 @@ operator's file and the hospital's checkpoint say what the log had.
 """
 
 import contextlib
+import functools
 from collections.abc import AsyncIterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -26,6 +27,7 @@ from splitledger.learning.network.approval import require_approved
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.parts import Part
 from splitledger.learning.terms import own_terms
+from splitledger.learning.untrained import Untrained
 from splitledger.protocol.entries import TRUNK, Begin
 from splitledger.protocol.steps import digest, private_digest
 from splitledger.results.trunks import Chosen, FromTheDisks, NoServerError, OverTheWire, choose
@@ -42,6 +44,10 @@ class OwnModel:
     network: BuiltNetwork
     own_part: bytes
     origin: Mapping[str, object]  # which an exported model says of itself
+
+    @functools.cached_property
+    def untrained(self) -> Untrained:
+        return Untrained(self.own_part, self.network, self.findings)
 
 
 @dataclass(frozen=True)

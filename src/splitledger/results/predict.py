@@ -19,7 +19,7 @@ from splitledger.data.decoders import Decode, decoded
 from splitledger.data.pictures import Window
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.state import HospitalState
-from splitledger.learning import privacy
+from splitledger.learning import privacy, untrained
 from splitledger.learning.studies import Floats, Shape
 from splitledger.learning.tensors import decode, from_wire
 from splitledger.protocol.models import NonFiniteError
@@ -28,6 +28,11 @@ from splitledger.results.model import TrainedModel
 from splitledger.whole_files import DRAFT, copy_whole, make_folder
 
 NewScans = dict[str, Decode]  # by name
+
+_ONLY_GREY = (
+    "it is one grey picture, and every scan that trained this model had channels that differ. Give "
+    "every channel, in the same way as for training."
+)
 
 
 def in_files(paths: list[Path], model: TrainedModel) -> NewScans:
@@ -75,7 +80,13 @@ async def predict(
     model: TrainedModel, scans: NewScans, in_parallel: bool
 ) -> AsyncIterator[tuple[str, Floats | str]]:
     """Yields each scan's name with its predictions, or with its problem and the fix."""
-    results = zip(scans, decoded(list(scans.values()), in_parallel), strict=True)
+
+    def checked(scan: Floats | str) -> Floats | str:
+        if isinstance(scan, str) or model.untrained.takes_grey:
+            return scan
+        return _ONLY_GREY if untrained.is_grey(scan, model.network) else scan
+
+    results = zip(scans, map(checked, decoded(list(scans.values()), in_parallel)), strict=True)
     while batch := list(itertools.islice(results, model.job.batch_size)):
         shape = model.network.input_shape
         readable = [np.broadcast_to(each, shape) for _, each in batch if not isinstance(each, str)]
@@ -90,8 +101,9 @@ def columns(model: TrainedModel) -> list[str]:
 
 
 def cells(model: TrainedModel, prediction: Floats) -> list[str]:
-    """In full, since a threshold may lie very near 1."""
+    """Returns a row's cells in full, since a threshold may lie very near 1."""
     row = model.network.task.row(prediction, model.findings)
+    row |= dict.fromkeys(model.untrained.columns & row.keys(), "")
     return [cell if isinstance(cell, str) else repr(float(cell)) for cell in row.values()]
 
 

@@ -26,7 +26,8 @@ def load_model(path: str | os.PathLike[str], build: str | Callable[..., SplitNet
         build: The function that built the network for training, or its name as `module:function`.
 
     Returns:
-        A module that takes a batch of scans and returns the task's predictions.
+        A module that takes a batch of scans and returns the task's predictions. A finding that no
+        label at the hospital has trained gets NaN.
     """
     from safetensors import safe_open
     from safetensors.torch import load_file
@@ -34,7 +35,17 @@ def load_model(path: str | os.PathLike[str], build: str | Callable[..., SplitNet
     with safe_open(path, "pt") as file:
         about = json.loads(file.metadata()["about.json"])
     function = pkgutil.resolve_name(build) if isinstance(build, str) else build
-    return restored(function, about, load_file(path))
+    return withholding(restored(function, about, load_file(path)), about)
+
+
+def withholding(model: nn.Sequential, about: Mapping[str, Any]) -> nn.Sequential:
+    """Makes a `joined` model give NaN for the findings that `about` calls untrained."""
+    from splitledger.learning.tasks.task import Predicting
+
+    predicting = model[-1]
+    assert isinstance(predicting, Predicting)
+    predicting.untrained = [each in about.get("untrained", ()) for each in about["findings"]]
+    return model
 
 
 def restored(

@@ -74,6 +74,14 @@ class Classes(Task):
     def predict(self, logits: Tensor) -> Tensor:
         return logits.softmax(1)
 
+    def labelled(self, labels: Tensor, findings: int) -> Tensor:
+        """Counts a class as trained only once a study has belonged to it."""
+        return super().labelled(labels.where(labels > 0, torch.nan), findings)
+
+    def withhold(self, predictions: Tensor, untrained: Tensor) -> Tensor:
+        """Withholds all or nothing, since one NaN would win a caller's `argmax`."""
+        return torch.where(untrained.all(), torch.nan, predictions)
+
     def row(self, prediction: Floats, findings: Sequence[str]) -> dict[str, str | float]:
         return {"class": findings[int(prediction.argmax())]} | super().row(prediction, findings)
 

@@ -62,6 +62,14 @@ class Segmentation(Task):
     def predict(self, logits: Tensor) -> Tensor:
         return logits.softmax(1)
 
+    def labelled(self, labels: Tensor, findings: int) -> Tensor:
+        """Counts a structure as trained only once a mask has shown it."""
+        return torch.stack([(labels == number).any() for number in range(findings)])
+
+    def withhold(self, predictions: Tensor, untrained: Tensor) -> Tensor:
+        """Withholds all or nothing, since one NaN would win a caller's `argmax`."""
+        return torch.where(untrained.all(), torch.nan, predictions)
+
     def row(self, prediction: Floats, findings: Sequence[str]) -> dict[str, str | float]:
         """The share of the scan that each structure fills."""
         mask = prediction.argmax(0)

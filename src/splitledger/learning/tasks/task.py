@@ -12,6 +12,7 @@ from collections.abc import Mapping, Sequence
 from typing import ClassVar, Literal
 
 import numpy as np
+import torch
 from torch import Tensor, nn
 
 from splitledger.errors import BadInputError
@@ -71,6 +72,23 @@ class Task(abc.ABC):
     def predict(self, logits: Tensor) -> Tensor:
         """Turns a batch of logits into predictions. An exported model ends with this function."""
         return logits
+
+    def labelled(self, labels: Tensor, findings: int) -> Tensor:
+        """Returns for each finding whether this batch of labels trains it."""
+        known = ~labels.isnan()
+        return known.any(0) if known.shape[1:] == (findings,) else known.any().repeat(findings)
+
+    def withhold(self, predictions: Tensor, untrained: Tensor) -> Tensor:
+        """Puts NaN for the predictions that rest on a finding which no label has trained.
+
+        `untrained` has a flag for each finding, and at least one is set. If the predictions do not
+        have one entry for each finding, the default withholds them all.
+        """
+        if predictions.shape[1:2] != untrained.shape:
+            return predictions * torch.nan
+        return torch.where(
+            untrained.view(-1, *[1] * (predictions.dim() - 2)), torch.nan, predictions
+        )
 
     def row(self, prediction: Floats, findings: Sequence[str]) -> dict[str, str | float]:
         """Returns one study's cells in the table that `splitledger predict` writes."""
@@ -153,6 +171,10 @@ class Predicting(nn.Module):
     def __init__(self, task: Task) -> None:
         super().__init__()
         self._task = task
+        self.untrained: list[bool] = []  # by finding
 
     def forward(self, logits: Tensor) -> Tensor:
-        return self._task.predict(logits)
+        predictions = self._task.predict(logits)
+        if not any(self.untrained):
+            return predictions
+        return self._task.withhold(predictions, logits.new_tensor(self.untrained, dtype=torch.bool))

@@ -49,6 +49,8 @@ def page(site: Evaluated, alliance: tables.Table | None) -> str:
 
 def warnings_of(site: Evaluated) -> Iterator[str]:
     job, snapshot = site.model.job, site.model.chosen.snapshot
+    if untrained := site.model.untrained.warning():
+        yield untrained
     if snapshot.is_best:
         yield (
             f"This is epoch {snapshot.epochs}, which was chosen for its score on the hospitals' "

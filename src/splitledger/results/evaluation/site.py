@@ -36,6 +36,7 @@ class Evaluated:
         task, (predictions, labels, _) = self.model.network.task, self.held_out
         for who, prediction, label in zip(self.identities, predictions, labels, strict=True):
             cells = task.held_out_row(prediction, label, self.model.findings)
+            cells |= dict.fromkeys(self.model.untrained.columns & cells.keys(), "")
             row: dict[str, object] = {"file": who.name, "patient": who.patient, "group": who.group}
             for name, cell in cells.items():
                 row[f"predicted_{name}" if name in row else name] = "" if cell != cell else cell
@@ -53,7 +54,8 @@ async def evaluate(model: TrainedModel, specificities: Sequence[float]) -> Evalu
     identities, (predictions, labels, _) = site.held_out_identities(), held_out
 
     def measuring(rows: Indices) -> dict[str, Measure]:
-        return site.task.figures(predictions[rows], labels[rows], site.findings, specificities)
+        figures = site.task.figures(predictions[rows], labels[rows], site.findings, specificities)
+        return model.untrained.measured(figures)
 
     groups = np.array([each.group for each in identities])
     return Evaluated(model, identities, held_out, estimate(site.task, measuring, groups))

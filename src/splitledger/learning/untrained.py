@@ -1,0 +1,124 @@
+"""Keeps track of what a hospital's weights have never been trained on, so that none is guessed.
+
+A head has an output for every finding, even if the hospital has never labelled that finding. Such
+an output looks like a probability, and is luck. Likewise a bottom that has only ever had several
+different channels will take one grey picture copied into all of them, and make nonsense of it.
+
+The *record* is a few flags in the hospital's state, beside its weights. A step's gradient carries
+the flags of its batch, and applying the step sets those that the batch has. So the record
+is exact for each snapshot, is rebuilt and replayed with the weights, goes with them into a job that
+has `[start]`, and never leaves the hospital. It is made from the labels as they are protected.
+
+A run with arithmetic 1 has no record, and all its outputs are shown, as they always were.
+"""
+
+import functools
+import itertools
+from collections.abc import Callable, Mapping, Sequence
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from splitledger.config.job import Job
+from splitledger.learning.adding import KEPT
+from splitledger.learning.network.building import BuiltNetwork
+from splitledger.learning.studies import Floats
+from splitledger.learning.tensors import Tensors, decode_unaligned, encode
+from splitledger.protocol.models import Measure
+
+# A flag is a float, since `baseline` averages gradients as one array of floats.
+_FINDINGS = f"{KEPT}seen.findings"  # for each finding, that a label has trained it
+_GREY = f"{KEPT}seen.grey"  # that a scan has had the same picture in all of several channels
+
+
+def record_in(tensors: Tensors) -> Tensors:
+    return {name: tensors[name] for name in (_FINDINGS, _GREY) if name in tensors}
+
+
+def with_first_record(state: bytes, job: Job, network: BuiltNetwork, start: bytes | None) -> bytes:
+    """Adds the record to a first state. Starting weights without one count as untrained."""
+    if job.versions.arithmetic < 2:
+        return state
+    record = {_FINDINGS: torch.zeros(network.findings)}
+    if network.input_shape[0] > 1:
+        record[_GREY] = torch.zeros(1)
+    inherited = record_in(decode_unaligned(start)) if start else {}
+    record |= {
+        name: each
+        for name, each in inherited.items()
+        if name in record and each.shape == record[name].shape
+    }
+    return encode(decode_unaligned(state) | record)
+
+
+def of_batch(
+    state: Tensors, network: BuiltNetwork, scans: Callable[[], Floats], labels: Floats
+) -> Tensors:
+    """Returns the record of one batch. It is not looked at for what the `state` has seen."""
+    record = record_in(state)
+    if _FINDINGS in record and not record[_FINDINGS].all():
+        record[_FINDINGS] = network.task.labelled(torch.tensor(labels), network.findings).float()
+    if _GREY in record and not record[_GREY]:
+        # A blank placeholder is the same in every channel, and teaches nothing of grey pictures.
+        has_grey = any(is_grey(scan, network) and np.ptp(scan) for scan in scans())
+        record[_GREY] = torch.tensor([float(has_grey)])
+    return record
+
+
+def note(state: Tensors, gradients: Tensors) -> None:
+    """Updates the record in place, for a step that is being applied."""
+    for name, seen in record_in(gradients).items():
+        state[name].masked_fill_(seen > 0, 1)
+
+
+def is_grey(scan: Floats, network: BuiltNetwork) -> bool:
+    return scan.ndim < len(network.input_shape) or bool((scan == scan[:1]).all())
+
+
+class Untrained:
+    """What follows from the record in a hospital's state, for those who show its predictions."""
+
+    def __init__(self, state: bytes, network: BuiltNetwork, findings: Sequence[str]) -> None:
+        record = record_in(decode_unaligned(state)) if state else {}
+        self._flags = record.get(_FINDINGS, torch.ones(len(findings))) == 0
+        self.findings = list(itertools.compress(findings, self._flags.tolist()))
+        self.takes_grey = bool(record.get(_GREY, True))
+        self._network, self._every = network, findings
+        self._withheld = self._probe().isnan() if self.findings else torch.tensor(False)
+        self.is_wholly = bool(self._withheld.all())  # so that the model predicts nothing
+
+    def _probe(self) -> Tensor:
+        task, logits = self._network.task, torch.zeros(1, *self._network.logit_shape)
+        return task.withhold(task.predict(logits), self._flags)
+
+    @functools.cached_property
+    def columns(self) -> set[str]:
+        """The names of those cells of `Task.row` that must be left empty."""
+        if not self.findings:
+            return set()
+        row = self._network.task.row(self._probe()[0].numpy(), self._every)
+        return {
+            name
+            for name, cell in row.items()
+            if self.is_wholly or name in self.findings or cell != cell
+        }
+
+    def measured(self, measures: Mapping[str, Measure]) -> dict[str, Measure]:
+        """Takes the values out of the measures of whatever is not predicted."""
+        withheld = measures if self.is_wholly else self.findings if self._withheld.any() else ()
+        return {
+            name: Measure(None, each.counts, dict.fromkeys(each.others))
+            if name in withheld
+            else each
+            for name, each in measures.items()
+        }
+
+    def warning(self) -> str | None:
+        if not self.findings:
+            return None
+        what = "anything" if self.is_wholly else "that" if len(self.findings) == 1 else "those"
+        return (
+            f"No label at this hospital has trained {', '.join(self.findings)}, so its model "
+            f"cannot predict {what}."
+        )
