@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from splitledger.data import sides
 from tests.stored import projects
 from tests.stored.folders import SITES, Asker, assert_includes, learned, unpack
 
@@ -52,3 +53,13 @@ def test_a_new_run_starts_from_its_weights(tmp_path: Path, name: str) -> None:
     for words, held_out in then.items():
         if words.startswith("held-out"):  # it trained on all the others
             assert {*asker.held_out("next", *words.split()[2:])} <= {*held_out}
+
+
+def test_its_records_of_studies_are_keyed(tmp_path: Path) -> None:
+    unpack("interrupted", tmp_path)
+    records = sorted((tmp_path / "run" / "credentials").glob("*/*.sides"))
+    marks = {mark for path in records for mark in (sides.read(path) or sides.Sides()).trained}
+    plain = [each for kind, each in marks if kind in ("patient", "name")]
+    Asker(tmp_path).run("run", "job.toml", "--dir", "run")
+    copies = [path.read_bytes() for path in (tmp_path / "run").rglob("*.sides")]
+    assert plain and not any(each in copy for each in plain for copy in copies)

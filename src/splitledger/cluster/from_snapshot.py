@@ -51,10 +51,12 @@ def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, b
     files = {Credentials(folder.credentials(name)).start: parts[TRUNK] for name in job.servers}
     for name in parts.keys() - {TRUNK}:
         files[Credentials(folder.credentials(name)).start] = parts[name]
-    for name, secret in _secrets_in(earlier).items():
+    for name, secret in (secrets := _secrets_in(earlier)).items():
         files[Credentials(folder.credentials(name)).secret_file] = secret.hex().encode()
     for name, record in trained.items():
-        files[sides.inherited_path(folder.credentials(name))] = record.encoded()
+        # Without a secret yet, the hospital keys a record of release 0.2.0 when it has joined.
+        keyed = record.keyed(secrets[name]) if name in secrets and record.is_guessable else record
+        files[sides.inherited_path(folder.credentials(name))] = keyed.encoded()
     files[heirs_path(folder)] = "\n".join(trained).encode()
     return files
 

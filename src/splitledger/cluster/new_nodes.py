@@ -14,6 +14,7 @@ from splitledger.data.opening import check_data, open_studies, past_of, pictures
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials, write_private
 from splitledger.protocol.messages import Status
+from splitledger.results.records import with_secret
 
 
 def grown(job: Job, status: Status) -> Job:
@@ -32,11 +33,11 @@ def check_hospital(folder: RunFolder, status: Status, hospital: str, studies: in
     check_data(job)
     if not job.scans:
         return
-    own, inherited = past_of(job, credentials := folder.credentials(hospital))
+    own, inherited, _ = past_of(job, credentials := folder.credentials(hospital))
     if job.start:
         others = (past_of(job, folder.credentials(name)).inherited for name in first.hospitals)
         inherited = sides.joined([inherited, pictures_in(others)])
-    open_studies(job, hospital, sides.Past(own, inherited))
+    open_studies(job, hospital, with_secret(sides.Past(own, inherited), credentials))
     if job.start:
         write_private(sides.inherited_path(credentials), inherited.encoded())
 

@@ -13,8 +13,9 @@ from msgspec.structs import replace
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.data.opening import inherited_sides, open_own, open_studies, warnings_of
-from splitledger.data.sides import Past, Sides, joined
+from splitledger.data.sides import Past, joined
 from splitledger.errors import BadInputError
+from splitledger.results.records import first_past
 
 log = logging.getLogger(__name__)
 
@@ -30,7 +31,7 @@ def check_scans(job: Job, folder: RunFolder) -> None:
     for name in job.hospitals if job.data.findings else ():
         try:
             scans = job.scans and job.scans.cached_in(folder.cache(name))
-            past = Past(inherited=inherited.get(name, Sides()))
+            past = first_past(job, name, inherited)
             own = open_own(replace(job, scans=scans), name, past)
         except BadInputError as error:
             problems.append((name, str(error)))

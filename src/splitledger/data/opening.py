@@ -74,7 +74,11 @@ def sides_in(folder: RunFolder) -> dict[str, Sides]:
     except (FileNotFoundError, NotADirectoryError):
         return {}
     pasts = {each.name: sides.past_in(each) for each in every if each.is_dir()}
-    return {name: sides.joined(past) for name, past in pasts.items() if past != Past()}
+    return {
+        name: sides.joined([past.own, past.inherited])
+        for name, past in pasts.items()
+        if past != Past()
+    }
 
 
 def inherited_sides(job: Job) -> dict[str, Sides]:
@@ -105,7 +109,7 @@ def open_held(
     job: Job, name: str, secret: bytes, kept: Path
 ) -> tuple[Studies, "Fingerprint | None"]:
     """A hospital's own studies come with the fingerprint in `kept`, and are held to it."""
-    past = past_of(job, kept.parent)
+    past = past_of(job, kept.parent)._replace(secret=secret)
     if not job.data.findings:
         return open_studies(job, name, past), None
     from splitledger.data.fingerprint import Fingerprint

@@ -55,12 +55,13 @@ class OwnStudies:
         if problems:
             heading = f"{self.origin}: {len(problems):,} of {hospital}'s studies cannot be used."
             raise BadInputError("\n  ".join([heading, *_some(problems, scans)]))
-        self._listed, past = listed, past or Past()
-        self._relations = split.Relations(listed, self.known, wanted.arithmetic, past.inherited)
-        self._division = self._relations.divide(scans.held_out_share, past)
+        own, inherited, secret = past or Past()
+        self._listed, self._past = listed, Past(own.keyed(secret), inherited.keyed(secret), secret)
+        self._relations = split.Relations(listed, self.known, wanted.arithmetic, self._past)
+        self._division = self._relations.divide(scans.held_out_share, self._past)
         self.training, self.held_out = self._division.training, self._division.held_out
         self._check_overlap(is_folder=scans.folder is not None)
-        self._check_unseen(past.inherited)
+        self._check_unseen(self._past.inherited)
         self._check_sides()
         self._check_label_names()
 
@@ -89,9 +90,9 @@ class OwnStudies:
         scored = digest(b"".join(sorted(each)))
         return replace(self._relations.sides(self._division), scored=scored, window=self._window)
 
-    def require_untrained(self, own: Sides) -> None:
+    def require_untrained(self) -> None:
         """The hospital may have moved studies to the other side since it noted them."""
-        if seen := self._relations.seen(self._division, own):
+        if seen := self._relations.seen(self._division, self._past.own):
             raise BadInputError(
                 f"{self.origin}: {len(seen):,} studies that are now held out, such as {seen[0]}, "
                 f"have patients or pictures that {self._hospital} trains this job on. Put them "

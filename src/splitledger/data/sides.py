@@ -1,24 +1,33 @@
 """The record of which studies a hospital has trained on in a run, and which it has held out.
 
 It has digests of patients' IDs, pictures, files and names. It lies with the hospital's credentials,
-so it outlasts the state folder, and it never leaves. A run that starts from an earlier one gets
+so it outlasts the state folder, and it is mirrored. A run that starts from an earlier one gets
 that run's record with its weights, joined to whatever that run had inherited itself.
+
+An ID or a name is easy to guess, so its digest is keyed by the hospital's secret. The key is put
+over the plain digest, which release 0.2.0 stored. So such a record can be keyed without the IDs.
+A picture cannot be guessed, and its digest stays plain, as other hospitals are compared with it.
 """
 
+import functools
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from splitledger.errors import BadInputError
-from splitledger.protocol.steps import digest
+from splitledger.protocol.steps import digest, private_digest
 from splitledger.storage.files import write_durably
 
 Mark = tuple[str, bytes]  # what two studies can have in common: its kind, and its digest
 
 _OWN, _INHERITED = "studies.sides", "start.sides"
 _DIGEST_BYTES = 16
+_GUESSABLE = {kind: f"keyed {kind}" for kind in ("patient", "cell", "path", "header", "name")}
+OF_PATIENTS = frozenset(_GUESSABLE.values()) - {_GUESSABLE["name"]}  # as a record has those kinds
+_KEY = "key"  # a mark among the trained that says which secret has keyed the others
 
 
 class Sides(msgspec.Struct, frozen=True):
@@ -34,9 +43,34 @@ class Sides(msgspec.Struct, frozen=True):
     def name_mark(name: str) -> Mark:
         return "name", digest(name.encode())
 
-    def is_held_out(self, content: list[Mark], name: str) -> bool | None:
-        """By a study's picture or else by its name. None if the record has neither."""
-        for mark in (*content, self.name_mark(name)):
+    @property
+    def needs_secret(self) -> bool:
+        """Whether some of its marks are keyed."""
+        return any(kind == _KEY for kind, _ in self.trained)
+
+    @property
+    def is_guessable(self) -> bool:
+        """Whether it has a plain digest of an ID or a name."""
+        return any(kind in _GUESSABLE for side in (self.trained, self.held_out) for kind, _ in side)
+
+    def keyed(self, secret: bytes) -> "Sides":
+        """Returns the record with all IDs and names keyed. Raises if it has another key."""
+        key = _KEY, private_digest(secret, b"record of studies")
+        if any(mark[0] == _KEY and mark != key for mark in self.trained):
+            raise BadInputError(
+                "This hospital's record of the studies that it has trained on was made with a "
+                "different secret, so trained patients cannot be recognised. Restore the file "
+                "`secret` in the hospital's credentials folder."
+            )
+        if not self.is_guessable:
+            return self
+        hide = functools.partial(keyed, secret)
+        trained, held_out = frozenset(map(hide, self.trained)), frozenset(map(hide, self.held_out))
+        return replace(self, trained=trained | {key}, held_out=held_out)
+
+    def is_held_out(self, marks: Iterable[Mark]) -> bool | None:
+        """Returns the side of the first of these marks that the record has, or None."""
+        for mark in marks if self.trained or self.held_out else ():
             if mark in self.trained or mark in self.held_out:
                 return mark not in self.trained
         return None
@@ -49,6 +83,14 @@ class Sides(msgspec.Struct, frozen=True):
 class Past(NamedTuple):
     own: Sides = Sides()  # empty until the hospital has joined the run
     inherited: Sides = Sides()
+    secret: bytes = b""  # the hospital's. It is needed to read a keyed record, and to write one.
+
+
+def keyed(secret: bytes, mark: Mark) -> Mark:
+    """Returns the mark as a record has it."""
+    if kind := _GUESSABLE.get(mark[0]):
+        return kind, private_digest(secret, b"mark" + mark[1])
+    return mark
 
 
 def own_path(credentials: Path) -> Path:

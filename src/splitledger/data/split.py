@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 from splitledger.data import patients
 from splitledger.data.cache import Known
-from splitledger.data.sides import Mark, Past, Sides
+from splitledger.data.sides import OF_PATIENTS, Mark, Past, Sides, keyed
 from splitledger.data.sources import Study
 from splitledger.protocol.steps import digest
 
@@ -38,12 +38,15 @@ class Relations:
     """Which studies are related, and by what."""
 
     def __init__(
-        self, studies: list[Study], known: dict[str, Known], arithmetic: int, inherited: Sides
+        self, studies: list[Study], known: dict[str, Known], arithmetic: int, past: Past
     ) -> None:
-        self._studies, self._known = studies, known
+        self._studies, self._known, self._secret = studies, known, past.secret
+        self._keyed = functools.partial(keyed, past.secret)
         digest_of = functools.cache(functools.partial(patients.digest_in, arithmetic))
         self._ids = {study.name: _ids(study, known[study.name], digest_of) for study in studies}
-        self._earlier = self._earlier_spellings(inherited, digest_of) if arithmetic >= 2 else {}
+        self._earlier = (
+            self._earlier_spellings(past.inherited, digest_of) if arithmetic >= 2 else {}
+        )
         self._marks = _telling(self._ids)
         for study in studies:
             self._marks[study.name][:0] = self._content(study)
@@ -57,9 +60,7 @@ class Relations:
             _fill_both_sides(drawn, lots, is_seen)
         held_out, kept_in, left_out = set[str](), set[str](), set[str]()
         for number, group in enumerate(self.groups):
-            was = {
-                each.name: past.own.is_held_out(self._content(each), each.name) for each in group
-            }
+            was = {each.name: past.own.is_held_out(self._own_marks(each)) for each in group}
             if group[0].is_held_out is not None:
                 held_out.update(each.name for each in group if each.is_held_out)
             elif False in was.values() or is_seen[number]:
@@ -90,7 +91,8 @@ class Relations:
             names = (Sides.name_mark(study.name) for study in studies)
             return frozenset([*names, *(m for study in studies for m in self._marks[study.name])])
 
-        return Sides(marks(division.training), marks(division.held_out + division.left_out))
+        plain = Sides(marks(division.training), marks(division.held_out + division.left_out))
+        return plain.keyed(self._secret)
 
     def linking_most(self) -> tuple[int, Study] | None:
         """How many studies such a group has, and one whose picture is its commonest."""
@@ -109,18 +111,23 @@ class Relations:
         scan = self._known[study.name]
         return [("pixels", scan.pixels), *([("file", scan.file)] if scan.file else [])]
 
+    def _own_marks(self, study: Study) -> Iterator[Mark]:
+        """Yields what a record knows this very study by: its picture, or else its name."""
+        yield from self._content(study)
+        yield self._keyed(Sides.name_mark(study.name))
+
     def _is_in(self, trained: Sides, group: list[Study]) -> bool:
         """A name may have been given to another scan, so it counts only as the last resort."""
         if not trained.trained:
             return False
         marks = [mark for each in group for mark in self._marks[each.name]]
-        if not trained.trained.isdisjoint(marks):
+        if not trained.trained.isdisjoint(map(self._keyed, marks)):
             return True
         earlier = ((kind, then) for kind, now in marks for then in self._earlier.get(now, ()))
-        if not trained.trained.isdisjoint(earlier):
+        if not trained.trained.isdisjoint(map(self._keyed, earlier)):
             return True
         nameless = (each for each in group if each.is_held_out is None and not self._ids[each.name])
-        return any(trained.is_held_out(self._content(s), s.name) is False for s in nameless)
+        return any(trained.is_held_out(self._own_marks(each)) is False for each in nameless)
 
     def _lot(self, group: list[Study]) -> float:
         """From 0 to 1. One key draws for the whole group, so a large group has the same chance."""
@@ -133,17 +140,22 @@ class Relations:
         A run with arithmetic 1 noted `000017` as it was spelt. Its patient must still count as
         trained, and is drawn as before, or few of those that it held out would be held out again.
         """
-        trained = {each for _, each in inherited.trained}
-        noted = trained.union(each for _, each in inherited.held_out)
+        trained = {each for kind, each in inherited.trained if kind in OF_PATIENTS}
+        either = trained.union(each for kind, each in inherited.held_out if kind in OF_PATIENTS)
+        if not either:
+            return {}
+
+        def noted(digests: set[bytes | None], side: set[bytes]) -> set[bytes]:
+            return {each for each in digests if each and self._keyed(("patient", each))[1] in side}
+
         tried = defaultdict[bytes | None, set[bytes | None]](set)
-        for study in self._studies if noted else ():
-            tried[self._known[study.name].patient].add(self._known[study.name].patient_as_spelt)
-        given = {each for s in (self._studies if noted else ()) for each in (s.patient, s.in_path)}
-        for spelt in given:
+        for scan in self._known.values():
+            tried[scan.patient].add(scan.patient_as_spelt)
+        for spelt in {each for study in self._studies for each in (study.patient, study.in_path)}:
             tried[now := digest_of(spelt)].add(patients.digest_as_spelt(spelt))
-            if not {now, *tried[now]} & trained:
+            if not noted(tried[now], trained):
                 tried[now].update(patients.padded_digests(spelt))
-        found = ((now, noted.intersection(then) - {now}) for now, then in tried.items())
+        found = ((now, noted(then - {now}, either)) for now, then in tried.items())
         return {now: then for now, then in found if now and then}
 
     def _keys(self, group: list[Study]) -> list[bytes]:

@@ -16,7 +16,7 @@ from splitledger.concurrency import Signal, Waits
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
 from splitledger.hospital.mirror import Mirror
-from splitledger.hospital.papers import PaperFiles
+from splitledger.hospital.papers import PaperFiles, key_records
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.store import TABLES, Store, worth_taking_back
 from splitledger.identity.credentials import Credentials
@@ -77,6 +77,7 @@ async def _mend(
     # The node file's `[scans]` may be for a later job, and no study is read here.
     name, run, job = config.name, config.run, replace(config, scans=None).own_job()
     secret, is_whole = Credentials(Path(config.credentials)).secret(), False
+    key_records(Credentials(Path(config.credentials)))
     no_server = cast(Any, None)  # as nothing is proposed
 
     async def mend(waits: Waits) -> None:

@@ -5,17 +5,34 @@ an earlier job, or studies that have changed since, could make them again. So it
 """
 
 import contextlib
+import logging
 from dataclasses import dataclass
 from pathlib import Path
 
 from splitledger.config.folder import STARTING_WEIGHTS
 from splitledger.data import sides
 from splitledger.errors import BadInputError
-from splitledger.identity.credentials import write_private
+from splitledger.identity.credentials import Credentials, write_private
+
+log = logging.getLogger(__name__)
 
 RECORDS = sides.inherited_path(Path()).name, sides.own_path(Path()).name
 NAMES = *RECORDS, STARTING_WEIGHTS  # which are refused without their record, so that comes first
 _EMPTY = sides.Sides().encoded()
+
+
+def key_records(credentials: Credentials) -> None:
+    """Rewrites the records of studies in which release 0.2.0 left IDs that could be tested.
+
+    A wrong key would spoil a record for good, so it waits until some log has taken the secret.
+    """
+    start = sides.inherited_path(credentials.folder)
+    for path in sides.own_path(credentials.folder), start, credentials.spare(start):
+        try:
+            if (record := sides.read(path)) and record.is_guessable and credentials.has_joined():
+                write_private(path, record.keyed(credentials.secret()).encoded())
+        except (OSError, BadInputError) as error:  # whoever needs the record will refuse it
+            log.warning("cannot key the digests in %s for now: %s", path, error)
 
 
 @dataclass(frozen=True)

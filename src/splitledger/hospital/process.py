@@ -29,7 +29,7 @@ from splitledger.hospital.keeping import keep_model, mirror_of, records_of
 from splitledger.hospital.label_consent import note_asked, require_label_consent
 from splitledger.hospital.metrics import MetricsFiles
 from splitledger.hospital.node import Hospital, HospitalPorts
-from splitledger.hospital.papers import PaperFiles
+from splitledger.hospital.papers import PaperFiles, key_records
 from splitledger.hospital.refusals import UntrainableError
 from splitledger.hospital.showing import Readings, show_itself_if_full, showing_itself
 from splitledger.hospital.store import OtherStudiesError
@@ -109,6 +109,7 @@ async def _take_part(
         log.warning(doubt)
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     secret, voucher = credentials.secret(), credentials.voucher(config.run)
+    key_records(credentials)
     is_served = turn is not None
     if (has_ended or is_served) and (trained := as_trained(job, credentials.folder)) != job:
         log.warning("this job keeps the `scans.window` that it began with, and not the node file's")
@@ -144,6 +145,7 @@ async def _take_part(
         if fingerprint:
             fingerprint.accept(saved)
         note_sides()
+        key_records(credentials)  # if this is its first join, or its mirror has given one back
 
     def note_sides() -> None:
         if job.data.is_real:

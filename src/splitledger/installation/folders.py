@@ -100,10 +100,14 @@ def policy_of(copy: Copy) -> Policy:
 
 async def is_mirrored(copy: Copy, job: Queued) -> bool:
     """Whether a hospital's mirror has all of a finished job. Raises if it cannot be reached."""
-    from splitledger.hospital.papers import PaperFiles  # which a trunk server must not import
+    from splitledger.hospital.papers import (
+        PaperFiles,
+        key_records,
+    )  # which a server must not import
 
     if not (config := lay_out(copy, job)).mirror:
         return True
+    await asyncio.to_thread(key_records, Credentials(Path(config.credentials)))
     return await has_finished_job(*_mirror_of(copy, config), PaperFiles(Path(config.credentials)))
 
 
@@ -324,7 +328,7 @@ async def _inherited_sides(copy: Copy, start: Inheritance, *kept: Path) -> bytes
         past = await asyncio.to_thread(sides.past_in, own)
         if earlier.job.data.is_real and link.was_trained_by(name) and past.own == sides.Sides():
             return None  # it comes back from the mirror, or when that job is rebuilt
-        records += past
+        records += past.own, past.inherited
         is_all = past.inherited != sides.Sides()
         link = None if is_all or not earlier.plan else earlier.plan.start
     return sides.joined(records).encoded()

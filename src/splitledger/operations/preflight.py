@@ -243,7 +243,8 @@ class _Machine:
         from splitledger.learning.scores import coverage
 
         job, name, kept = self._job, self._config.name, self._credentials.studies
-        secret = self._credentials.secret() if kept.exists() else b""  # it may have none yet
+        has_secret = kept.exists() or self._credentials.secret_file.exists()  # a new kit has none
+        secret = self._credentials.secret() if has_secret else b""
         queue = RunFolder(Path(self._config.job).parent).queue
         if self._credentials.job or any(queue.glob("*.notice")):  # it runs `serve`
             job = as_trained(job, self._credentials.folder)

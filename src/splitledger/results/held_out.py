@@ -5,11 +5,10 @@ from pathlib import Path
 from splitledger.audit.baseline import check_hospital
 from splitledger.config.folder import RunFolder
 from splitledger.data.opening import open_own, open_studies
-from splitledger.data.sides import Past, Sides
 from splitledger.learning.network.approval import load_approved_job, require_approved
 from splitledger.learning.studies import Identity
 from splitledger.results.places import hospital_in
-from splitledger.results.records import inherited_by, past_at
+from splitledger.results.records import first_past, inherited_by, past_at, with_secret
 
 
 def folder_for(place: Path) -> Path:
@@ -26,13 +25,13 @@ def held_out_in(place: Path, name: str | None) -> list[Identity]:
     if place.is_file():
         job = load_approved_job(place)
         check_hospital(job, name := name or job.hospitals[0], "--hospital")
-        past = Past(inherited=inherited_by(job).get(name, Sides()))
+        past = first_past(job, name, inherited_by(job))
     else:
         config = hospital_in(place, name)
         job, name = config.own_job(), config.name
         require_approved(job, config.policy)
-        past = past_at(RunFolder(place), config, job)
+        past = with_secret(past_at(RunFolder(place), config, job), Path(config.credentials))
     if not job.data.findings:
         return open_studies(job, name, past).held_out_identities()
-    (own := open_own(job, name, past)).require_untrained(past.own)
+    (own := open_own(job, name, past)).require_untrained()
     return own.identify(own.held_out)

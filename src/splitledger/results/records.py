@@ -75,6 +75,19 @@ def inherited_by(job: Job) -> dict[str, Sides]:
     return inherited_sides(job)
 
 
+def with_secret(past: Past, credentials: Path) -> Past:
+    """Returns the records with the secret in that folder, if they cannot be read without it."""
+    is_needed = past.own.needs_secret or past.inherited.needs_secret
+    return past._replace(secret=Credentials(credentials).secret()) if is_needed else past
+
+
+def first_past(job: Job, name: str, inherited: dict[str, Sides]) -> Past:
+    """Returns a hospital's past in a job on one machine that has not begun."""
+    past = Past(inherited=inherited.get(name, Sides()))
+    earlier = job.start and RunFolder(Path(job.start.run))
+    return with_secret(past, earlier.credentials(name)) if earlier else past
+
+
 def past_at(folder: RunFolder, config: NodeConfig, job: Job) -> Past:
     """Returns a hospital's records, or raises if its own is lost although it has trained."""
     credentials = Path(config.credentials)
