@@ -31,7 +31,7 @@ def measure(home: Path, scan: Path, copies: int) -> None:
         (home / name).symlink_to(scan)
     (home / "labels.csv").write_text("file,held_out,mass\n" + ",0,1\n".join(names) + ",1,1\n")
     job = Job(studies=(copies - 1,), data=Data(findings=("mass",)))
-    scans = Scans(folder=str(home), cache=str(home / "cache"))
+    scans = Scans(folder=str(home), cache=str(home / "cache"), one_study_per_patient=True)
 
     def start() -> OwnStudies:
         return OwnStudies(job, "hospital-0", scans, (1, 128, 128))

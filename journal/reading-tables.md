@@ -39,5 +39,11 @@ one finding.
 order, so a file that 0.2.0 read is read alike. `charset-normalizer` chooses by statistics, which gives no such promise.
 A key for the encoding would have left Excel's usual CSV refused by default.
 
+**Studies without a patient are refused, where 0.2.0 warned.** `scans.one_study_per_patient` accepts them. That is a claim
+about one hospital's data, so neither `provision` nor `fit` takes it from the job's author. A hospital's own column
+`held_out` is no such claim: without IDs, nothing can check that column.
+
+**`fit` reads its table by the newest rules,** even around a trunk of 0.2.0, as no stored result depends on that table.
+
 **Arithmetic 1** keeps its three blanks, its digests, its ignorance of `split`, and its exact file names, since
 `scans.skip_missing_files` has left the others out. What 0.2.0 refused outright is now read under either version.

@@ -154,7 +154,9 @@ def test_a_label_of_a_dataset_keeps_its_noise_when_the_findings_change_places(ho
     """If it took that of another label, two answers that differ would show that the labels do."""
 
     def said(*findings: str) -> np.ndarray:
-        job = job_of(findings, Scans(dataset=f"{__name__}:labelled_by_{how}"))
+        job = job_of(
+            findings, Scans(dataset=f"{__name__}:labelled_by_{how}", one_study_per_patient=True)
+        )
         job = replace(job, studies=(58,), privacy=Privacy(label_epsilon=0.1))
         studies = open_studies(job, NAME)
         job = job.counting({NAME: studies.training_count})
@@ -169,6 +171,8 @@ def labelled_in_both_ways(hospital: str) -> list:
 
 def test_a_dataset_that_names_only_some_of_its_labels_is_refused() -> None:
     """Whether the noise went by names or by places, a job could give two labels the same."""
-    job = job_of(("a", "b"), Scans(dataset=f"{__name__}:labelled_in_both_ways"))
+    job = job_of(
+        ("a", "b"), Scans(dataset=f"{__name__}:labelled_in_both_ways", one_study_per_patient=True)
+    )
     with pytest.raises(BadInputError, match="labels in the same way"):
         open_studies(replace(job, studies=(58,), privacy=Privacy(label_epsilon=1)), NAME)

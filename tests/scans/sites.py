@@ -29,7 +29,9 @@ def small_site(home: Path, studies: int = 9, **scans: object) -> Job:
         Image.new("L", (20, 30), 10 * number).save(folder / f"{number}.png")
     rows = [f"{number}.png,{number % 2},{'' if number < 5 else 1}" for number in range(10)]
     (folder / "labels.csv").write_text("\n".join(["file,effusion,mass", *rows]))
-    where = Scans(folder=str(folder), cache=str(home / "cache"), **scans)
+    where = Scans(
+        folder=str(folder), cache=str(home / "cache"), one_study_per_patient=True, **scans
+    )
     return Job(studies=(studies,), data=Data(findings=FINDINGS), scans=where)
 
 

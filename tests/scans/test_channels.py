@@ -30,7 +30,7 @@ def folder_of(home: Path, first: str, second: str) -> Scans:
         image = nibabel.Nifti1Image(PLANES[-count:, None].T, np.eye(4))
         nibabel.save(image, home / f"{count}.nii")
     (home / "labels.csv").write_text(f"file,patient,held_out,mass\n{first},a,0,1\n{second},b,1,0")
-    return Scans(folder=str(home))
+    return Scans(folder=str(home), one_study_per_patient=True)
 
 
 @pytest.mark.parametrize("name", ["grey.png", "colour.png", "1.nii"])
@@ -57,8 +57,17 @@ def items(channels: str) -> tuple[list[dict], ...]:
 @pytest.mark.parametrize("channels", [2, 3, 4])
 def test_an_item_that_lacks_the_others_channels_is_refused(channels: int) -> None:
     with pytest.raises(BadInputError, match=r"1 of .*\n  held-out item 0: it .*channel"):
-        opened(Scans(dataset=f"{__name__}:items"), channels, str(channels))
+        opened(
+            Scans(dataset=f"{__name__}:items", one_study_per_patient=True), channels, str(channels)
+        )
 
 
 def test_a_grey_item_may_have_one_channel_or_three() -> None:
-    assert len(opened(Scans(dataset=f"{__name__}:items"), 3, "alike").held_out) == 1
+    assert (
+        len(
+            opened(
+                Scans(dataset=f"{__name__}:items", one_study_per_patient=True), 3, "alike"
+            ).held_out
+        )
+        == 1
+    )

@@ -22,7 +22,8 @@ from tests.tasks.tasked import NAME, job_of
 @pytest.mark.parametrize(("planned", "is_warned"), [(3, True), (7, False), (19, True)])
 def test_a_plan_that_is_far_off_is_warned_of(tmp_path: Path, planned: int, is_warned: bool) -> None:
     job = small_site(tmp_path, planned)
-    assert ("`studies` said 9" in warnings_of(job, NAME, open_own(job, NAME))[-1]) == is_warned
+    said = "\n".join(warnings_of(job, NAME, open_own(job, NAME)))
+    assert ("`studies` said 9" in said) == is_warned
 
 
 def test_a_count_that_the_log_would_ignore_is_refused_beforehand(tmp_path: Path) -> None:

@@ -86,7 +86,10 @@ class OnAShare:
 
 
 def test_an_item_whose_read_fails_is_not_called_bad(tmp_path: Path) -> None:
-    job = replace(small_site(tmp_path), scans=Scans(dataset=f"{__name__}:OnAShare"))
+    job = replace(
+        small_site(tmp_path),
+        scans=Scans(dataset=f"{__name__}:OnAShare", one_study_per_patient=True),
+    )
     assert_passes(lambda: open_studies(job, NAME))
 
 

@@ -23,6 +23,7 @@ from tests.scans.sites import make_scans
 
 CUT_AFTER = ("net.down_1", "net.upcat_2")
 DATA = '[data]\nfindings = ["opacity"]\n[scans]\ndataset = "opacities:studies"\npath = "."'
+DATA += "\none_study_per_patient = true"
 
 
 @pytest.fixture(scope="module")
@@ -38,6 +39,7 @@ def test_it_learns_from_its_own_studies_and_leaves_the_trunk_as_it_was(home, mon
     monkeypatch.chdir(home)
     Path("trunk.safetensors").write_bytes(last_trunk(home / "run"))
     given = ["job.toml", "opacities:studies", "--trunk", "trunk.safetensors", "--epochs", 6]
+    given.append("--one-study-per-patient")
     printed = splitledger("fit", *given, "--out", "ours.safetensors", "--json").stdout
     assert json.loads(printed)["auroc"]["mean"] > 0.9
 
@@ -70,7 +72,8 @@ def test_it_trains_the_parts_that_the_job_had_from_its_start_and_froze(home) -> 
     job = RunFolder(home / "run").job()
     frozen = replace(job.training, bottom_learning_rate=0, head_learning_rate=0)
     job = replace(job, training=frozen, start=Start(run=str(home / "run")))
-    scans, trunk = Scans(dataset="opacities:studies", path=str(home)), last_trunk(home / "run")
+    scans = Scans(dataset="opacities:studies", path=str(home), one_study_per_patient=True)
+    trunk = last_trunk(home / "run")
     models = (fit(job, scans, trunk, Sides(), epochs, lambda _: None)[0] for epochs in (1, 2))
     shorter, longer = (decode(model.own_part) for model in models)
     for layer in "conv_0", "final_conv":

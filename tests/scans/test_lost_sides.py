@@ -105,7 +105,11 @@ def test_a_picture_is_known_again_between_an_npz_file_and_a_folder(tmp_path: Pat
         for name, split in ("a", "train"), ("b", "test"):
             Image.fromarray(arrays[f"{split}_images"][0]).save(tmp_path / f"{name}.png")
     (tmp_path / "labels.csv").write_text("file,mass,held_out\na.png,1,1\nb.png,0,0")
-    files = Job(studies=(1,), data=Data(findings=("mass",)), scans=Scans(folder=str(tmp_path)))
+    files = Job(
+        studies=(1,),
+        data=Data(findings=("mass",)),
+        scans=Scans(folder=str(tmp_path), one_study_per_patient=True),
+    )
     with pytest.raises(BadInputError, match=r"starting weights were trained on .*\n  a\.png"):
         open_own(files, NAME, Past(inherited=trained))
 

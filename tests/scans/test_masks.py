@@ -134,7 +134,9 @@ def test_the_cache_gives_no_job_the_masks_as_another_task_converted_them(tmp_pat
             studies=(2,),
             network=NetworkChoice(build=f"organ{least}:build", path=str(tmp_path)),
             data=Data(findings=("background", "organ")),
-            scans=Scans(folder=str(tmp_path), cache=str(tmp_path / "cache")),
+            scans=Scans(
+                folder=str(tmp_path), cache=str(tmp_path / "cache"), one_study_per_patient=True
+            ),
         )
         labels = open_studies(job, "hospital-0").held_out(np.arange(1)).labels
         assert labels.sum() == (least <= CLASSES).sum()

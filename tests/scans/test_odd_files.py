@@ -135,7 +135,10 @@ def items(hospital: str) -> list[tuple[np.ndarray, list[int]]]:
 
 
 def test_an_item_is_known_again_at_another_place_and_size(tmp_path: Path) -> None:
-    job, scans = small_site(tmp_path), Scans(dataset=f"{__name__}:items", held_out_share=0.3)
+    job, scans = (
+        small_site(tmp_path),
+        Scans(dataset=f"{__name__}:items", held_out_share=0.3, one_study_per_patient=True),
+    )
     small, large = (Wanted(job.data.findings, Findings(), (1, side, side)) for side in (8, 16))
     before = OwnStudies(job, "before", scans, small)
     after = OwnStudies(job, "after", scans, large, sides.Past(inherited=before.sides()))
@@ -151,7 +154,7 @@ def test_copies_do_not_shrink_the_held_out_share(tmp_path: Path, has_patients: b
         rows.append(f"{number}.png,1,{number if has_patients else ''}")
     (tmp_path / "labels.csv").write_text("\n".join(rows))
     scans, wanted = (
-        Scans(folder=str(tmp_path), held_out_share=0.2),
+        Scans(folder=str(tmp_path), held_out_share=0.2, one_study_per_patient=True),
         Wanted(["mass"], Findings(), GREY),
     )
     own = OwnStudies(small_site(tmp_path), "hospital-0", scans, wanted)
@@ -185,7 +188,10 @@ def test_a_placeholder_that_links_most_patients_does_not_hold_them_all_out(tmp_p
         Image.new("L", (2, 2), number).save(tmp_path / f"{number}.png")
     for number in range(80):
         shutil.copy(tmp_path / "100.png", tmp_path / f"blank-{number}.png")
-    job, scans = small_site(tmp_path), Scans(folder=str(tmp_path), held_out_share=0.3)
+    job, scans = (
+        small_site(tmp_path),
+        Scans(folder=str(tmp_path), held_out_share=0.3, one_study_per_patient=True),
+    )
     for site in range(10):
         rows = [f"{number}.png,1,{site}-{number}" for number in range(100)]
         rows += [f"blank-{number}.png,1,{site}-{number}" for number in range(80)]

@@ -155,7 +155,10 @@ def start(job: Job, kept: Path, saved: Batches) -> None:
 
 
 def dataset_job(home: Path, function: str) -> Job:
-    return replace(small_site(home), scans=Scans(dataset=f"tests.scans.sites:{function}"))
+    return replace(
+        small_site(home),
+        scans=Scans(dataset=f"tests.scans.sites:{function}", one_study_per_patient=True),
+    )
 
 
 @pytest.mark.parametrize("function", ["dataset", "two_datasets"])

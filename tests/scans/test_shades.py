@@ -216,7 +216,7 @@ def test_ct_with_its_own_window_and_mri_without_one_are_read(tmp_path: Path) -> 
 def dark_site(home: Path, **keys: object) -> Scans:
     write(home / "a.dcm", VOILUTSequence=table(STEPS, 16)), write(home / "b.dcm", DRAWN.T.copy())
     (home / "labels.csv").write_text("file,patient,held_out,mass\na.dcm,a,0,1\nb.dcm,b,1,0")
-    return Scans(folder=str(home), cache=str(home / "cache"), **keys)
+    return Scans(folder=str(home), cache=str(home / "cache"), one_study_per_patient=True, **keys)
 
 
 def opened(scans: Scans, versions=NEWEST) -> OwnStudies:

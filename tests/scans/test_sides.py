@@ -45,7 +45,7 @@ def write_study(folder: Path, number: int, patient: str) -> None:
 
 
 def job_on(folder: Path, share: float = 0.25) -> Job:
-    scans = Scans(folder=str(folder), held_out_share=share)
+    scans = Scans(folder=str(folder), held_out_share=share, one_study_per_patient=True)
     return Job(studies=(30,), data=Data(findings=("mass",)), scans=scans)
 
 
@@ -112,7 +112,11 @@ def items(hospital: str) -> list[tuple[np.ndarray, list[int]]]:
 
 
 def test_an_items_side_does_not_depend_on_its_number(tmp_path: Path) -> None:
-    job = replace(job_on(tmp_path), studies=(130, 130), scans=Scans(dataset=f"{__name__}:items"))
+    job = replace(
+        job_on(tmp_path),
+        studies=(130, 130),
+        scans=Scans(dataset=f"{__name__}:items", one_study_per_patient=True),
+    )
     every, fewer = ([int(s.name[5:]) for s in open_own(job, n).held_out] for n in job.hospitals)
     assert {n + 7 for n in fewer} == {n for n in every if n >= 7}
 
@@ -276,8 +280,9 @@ def test_a_fit_is_not_scored_on_what_trained_the_trunk_and_gives_the_warnings(ho
     for number in (0, 1):
         Image.new("L", (8, 8), number).save(home / NAME / f"{number}.png")
     (home / NAME / "labels.csv").write_text("file,findings,held_out\n0.png,mass,0\n1.png,mass,1")
-    said = splitledger(*given).stderr
-    assert "have no patient ID" in said and "no study's label names effusion" in said
+    assert "have no patient ID" in splitledger(*given, status=2).stderr
+    said = splitledger(*given, "--one-study-per-patient").stderr
+    assert "no study's label names effusion" in said
 
 
 def test_the_record_follows_the_weights_through_the_jobs_of_a_queue(tmp_path: Path) -> None:

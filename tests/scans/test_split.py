@@ -104,6 +104,9 @@ def twice(hospital: str) -> tuple[object, object]:
 
 
 def test_datasets_that_overlap_are_refused(tmp_path: Path) -> None:
-    job = replace(small_site(tmp_path, studies=10), scans=Scans(dataset=f"{__name__}:twice"))
+    job = replace(
+        small_site(tmp_path, studies=10),
+        scans=Scans(dataset=f"{__name__}:twice", one_study_per_patient=True),
+    )
     with pytest.raises(BadInputError, match=r"held-out item 0 .* same pixels as item 4"):
         open_studies(job, NAME)

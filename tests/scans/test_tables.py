@@ -10,8 +10,10 @@ from PIL import Image
 from splitledger.cluster.scans import check_scans
 from splitledger.config.folder import RunFolder
 from splitledger.config.scans import Scans
+from splitledger.config.versions import FIRST
 from splitledger.data.opening import open_own, open_studies, warnings_of
 from splitledger.errors import BadInputError
+from splitledger.operations import provision
 from tests.clusters import splitledger
 from tests.tasks.tasked import NAME, job_of
 
@@ -35,7 +37,8 @@ def site(home: Path, table: str, findings, task="findings", place=str, **scans):
         if name := place(row.split(",")[0]):
             (home / name).parent.mkdir(parents=True, exist_ok=True)
             Image.new("L", (8, 8), 40 * number).save(home / name)
-    return job_of(findings, Scans(folder=str(home), held_out_share=0.5, **scans), task=task)
+    scans = {"held_out_share": 0.5, "one_study_per_patient": True} | scans
+    return job_of(findings, Scans(folder=str(home), **scans), task=task)
 
 
 def labels_of(job) -> np.ndarray:
@@ -49,7 +52,11 @@ def labels_of(job) -> np.ndarray:
 
 def test_nihs_table_is_read_as_it_is(tmp_path: Path) -> None:
     job = site(
-        tmp_path, NIH, ("cardiomegaly", "pleural thickening"), place="images_007/images/{}".format
+        tmp_path,
+        NIH,
+        ("cardiomegaly", "pleural thickening"),
+        place="images_007/images/{}".format,
+        one_study_per_patient=False,
     )
     assert labels_of(job).tolist() == [[1, 0], [1, 1], [0, 0], [0, 1]]
     assert not open_own(job, NAME).patients_warning()
@@ -182,10 +189,21 @@ def test_a_bad_table_is_given_its_fix(tmp_path: Path, table, task, scans, words)
         open_studies(site(tmp_path, table, ("a", "b"), task, **scans), NAME)
 
 
-def test_a_site_without_patients_is_warned(tmp_path: Path) -> None:
-    job = site(tmp_path, NIH.replace("Patient ID", "MRN"), ("Hernia",))
-    warning = warnings_of(job, NAME, open_own(job, NAME))[0]
-    assert ": hospital-0's studies have no" in warning and "`scans.patient_column`" in warning
+@pytest.mark.parametrize("table", [NIH.replace("Patient ID", "MRN"), NIH.replace(",3,", ",NA,")])
+def test_studies_without_a_patient_need_the_sites_word(tmp_path: Path, table: str) -> None:
+    job = site(tmp_path, table, ("Hernia",), one_study_per_patient=False)
+    with pytest.raises(BadInputError, match=r"no patient ID.*`scans.patient_column`.*one_study"):
+        open_own(job, NAME)
+    assert "have no patient ID" in open_own(job.with_versions(FIRST), NAME).warnings()[0]
+    with pytest.raises(BadInputError, match="have no patient ID"):  # as in `fit`
+        open_own(job.with_versions(FIRST), NAME, is_new_table=True)
+    assert not open_own(site(tmp_path, table, ("Hernia",)), NAME).warnings()
+
+
+@pytest.mark.parametrize("is_trial", [False, True])
+def test_the_operator_cannot_give_that_word_for_a_hospital(tmp_path: Path, is_trial: bool) -> None:
+    scans = provision._in_kit(site(tmp_path, NIH, ("Hernia",)), NAME, tmp_path, is_trial)
+    assert scans.one_study_per_patient == is_trial
 
 
 def test_a_site_lists_its_held_out_studies(tmp_path: Path) -> None:
@@ -205,7 +223,7 @@ def items(hospital: str) -> list[dict]:
 
 def dataset_job(task: str, *fields: dict, shape=(1, 8, 8)):
     ITEMS[:] = [{"image": np.full(shape[1:], n)} | own for n, own in enumerate(fields)]
-    scans = Scans(dataset=f"{__name__}:items", held_out_share=0.5)
+    scans = Scans(dataset=f"{__name__}:items", held_out_share=0.5, one_study_per_patient=True)
     return job_of(("a", "b"), scans, task=task, shape=shape)
 
 

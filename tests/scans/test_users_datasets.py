@@ -132,6 +132,7 @@ def test_what_a_dataset_prints_stays_out_of_the_results(tmp_path: Path) -> None:
     (tmp_path / "code/tiny.py").write_text(NETWORK)
     (tmp_path / "chatty.py").write_text(CHATTY)
     scans = '[data]\nfindings = ["mass"]\n[scans]\ndataset = "chatty:studies"\npath = "."'
+    scans += "\none_study_per_patient = true"
     job = write_job(tmp_path, "studies = [36]", "trunk_servers = 1", OWN_NETWORK, scans)
     splitledger("run", job, "--dir", run := tmp_path / "run")
     assert json.loads(splitledger("evaluate", run, "--json").stdout)

@@ -102,7 +102,9 @@ def site(home: Path, shape=SHAPE):
     write_series(home / "a"), write_nifti(home / "a.nii", BODY % 3 == 0, axes="RAI")
     write_nifti(home / "b.nii", BODY + 1), write_nifti(home / "b-mask.nii", BODY % 2)
     (home / "labels.csv").write_text("file,mask,held_out\na,a.nii,0\nb.nii,b-mask.nii,1")
-    scans = Scans(folder=str(home), window=WINDOW, cache=str(home / "cache"))
+    scans = Scans(
+        folder=str(home), window=WINDOW, cache=str(home / "cache"), one_study_per_patient=True
+    )
     return job_of(("background", "liver"), scans, task="segmentation", shape=shape)
 
 

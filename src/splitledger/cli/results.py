@@ -226,6 +226,12 @@ def fit(
     labels: Annotated[
         Path | None, typer.Option(help="The CSV file of labels. By default, labels.csv in SCANS.")
     ] = None,
+    one_study_per_patient: Annotated[
+        bool,
+        typer.Option(
+            "--one-study-per-patient", help="Each study without a patient ID is of another patient."
+        ),
+    ] = False,
     epochs: Annotated[int, typer.Option(min=1, help="How many epochs to train.")] = 5,
     out: Annotated[
         Path | None, typer.Option(help="The file to write. By default, fitted.pt2.")
@@ -248,7 +254,10 @@ def fit(
     with prints_aside(), Console(stderr=True).status("reading the scans") as status:
         part = fitting.trunk_in(trunk, job) if trunk else fitting.last_trunk(source)
         require_record(home := source if source.is_dir() else source.parent)
-        own, trained = fitting.scans_at(job, scans, labels), pictures_behind(RunFolder(home), job)
+        own, trained = (
+            fitting.scans_at(job, scans, labels, one_study_per_patient),
+            pictures_behind(RunFolder(home), job),
+        )
         model, part, scores = fitting.fit(job, own, part, trained, epochs, status.update)
     summary = summarise({"this hospital": scores})
     if as_json:

@@ -29,6 +29,10 @@ class Scans(Section, frozen=True, kw_only=True):
     other_findings: tuple[str, ...] = ()  # names in it that only resemble the job's findings
     mask_column: str | None = None
     patient_column: str | None = None  # or the key in a dataset's items
+    # Accepts studies that name no patient. It is off because nothing then keeps two studies of one
+    # patient on the same side, which makes the score too good. Turn it on only if each such study
+    # is of another patient. See journal/reading-tables.md.
+    one_study_per_patient: bool = False
     uncertain: Literal["unknown", "absent", "present"] = "unknown"  # what a label of -1 means
     blank: Literal["unknown", "absent"] = "unknown"  # and an empty one
     # Leaves out the rows whose files are missing, so that the table needs no editing. The gain was

@@ -57,7 +57,10 @@ class OwnStudies:
             raise BadInputError("\n  ".join([heading, *_some(problems, scans)]))
         own, inherited, secret = past or Past()
         self._listed, self._past = listed, Past(own.keyed(secret), inherited.keyed(secret), secret)
-        self._relations = split.Relations(listed, self.known, wanted.arithmetic, self._past)
+        self._takes_nameless = scans.one_study_per_patient
+        if wanted.table_arithmetic >= 2 and (nameless := self.patients_warning()):
+            raise BadInputError(nameless)
+        self._relations = split.Relations(listed, self.known, wanted.table_arithmetic, self._past)
         self._division = self._relations.divide(scans.held_out_share, self._past)
         self.training, self.held_out = self._division.training, self._division.held_out
         self._check_overlap(is_folder=scans.folder is not None)
@@ -124,9 +127,10 @@ class OwnStudies:
             )
 
     def patients_warning(self) -> str | None:
+        """Only a run with arithmetic 1 goes on in spite of this."""
         unlisted = (study for study in self._listed if not (study.patient or study.in_path))
         nameless = [study for study in unlisted if not self.known[study.name].patient]
-        if not nameless:
+        if not nameless or self._takes_nameless:
             return None
         which = f"{self._hospital}'s studies"
         if len(nameless) < len(self._listed):
@@ -134,7 +138,9 @@ class OwnStudies:
         return (
             f"{self.origin}: {which} have no patient ID. A patient may then be both trained on and "
             "held out, which makes the score too good. Give each study a `patient`, or name the "
-            "column or key with the patient IDs in `scans.patient_column`."
+            "column or key with the patient IDs in `scans.patient_column`. If each such study is "
+            "of another patient, say so with `one_study_per_patient = true` in `[scans]`, or for "
+            "`fit` with `--one-study-per-patient`."
         )
 
     def names_warning(self) -> str | None:
@@ -209,7 +215,7 @@ class OwnStudies:
     def _known(self, study: Study, scan: Floats) -> Known:
         whole, patient = digest(scan.tobytes()), study.read_patient()
         pixels = sources.digest_picture(scan[:-1] if self._wanted.has_masks else scan)
-        own = patients.digest_in(self._wanted.arithmetic, patient)
+        own = patients.digest_in(self._wanted.table_arithmetic, patient)
         return Known(whole, pixels, own, study.digest_file(), patients.digest_as_spelt(patient))
 
     def _check_overlap(self, is_folder: bool) -> None:

@@ -188,7 +188,9 @@ def _in_kit(job: Job, hospital: str, root: Path, is_trial: bool) -> Scans:
     folder = str(RunFolder(root).scans(hospital))
     if job.scans is None:
         return Scans(folder=folder)
-    return replace(job.scans, folder=folder, labels=None, dataset=None, path=None, cache=None)
+    # Only a hospital can say that each of its studies is of another patient.
+    scans = job.scans if is_trial else replace(job.scans, one_study_per_patient=False)
+    return replace(scans, folder=folder, labels=None, dataset=None, path=None, cache=None)
 
 
 def _check_folder(folder: RunFolder, job: Job, alliance: Alliance) -> None:

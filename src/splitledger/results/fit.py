@@ -43,9 +43,9 @@ _SITE = "hospital-0"  # of the job with one site that stands for the fit
 _ANY_STUDIES = 10**9  # as planned until they have been counted
 
 
-def scans_at(job: Job, place: str, labels: Path | None) -> Scans:
+def scans_at(job: Job, place: str, labels: Path | None, one_study_per_patient: bool) -> Scans:
     """Read as the job's `[scans]` says, if it has one, but from here and into no cache."""
-    like = job.scans or Scans(folder=place)
+    like = replace(job.scans or Scans(folder=place), one_study_per_patient=one_study_per_patient)
     if re.fullmatch(r"\w+(\.\w+)*:\w+", place):
         return replace(like, folder=None, dataset=place, path=str(Path.cwd()), cache=None)
     given = replace(like, folder=place, labels=labels and str(labels), dataset=None, cache=None)
@@ -106,7 +106,12 @@ def fit(
     )
     unused = (f"hospital-{number}" for number in itertools.count(len(job.studies)))
     name = next(name for name in unused if name not in job.planned)  # which was not in the run
-    own = open_own(replace(alone, studies={name: _ANY_STUDIES}), name, Past(inherited=trained))
+    own = open_own(
+        replace(alone, studies={name: _ANY_STUDIES}),
+        name,
+        Past(inherited=trained),
+        is_new_table=True,
+    )
     for warning in own.warnings():
         log.warning("Warning: %s", warning)
     studies = own.studies()
