@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from splitledger.data import cells
 from splitledger.protocol.steps import digest
 
+_ORDINARY = re.compile(r"(?:[A-Za-z]+[-_]?)?[0-9]+")  # as most are, which is quick to tell
 _NOBODY = re.compile(
     r"none|nil|noid|nopatient|unknownpatient|anon|anonymous|anonymi[sz]ed|deidentified|redacted"
     r"|removed|inf|infinity|x{3,}"
@@ -28,7 +29,7 @@ _WIDEST_PADDING = 12
 
 def is_nobody(given: str, arithmetic: int) -> bool:
     """Returns whether this stands where an ID should, but only says that there is none."""
-    if given.isdecimal():
+    if _ORDINARY.fullmatch(given):
         return False
     if arithmetic < 2 or cells.is_blank(given, arithmetic):
         return cells.is_blank(given, arithmetic)
