@@ -47,3 +47,16 @@ about one hospital's data, so neither `provision` nor `fit` takes it from the jo
 
 **Arithmetic 1** keeps its three blanks, its digests, its ignorance of `split`, and its exact file names, since
 `scans.skip_missing_files` has left the others out. What 0.2.0 refused outright is now read under either version.
+
+## Speed
+
+We built `OwnStudies` on 180,000 cached pictures of 8×8, with 14 findings and three studies a patient, and then its record.
+These are seconds of processor time on one core of a busy AMD EPYC, with both versions running side by side, three times.
+
+| Table | Reading, 0.2.0 | Reading, now | Record, 0.2.0 | Record, now |
+|---|---|---|---|---|
+| A column for each finding | 29.3, 24.5, 26.6 | 26.5, 22.4, 21.8 | 1.1, 0.6, 0.6 | 2.6, 2.3, 1.7 |
+| A list of findings | 25.7, 28.5, 30.7 | 24.0, 27.0, 24.2 | 0.6, 0.8, 0.7 | 2.1, 2.6, 2.3 |
+
+A cell's meaning is now worked out once for each distinct cell, which pays for the new checks. Keying the record takes back
+most of that gain. The peak memory rose from 788 MiB to about 910 MiB.

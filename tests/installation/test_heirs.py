@@ -110,6 +110,18 @@ def test_a_paper_that_either_disk_has_lost_is_noticed_and_copied(node: Lonely, n
         assert (credentials / name).read_bytes() == PAPERS[name]
 
 
+def test_the_plain_records_of_a_finished_job_are_keyed_in_its_mirror_too(node: Lonely) -> None:
+    @played
+    async def _() -> None:
+        heir, _ = await mirrored_heir(node)
+        mirror = Path(node.copy.config.mirror, f"{heir.run}.{SITE}")
+        assert b"earlier" in (mirror / "start.sides").read_bytes()
+        node.copy.credentials.note_joined()
+        assert not await is_mirrored(node.copy, heir)
+        assert await keep_model(lay_out(node.copy, heir)) and await is_mirrored(node.copy, heir)
+        assert b"earlier" not in (mirror / "start.sides").read_bytes()
+
+
 @pytest.mark.parametrize("has_finished", [False, True])
 def test_a_chain_of_jobs_is_rebuilt_from_its_beginning(
     lonely: Lonelies, has_finished: bool
