@@ -3,12 +3,16 @@
 import asyncio
 import random
 from pathlib import Path
+from unittest import mock
 
+import psutil
 import pytest
 
 from splitledger.cluster import disks
 from splitledger.cluster.launcher import launch
+from splitledger.cluster.processes import NodeProcess
 from splitledger.cluster.random_faults import with_random_faults
+from splitledger.concurrency import Signal, race, stop
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Action, Job, load_job
 from splitledger.console.report.scores import read_notes
@@ -39,6 +43,46 @@ def test_kills_pauses_and_snapshots(tmp_path: Path) -> None:
     assert [snapshot["complete"] for snapshot in report["snapshots"]] == [True] * 3
     assert report["saved_steps"] == 50
     run.assert_promises_kept()
+
+
+def test_the_coordinator_is_whichever_server_coordinates_at_that_moment(tmp_path: Path) -> None:
+    events = event(0.1, "vanish", "coordinator"), event(0.7, "slow", "coordinator", for_s=3)
+    run = train(tmp_path, "studies = [1280]", *events)
+    [first], [second] = (fired["nodes"] for fired in run.report["events"])
+    assert run.report["retired"] == [first] and second != first
+    assert "is the coordinator" in (tmp_path / "run" / "logs" / f"{second}.log").read_text()
+    run.assert_promises_kept()
+
+
+def test_a_slow_nodes_child_is_stopped_by_turns_and_stays_so_in_a_pause(tmp_path: Path) -> None:
+    def command(*_: object) -> list[str]:
+        return ["sh", "-c", "sleep 600; true"]
+
+    logbook = mock.MagicMock(usage={})
+    node = NodeProcess("trunk-0", RunFolder(tmp_path), logbook, command, Signal(), set())
+
+    def is_stopped() -> list[bool]:
+        children = psutil.Process(node.pid).children() if node.pid else []
+        return [child.status() == psutil.STATUS_STOPPED for child in children]
+
+    async def until(stopped: bool) -> None:
+        while is_stopped() != [stopped]:
+            await asyncio.sleep(0.005)
+
+    async def slow_it() -> None:
+        await until(stopped=False)
+        slowing = asyncio.create_task(node.keep_slowing())
+        for stopped in True, False, True:
+            await until(stopped)
+        async with node.paused():
+            for _ in range(60):
+                await asyncio.sleep(0.01)
+                assert is_stopped() == [True]
+        await until(stopped=True)
+        await stop(slowing)
+        await until(stopped=False)
+
+    asyncio.run(asyncio.wait_for(race(node.run(), slow_it()), 120))
 
 
 def test_empty_old_and_damaged_disks(tmp_path: Path) -> None:
@@ -144,7 +188,7 @@ def test_random_drills_have_every_action_and_stay_inside_the_fault_model() -> No
         losers = {name for loss in losses for name in job.targets(loss.target or "")}
         assert len(losers & set(job.servers)) <= 1 and len(losers & set(job.members)) <= 1
         actions |= {each.action for each in drill.event}
-    assert actions == set(Action.__args__)
+    assert actions == set(Action.__args__) - {"slow"}  # which would change every seed's drill
 
 
 def survive(job_file: Path, root: Path) -> Run:

@@ -1,5 +1,6 @@
 """The relays, between plain sockets."""
 
+import asyncio
 import concurrent.futures
 import contextlib
 import os
@@ -8,13 +9,17 @@ import socket
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from unittest import mock
 
+import psutil
 import pytest
 
+from splitledger.cluster import diallers
 from splitledger.cluster.links import Links
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Event, Job, Pace
 from splitledger.config.node import split_address
+from tests.clusters import wait_until
 
 HOSPITAL, SERVER = "hospital-0", "trunk-0"
 MBIT_S, RTT_S = 80, 0.05
@@ -93,6 +98,43 @@ def test_a_member_that_dials_a_peer_is_known_by_its_socket(links: Links) -> None
             near.sendall(b"vote")
             assert not hears(far)
         assert far.recv(4) == b"vote"
+
+
+@pytest.mark.parametrize("is_listening", [True, False])
+def test_connections_that_a_deaf_node_gives_up_do_not_pile_up(links: Links, is_listening) -> None:
+    def descriptors() -> int:
+        return sum(psutil.Process(relay.pid).num_fds() for relay in links._relays)
+
+    with hospital_to_server(links):  # so the relays have started
+        before = descriptors()
+    with links.cut([HOSPITAL], outgoing=False, incoming=True):
+        time.sleep(1)
+        for _ in range(20):
+            if is_listening:
+                with hospital_to_server(links) as (_, far):
+                    far.sendall(b"unheard")
+            else:
+                socket.create_connection(split_address(links.address(HOSPITAL, SERVER))).close()
+        time.sleep(0.5)
+        wait_until(lambda: descriptors() <= before + 4, within_s=30)
+
+
+def test_a_crowd_of_connections_costs_a_few_looks_at_the_members_descriptors() -> None:
+    finder = diallers.Diallers()
+    finder.groups = {"ledger-0": os.getpgid(0)}
+
+    async def find_all(ends: list[socket.socket]) -> list[str | None]:
+        return await asyncio.gather(*map(finder.of, ends))
+
+    with contextlib.ExitStack() as stack, socket.create_server(("127.0.0.1", 0)) as listener:
+        near = [
+            stack.enter_context(socket.create_connection(listener.getsockname())) for _ in range(50)
+        ]
+        far = [stack.enter_context(listener.accept()[0]) for _ in near]
+        near[-1].close()
+        with mock.patch.object(finder, "_read_owners", wraps=finder._read_owners) as looks:
+            assert asyncio.run(find_all(far)) == ["ledger-0"] * 49 + [None]
+    assert looks.call_count <= 3
 
 
 def share_the_link(links: Links) -> tuple[float, float]:

@@ -90,10 +90,11 @@ class Drill:
         for (event, _), copying in self._copies.items():
             if event in events:
                 await copying
-        leader = [await self._leader()] if any(e.target == "leader" for e in events) else []
+        roles = filter(self._job.is_a_role, {event.target or "" for event in events})
+        holders = {role: [await self._holder_of(role)] for role in sorted(roles)}
         firings = []
         for event in events:
-            names = leader if event.target == "leader" else self._job.targets(event.target or "")
+            names = holders.get(target := event.target or "") or self._job.targets(target)
             firings.append(Fired(event, names, time.time(), self._progress.saved))
         self._logbook.fired += firings
         self._logbook.save(self._folder)
@@ -110,6 +111,8 @@ class Drill:
             case "pause":
                 async with node.paused():
                     await self._last(event.for_s)
+            case "slow":
+                await race(node.keep_slowing(), self._last(event.for_s))
             case "isolate" | "mute" | "deafen":
                 target = event.target or ""
                 inside = self._job.targets(target) if self._job.is_a_zone(target) else [node.name]
@@ -178,6 +181,11 @@ class Drill:
                 await self._last(retired_after_s)
                 await self._operator.retire(node.name)
 
+    async def _holder_of(self, role: str) -> str:
+        if role == "leader":
+            return await self._leader()
+        return (await self._operator.as_of_now()).coordinator
+
     async def _leader(self) -> str:
         """The member that leads now. While none does, nothing is saved, and the event can wait."""
         tls = Credentials(self._folder.credentials(self._job.members[0])).client_context()
@@ -197,7 +205,8 @@ class Drill:
 
 def describe(fired: Fired) -> str:
     event = fired.event
-    target = f"the leader, {fired.nodes[0]}," if event.target == "leader" else event.target
+    is_role = event.target in ("leader", "coordinator") and fired.nodes != [event.target]
+    target = f"the {event.target}, {fired.nodes[0]}," if is_role else event.target
     lasting = f"for {event.for_s:g} s" if event.action not in ("snapshot", "vanish") else None
     return " ".join(filter(None, (event.action, target, lasting))).rstrip(",")
 

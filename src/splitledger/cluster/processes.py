@@ -29,6 +29,7 @@ from splitledger.process import dying_with_us
 Command = Callable[[str, Path], Sequence[str]]  # given a node's name and its file
 
 _RESTART_S = 0.2
+_SLOW_CYCLE_S, _SLOW_RUNNING_S = 0.5, 0.05
 _SHORT_LIFE_S, _SHORT_LIVES = 10.0, 20  # so many deaths in a row, each so soon, end the run
 
 
@@ -110,6 +111,23 @@ class NodeProcess:
             if not self._pauses:
                 self.signal(signal.SIGCONT)
                 self._changed.notify()
+
+    async def keep_slowing(self) -> None:
+        """Lets the node and its children run for only a tenth of the time, until cancelled."""
+        try:
+            with self._logbook.outage(self.name, restarts=False):
+                while True:
+                    self.signal(signal.SIGSTOP)
+                    # By the clock, so that two such faults at once do not wake it twice as often.
+                    await asyncio.sleep(_SLOW_CYCLE_S - now_s() % _SLOW_CYCLE_S)
+                    self._wake()
+                    await asyncio.sleep(_SLOW_RUNNING_S)
+        finally:
+            self._wake()
+
+    def _wake(self) -> None:
+        if not self._pauses:
+            self.signal(signal.SIGCONT)
 
     def vanish(self) -> None:
         self.is_gone = True

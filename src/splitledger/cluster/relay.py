@@ -16,14 +16,12 @@ import asyncio
 import contextlib
 import select
 import socket
-import struct
 import sys
-from pathlib import Path
 
 import msgspec
 
 from splitledger.allocator import keep_freed_memory
-from splitledger.cluster.processes import group_of
+from splitledger.cluster.diallers import Diallers, far_inode
 from splitledger.concurrency import Signal, both, now_s, race
 from splitledger.config.job import Pace
 from splitledger.config.node import split_address
@@ -32,7 +30,7 @@ from splitledger.transport.routes import accept
 _TURN_S = 0.004
 _SLACK_S = 0.01  # a timer that fires this late costs no bandwidth
 _MAX_CHUNK_BYTES = 1 << 19
-_NETLINK_SOCK_DIAG, _SOCK_DIAG_BY_FAMILY = 4, 20
+_HANG_UP_LOOK_S = 1.0
 
 
 class Route(msgspec.Struct):
@@ -88,12 +86,13 @@ class Relay:
         self._routes = plan.routes
         self._wires = {name: (Wire(pace), Wire(pace)) for name, pace in plan.paces.items()}
         self._conditions = Conditions()
+        self._diallers = Diallers()
         self._changed = Signal()
         self._loop = asyncio.get_running_loop()
         self._tasks = asyncio.TaskGroup()
 
     def obey(self, conditions: Conditions) -> None:
-        self._conditions = conditions
+        self._conditions, self._diallers.groups = conditions, conditions.members
         self._changed.notify()
 
     async def run(self) -> None:
@@ -103,6 +102,15 @@ class Relay:
 
     def _passes(self, sender: str, receiver: str) -> bool:
         return not any(cut.stops(sender, receiver) for cut in self._conditions.cuts)
+
+    async def _until_passing(self, sender: str, receiver: str, near: socket.socket) -> bool:
+        """Returns False if the dialler gives up first, so that its retries do not pile up here."""
+        while not await self._changed.until(
+            lambda: self._passes(sender, receiver), _HANG_UP_LOOK_S
+        ):
+            if _has_hung_up(near):
+                return False
+        return True
 
     async def _listen(self, route: Route) -> None:
         with socket.socket(fileno=route.listener) as listener:
@@ -117,19 +125,19 @@ class Relay:
 
     async def _connect(self, route: Route, near: socket.socket) -> None:
         with near, contextlib.suppress(OSError), socket.socket() as far:
-            target, members = route.target, self._conditions.members
-            dialler = route.dialler or await asyncio.to_thread(_owner, near, members)
+            target, dialler = route.target, route.dialler or await self._diallers.of(near)
+            if dialler is None:
+                return
             up, down = self._wires.get(dialler) or (Wire(), Wire())
             for end in (near, far):
                 _tune(end)
-            while not await self._changed.until(lambda: self._passes(dialler, target), 1.0):
-                if _has_hung_up(near):
-                    return
+            if not await self._until_passing(dialler, target, near):
+                return
             await asyncio.sleep(up.delay_s + down.delay_s)  # TCP's own handshake
             try:
                 await self._loop.sock_connect(far, split_address(route.address))
             except OSError:
-                await self._changed.until(lambda: self._passes(target, dialler))
+                await self._until_passing(target, dialler, near)
                 raise
             await both(
                 self._pump(near, far, up, dialler, target),
@@ -151,14 +159,19 @@ class Relay:
                 except OSError:
                     chunk = b""
                 await on_the_way.put((await wire.carry(len(chunk)), chunk))
+            await asyncio.Future()  # until the end has been delivered
 
         async def deliver() -> None:
             while True:
                 arrives_s, chunk = await on_the_way.get()
                 if arrives_s > now_s():
                     await asyncio.sleep(arrives_s - now_s())
-                if not self._passes(sender, receiver):
-                    await self._changed.until(lambda: self._passes(sender, receiver))
+                while not self._passes(sender, receiver):
+                    await self._changed.until(
+                        lambda: self._passes(sender, receiver), _HANG_UP_LOOK_S
+                    )
+                    if not far_inode(sink):  # so nobody is left to hold the bytes back for
+                        return
                 # If the receiver has gone, the sender hears of it by the other direction.
                 with contextlib.suppress(OSError):
                     if chunk:
@@ -168,7 +181,7 @@ class Relay:
                 if not chunk:
                     return
 
-        await both(take(), deliver())
+        await race(take(), deliver())
 
 
 def _tune(end: socket.socket) -> None:
@@ -182,30 +195,6 @@ def _has_hung_up(connection: socket.socket) -> bool:
     poller = select.poll()
     poller.register(connection, select.POLLRDHUP)
     return bool(poller.poll(0))
-
-
-def _owner(connection: socket.socket, groups: dict[str, int]) -> str:
-    """Whose socket is at the other end. etcd's members must all know a peer by one address."""
-    wanted = f"socket:[{_far_inode(connection)}]"
-    for name, group in groups.items():
-        for pid in group_of(group):
-            for descriptor in Path(f"/proc/{pid}/fd").glob("*"):
-                with contextlib.suppress(OSError):
-                    if str(descriptor.readlink()) == wanted:
-                        return name
-    return "whoever has hung up"
-
-
-def _far_inode(connection: socket.socket) -> int | None:
-    """Asks for one socket by its addresses, as in sock_diag(7). /proc/net/tcp would list all."""
-    (far, far_port), (near, near_port) = connection.getpeername(), connection.getsockname()
-    ends = struct.pack("!HH16s16s", far_port, near_port, *map(socket.inet_aton, (far, near)))
-    any_state = struct.pack("BBxxi", socket.AF_INET, socket.IPPROTO_TCP, -1)
-    request = any_state + ends + struct.pack("Iii", 0, -1, -1)  # any interface, any cookie
-    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, _NETLINK_SOCK_DIAG) as kernel:
-        kernel.send(struct.pack("IHH8x", 16 + len(request), _SOCK_DIAG_BY_FAMILY, 1) + request)
-        kind, inode = struct.unpack_from("4xH78xI", kernel.recv(4096))
-    return int(inode) if kind == _SOCK_DIAG_BY_FAMILY else None
 
 
 async def _main() -> None:

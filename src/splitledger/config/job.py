@@ -66,7 +66,17 @@ BatchSize = Annotated[int, Meta(ge=1, le=4096)]
 Positive = Annotated[float, Meta(gt=0, le=1e9)]
 NonNegative = Annotated[float, Meta(ge=0, le=1e9)]
 Action = Literal[
-    "kill", "pause", "isolate", "mute", "deafen", "wipe", "rollback", "damage", "vanish", "snapshot"
+    "kill",
+    "pause",
+    "slow",
+    "isolate",
+    "mute",
+    "deafen",
+    "wipe",
+    "rollback",
+    "damage",
+    "vanish",
+    "snapshot",
 ]
 
 
@@ -214,7 +224,7 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
                 "to deal out. Lower `zones`, or raise `trunk_servers`."
             )
         zones = in_order({*self.zone_by_node.values()})
-        groups = [*zones, "leader", EVERY_HOSPITAL, "trunk-*", "ledger-*", "*"]
+        groups = [*zones, "leader", "coordinator", EVERY_HOSPITAL, "trunk-*", "ledger-*", "*"]
         for index, event in enumerate(self.event):
             if event.action != "snapshot":
                 _check_target(f"event[{index}]", event.target, [*self.nodes, *groups])
@@ -305,15 +315,21 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
         return replace(self, counted={**self.counted, **counted})
 
     def targets(self, target: str) -> list[str]:
-        """The nodes that an event or a pace may mean. Only one of them is the `leader`."""
+        """The nodes that an event or a pace may mean. A role means only the one that has it."""
         if target == EVERY_HOSPITAL:
             return self.hospitals
+        if target == "coordinator" and self.is_a_role(target):
+            return self.servers
         if self.is_a_zone(target):
             return [node for node, zone in self.zone_by_node.items() if zone == target]
         return self.members if target == "leader" else fnmatch.filter(self.nodes, target)
 
+    def is_a_role(self, target: str) -> bool:
+        """Says whether the target is whichever node has that role when the event fires."""
+        return target in ("leader", "coordinator") and target not in self.planned
+
     def is_a_zone(self, target: str) -> bool:
-        """A hospital may have such a name too, and is then what the target means."""
+        """Says whether the target is a zone. A hospital with such a name goes first."""
         return target in self.zone_by_node.values() and target not in self.planned
 
     def studies_of(self, hospital: str) -> int:

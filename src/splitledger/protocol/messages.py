@@ -520,6 +520,7 @@ class Status(Tagged, frozen=True):
     may_change_best: bool = False  # until a `StopWaiting`, even if every hospital has answered
     holds_one_step: bool = False  # its memory has no room for two
     cancelled: bool = False  # which is why it has `stopped`
+    coordinator: str = ""
 
     def unmirrored(self, number: int) -> list[str]:
         """Returns the hospitals that could not rebuild a lost disk after pruning to a snapshot."""

@@ -96,6 +96,7 @@ class Inspection:
             paused=state.paused,
             stopped=state.stopped,
             cancelled=state.cancelled,
+            coordinator=state.coordinator,
             pruned=state.pruned,
             may_mark=state.may_mark,
             mirrored_by_hospital=state.mirrored_by_hospital(),
