@@ -186,7 +186,8 @@ def test_an_etcd_that_has_no_memory_to_start_is_not_blamed(tmp_path: Path, monke
 
 
 @pytest.mark.parametrize(
-    "version", [None, "3.3.25", "3.4.22", "3.5.1", "3.6.0", "4.0.0", "unknown"]
+    "version",
+    [None, "3.3.25", "3.4.22", "3.5.1", "3.5.38-rc.0", "3.6.0", "3.6.40", "4.0.0", "unknown"],
 )
 def test_a_missing_or_unsound_etcd_is_refused(tmp_path: Path, monkeypatch, version) -> None:
     if version:
@@ -195,3 +196,11 @@ def test_a_missing_or_unsound_etcd_is_refused(tmp_path: Path, monkeypatch, versi
     monkeypatch.setenv("PATH", str(tmp_path))
     with pytest.raises(BadInputError, match="etcd-server"):
         find_etcd()
+
+
+@pytest.mark.parametrize("version", ["3.4.23", "3.4.40", "3.5.16", "3.5.37", "3.5.100"])
+def test_a_later_patch_release_of_etcd_is_accepted(tmp_path: Path, monkeypatch, version) -> None:
+    (tmp_path / "etcd").write_text(f"#!/bin/sh\necho etcd Version: {version}\n")
+    (tmp_path / "etcd").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    assert find_etcd() == tmp_path / "etcd"

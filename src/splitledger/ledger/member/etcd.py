@@ -24,9 +24,11 @@ log = logging.getLogger(__name__)
 # What etcd says, whatever its log level, of each hedged write and each peer in another cluster.
 _ROUTINE = re.compile(r"\[core\] (\[Server #\d+\] )?grpc:|cluster ID mismatch")
 _SHORTAGE = re.compile("memory|thread|failed to map")  # in the words of Go, and of the loader
-_FIX = "Install Debian's etcd-server, or put etcd 3.5.30 first on PATH."
-# A member reads etcd's files itself, so it runs only those whose files it has been tested on.
-_TRIED = ("3.4.23", "3.5.16", "3.5.30")
+_FIX = "Install Debian's etcd-server, or put the newest etcd 3.5 first on PATH."
+# The oldest patch release that has been tested, of each line. A member reads etcd's files itself,
+# and patch releases keep their format. 3.6 cuts Raft's log whatever `snapshot-count` says, so a
+# member that joined late would lack the log's beginning: see journal/upgrades.md.
+_OLDEST_PATCHES = {"3.4": 23, "3.5": 16}
 
 _TUNING = {
     "heartbeat-interval": 100,
@@ -62,10 +64,12 @@ def find_etcd() -> Path:
     match = re.search(r"etcd Version: (\S+)", done.stdout)
     if match is None:
         raise BadInputError(f"{found} does not report its version. {_FIX}")
-    if match[1] not in _TRIED:
+    line, _, patch = match[1].rpartition(".")
+    if not (line in _OLDEST_PATCHES and patch.isdecimal() and int(patch) >= _OLDEST_PATCHES[line]):
+        oldest = " or ".join(f"{line}.{patch}" for line, patch in _OLDEST_PATCHES.items())
         raise BadInputError(
-            f"{found} is etcd {match[1]}, and the ledger has been tested only with "
-            f"{', '.join(_TRIED)}. {_FIX}"
+            f"{found} is etcd {match[1]}, but the ledger needs etcd {oldest}, or a later patch "
+            f"release of either. {_FIX}"
         )
     return Path(found)
 
