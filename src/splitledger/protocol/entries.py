@@ -62,6 +62,11 @@ class Begin(Tagged, frozen=True):
     trunk_numerics: str = ""  # unless they are the hospitals', which `numerics` are
     higher_is_better: bool = True  # of `metric`
 
+    @property
+    def torch(self) -> str:
+        """The version of PyTorch, such as "torch-2.13.0"."""
+        return self.numerics.partition("/")[0]
+
     def require(self, own: "Begin") -> None:
         if own.job != self.job:
             raise FatalError(
@@ -98,9 +103,8 @@ class Begin(Tagged, frozen=True):
             )
 
     def _to_match_numerics(self, own: "Begin") -> str:
-        torch = self.numerics.partition("/")[0]  # such as "torch-2.13.0"
-        if own.numerics.partition("/")[0] != torch:
-            pinned = torch.replace("-", "==", 1)
+        if own.torch != self.torch:
+            pinned = self.torch.replace("-", "==", 1)
             return f"Install the same version of PyTorch as the run has: `pip install {pinned}`."
         fix = (
             "PyTorch's version is the same. Install the same build of it and the same NumPy as the "

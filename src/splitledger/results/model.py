@@ -6,6 +6,7 @@ operator's file and the hospital's checkpoint say what the log had.
 
 import contextlib
 import functools
+import logging
 from collections.abc import AsyncIterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -25,6 +26,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.learning import own_statistics
 from splitledger.learning.network.approval import require_approved
 from splitledger.learning.network.building import BuiltNetwork, network_of
+from splitledger.learning.network.constants import has_drawn_constants
 from splitledger.learning.network.parts import Part
 from splitledger.learning.terms import own_terms
 from splitledger.learning.untrained import Untrained
@@ -32,6 +34,8 @@ from splitledger.protocol.entries import TRUNK, Begin
 from splitledger.protocol.steps import digest, private_digest
 from splitledger.results.trunks import Chosen, FromTheDisks, NoServerError, OverTheWire, choose
 from splitledger.storage.files import part_path
+
+_log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -117,7 +121,7 @@ async def open_model(
         else:
             chosen = choose(snapshots, number)
         if terms:
-            terms.require(own_terms(job))
+            _require_usable(terms, job)
         part = _own_part(folder, config, secret, chosen)
         if network.trunk.momenta and config.name not in chosen.snapshot.statistics:
             raise BadInputError(
@@ -128,6 +132,27 @@ async def open_model(
         yield TrainedModel(
             job, secret, findings, network, part, origin, config, bottom, chosen, trunk
         )
+
+
+def _require_usable(logged: Begin, job: Job) -> None:
+    """Refuses other terms than the run's, but lets another PyTorch use the stored weights.
+
+    With the same PyTorch, other numerics mean that something else has changed, such as a library
+    from which the network takes its layers. And constants that are drawn at random are in no
+    snapshot, so they can be trusted only if the other PyTorch computes the very same fingerprint.
+    """
+    own = own_terms(job)
+    has_same_bits = own.numerics.replace(own.torch, logged.torch) == logged.numerics
+    if own.torch == logged.torch or (not has_same_bits and has_drawn_constants(job)):
+        logged.require(own)
+        return
+    logged.require(replace(own, numerics=logged.numerics))
+    _log.warning(
+        "Warning: this model was trained with %s, and this machine has %s. Its weights are "
+        "the same, but its scores may differ in their last digits.",
+        logged.torch,
+        own.torch,
+    )
 
 
 def _as_noted(

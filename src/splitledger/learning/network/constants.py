@@ -51,6 +51,12 @@ def require_same_constants(job: Job, earlier: Job, job_file: Path) -> None:
         )
 
 
+def has_drawn_constants(job: Job) -> bool:
+    """Returns whether the network's build draws anything at random that no snapshot holds."""
+    findings = network_of(job).setting.findings
+    return _constants(job, findings, job.seed) != _constants(job, findings, job.seed ^ 1)
+
+
 def _draws_anew(job: Job, earlier: Job) -> bool:
     """Whether a constant has given way to a random one. Any other change may well be meant."""
     findings = network_of(job).setting.findings
