@@ -134,6 +134,27 @@ def ledger(kit: Kit, form: Format = "text") -> None:
         asyncio.run(run_member(config))
 
 
+@app.command(rich_help_panel=_PANEL)
+def rewind(
+    kit: Kit,
+    snapshot: Annotated[
+        int | None,
+        typer.Option(
+            min=0, help="The last snapshot in the servers' backup. By default, the job's beginning."
+        ),
+    ] = None,
+) -> None:
+    """At a stopped hospital: set aside the steps that the servers have lost since their backup."""
+    if role_of((config := load_kit(kit)).name) != "hospital":
+        raise BadInputError(f"{kit} is the kit of {config.name}. Name a hospital's kit.")
+    from splitledger.hospital import rewinding
+
+    folders = asyncio.run(rewinding.rewind(config, snapshot))
+    point = "the job's beginning" if snapshot is None else f"snapshot {snapshot}"
+    print(f"{config.name} will go on from {point}. Its earlier weights and history are kept in:")
+    print(*folders, sep="\n")
+
+
 def _role_in(kit: Path, metrics_file: Path | None) -> str:
     role = role_of(load_kit(kit).name)
     if role not in ("hospital", "trunk", "ledger"):

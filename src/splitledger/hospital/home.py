@@ -202,5 +202,7 @@ def _stop_if_hopeless(server: str, error: LinkError) -> None:
         case DeclinedError(reason="forked"):
             raise FatalError(
                 f"{server} has a log that differs from what this hospital was told earlier. More "
-                "disks were lost than the run can survive: start a new run from a snapshot."
+                "disks were lost than the run can survive. Tell the operator, and keep all your "
+                "files. If the servers were restored from a backup, `splitledger rewind` lets this "
+                "hospital go on without the later steps."
             )

@@ -20,7 +20,13 @@ from typing import TypeVar
 
 import msgspec
 
-from splitledger.storage.files import read_line, sync_folder, with_checksum, write_durably
+from splitledger.storage.files import (
+    move_aside,
+    read_line,
+    sync_folder,
+    with_checksum,
+    write_durably,
+)
 
 T = TypeVar("T")
 
@@ -133,6 +139,11 @@ class MirrorFolder:
 
     async def remove(self, name: str) -> None:
         await _apart(lambda: (self._folder / name).unlink(missing_ok=True))
+
+    async def set_aside(self, prefixes: tuple[str, ...], why: str) -> Path | None:
+        """Moves the files whose names begin so into a new folder, and returns that, if any."""
+        paths = [self._folder / name for name in await self.names() if name.startswith(prefixes)]
+        return await _apart(lambda: move_aside(paths, self._folder, why)) if paths else None
 
     def _require_mounted(self, to_read: bool = False) -> None:
         if self._disk:

@@ -50,10 +50,11 @@ def owned_by(state: Path, owner: str) -> list[Path]:
     path = state / "owner"
     if (_owner_on_record(state) or (read_line(path) or b"").decode()) != owner:
         return []
-    return [*_written_in(state), *filter(Path.exists, [path])]
+    return [*written_in(state), *filter(Path.exists, [path])]
 
 
-def _written_in(state: Path) -> list[Path]:
+def written_in(state: Path) -> list[Path]:
+    """Returns all that a node has written of its run in this state folder."""
     return [*(each for name in _WRITTEN for each in files_in(state, name)), *record_files(state)]
 
 
@@ -62,7 +63,7 @@ def _take_over(state: Path, own: str) -> None:
     path = state / "owner"
     on_file = (read_line(path) or b"").decode()
     owner = _owner_on_record(state) or on_file
-    if (left := _written_in(state)) and owner != own:
+    if (left := written_in(state)) and owner != own:
         aside = move_aside(left, state, "foreign")
         whose = owner or "an unknown node"
         log.warning(

@@ -1,0 +1,80 @@
+"""Takes a hospital back to an earlier point of a job, after the servers have lost the later steps.
+
+A hospital stops at a log that contradicts its checkpoint, its mirror or its history. That is right
+until its people decide to go on with servers that were restored from a backup. `rewind` then moves
+those three into folders `rewound-TIME`, and deletes nothing. The hospital starts as after a lost
+disk, from the seed or from its checkpoint of a snapshot that the backup has.
+
+Nothing here vouches for the new log. If it lacks that snapshot, the hospital stops again.
+"""
+
+import contextlib
+from pathlib import Path
+
+from splitledger.concurrency import Waits
+from splitledger.config.node import NodeConfig
+from splitledger.errors import BadInputError
+from splitledger.hospital.history_file import progress_path
+from splitledger.hospital.keeping import mirror_of, records_of
+from splitledger.protocol.ports import DamagedError, Row
+from splitledger.storage.files import (
+    exclusive,
+    files_in,
+    make_folder,
+    move_aside,
+    part_path,
+    write_durably,
+)
+from splitledger.storage.ownership import written_in
+from splitledger.storage.records import RecordReader
+
+_ASIDE = "rewound"
+
+
+async def rewind(config: NodeConfig, snapshot: int | None) -> list[Path]:
+    """Returns the folders with what was set aside. If it is cut short, it can be called again."""
+    state, history = Path(config.state), config.history_path
+    with exclusive(state):
+        async with records_of(config, Waits()):  # closing them folds their journal into one file
+            pass
+        rows, parts = _kept_as_of(state, snapshot) if snapshot is not None else ([], {})
+        # The mirror goes first, or it would give the later checkpoint back.
+        folders = await _set_mirror_aside(config)
+        if told := [path for path in (history, progress_path(history)) if path.exists()]:
+            folders.append(move_aside(told, history.parent, _ASIDE))
+        folders.append(move_aside(written_in(state), state, _ASIDE))
+        async with records_of(config, Waits()) as records:
+            for number, part in parts.items():
+                make_folder((path := part_path(state, number)).parent)
+                write_durably(path, part)
+            await records.write(rows)  # of which the hospital starts from the latest
+    return folders
+
+
+async def _set_mirror_aside(config: NodeConfig) -> list[Path]:
+    """The mirror keeps the job's starting weights and its record of studies, which still hold."""
+    if (mirror := mirror_of(config)) is None:
+        return []
+    try:
+        folder = await mirror.set_aside(("checkpoint-", "snapshot-", "part-"), _ASIDE)
+    except OSError as error:
+        raise BadInputError(
+            f"The mirror {config.mirror} cannot be used: {error}. It would give the hospital its "
+            "later weights back, so repair the mirror and run the command again."
+        ) from None
+    return [folder] if folder else []
+
+
+def _kept_as_of(state: Path, snapshot: int) -> tuple[list[Row], dict[int, bytes]]:
+    """Returns the checkpoints and parts of that snapshot and of the earlier ones."""
+    folders = [state, *reversed(files_in(state, f"{_ASIDE}-*"))]
+    for folder in folders:
+        with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(folder)) as records:
+            if records.read("snapshots", snapshot):
+                rows = [row for row in records.rows("snapshots") if row[1] <= snapshot]
+                paths = {number: part_path(folder, number) for number in range(snapshot + 1)}
+                return rows, {n: path.read_bytes() for n, path in paths.items() if path.exists()}
+    raise BadInputError(
+        f"{state} has no checkpoint of snapshot {snapshot}, so nothing was changed. Give "
+        "`--snapshot` an earlier snapshot, or leave it out to rebuild from the job's first step."
+    )
