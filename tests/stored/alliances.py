@@ -82,6 +82,11 @@ class Alliance(contextlib.ExitStack):
         for process in stopping:
             process.wait()
 
+    def status(self, job: str = "first") -> str:
+        """Returns what `status` prints, which is nothing while no server answers."""
+        folder = "alliance" if job == "first" else f"alliance/jobs/{job}"
+        return self.asker.run("status", folder, statuses=(0, 1)).stdout
+
     def said_by(self, name: str) -> str:
         return (self.home / f"{name}.log").read_text()
 

@@ -81,7 +81,8 @@ async def serve(node_file: Path, log_format: str, metrics_file: Path | None) -> 
             if door:
                 desk = Desk(copy)
                 server = _Server(copy, contacts, log_format, desk)
-                await server.run(door.serve_jobs(desk.answer, server.inboxes, server.open))
+                jobs = server.inboxes, server.open, server.running_label
+                await server.run(door.serve_jobs(desk.answer, *jobs))
             elif role == "hospital":
                 await _Site(copy, contacts, log_format, metrics_file).run()
             else:
@@ -478,6 +479,9 @@ class _Server(Party):
         self._was_whole: dict[str, bool] = {}  # as each closed job's last process was told
         self._ends_checked: dict[str, object] = {}  # how each job stood then
         self._code_due_s: dict[str, float] = {}  # by run: when a waiting job's is next checked
+
+    def running_label(self) -> str | None:
+        return job.label if (job := self._copy.queue.running) else None
 
     def open(self, caller: str, label: str) -> bool:
         """Somebody has asked for a job that has no process here. Returns whether one is coming."""

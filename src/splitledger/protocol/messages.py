@@ -38,6 +38,7 @@ from splitledger.protocol.entries import (
 )
 from splitledger.protocol.generations import Generation
 from splitledger.protocol.notices import Notice, RunId, SiteNotice
+from splitledger.protocol.release import NUMBERS
 from splitledger.protocol.roster import Roster
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.protocol.steps import (
@@ -377,7 +378,12 @@ class Addresses(Tagged, frozen=True):
 
 
 class AskRevoked(Tagged, frozen=True):
-    """Asks for the revocation lists. The answer is `Revoked`."""
+    """Asks for the revocation lists. The answer is `Revoked`.
+
+    Every node asks now and then, so this is also how the servers learn each node's release.
+    """
+
+    release: tuple[Number, Number, Number] = NUMBERS
 
 
 class SwapRevoked(Tagged, frozen=True):
@@ -385,6 +391,7 @@ class SwapRevoked(Tagged, frozen=True):
 
     core: bytes
     edge: bytes
+    release: tuple[Number, Number, Number] = NUMBERS
 
 
 class Revoked(Tagged, frozen=True):
@@ -481,6 +488,14 @@ class Inventory(Tagged, frozen=True):
     with_gradients: bool = False
 
 
+class Sighting(msgspec.Struct, frozen=True):
+    """The release with which a node last called a server."""
+
+    release: str
+    age_s: float = 0.0
+    shares_wire: bool = True  # or else the server turns that node away
+
+
 class Status(Tagged, frozen=True):
     position: int
     generation: Generation
@@ -521,6 +536,7 @@ class Status(Tagged, frozen=True):
     holds_one_step: bool = False  # its memory has no room for two
     cancelled: bool = False  # which is why it has `stopped`
     coordinator: str = ""
+    releases: dict[str, Sighting] = {}  # of this server, and of the nodes that have called it
 
     def unmirrored(self, number: int) -> list[str]:
         """Returns the hospitals that could not rebuild a lost disk after pruning to a snapshot."""

@@ -86,17 +86,26 @@ class Door(TlsNetwork):
         super().__init__(credentials, servers, listen, job=QUEUE, takes_orders=True)
 
     async def serve_jobs(
-        self, handler: Handler, inboxes: str, open_job: Callable[[str, str], bool]
+        self,
+        handler: Handler,
+        inboxes: str,
+        open_job: Callable[[str, str], bool],
+        running: Callable[[], str | None] = lambda: None,
     ) -> None:
-        """`inboxes` is their name. `open_job` says whether a job's process is coming."""
-        self._inboxes, self._open_job = Inboxes(inboxes), open_job
+        """`inboxes` is their name. `open_job` says whether a job's process is coming.
+
+        `running` returns the label of the running job. Its process turns away the callers of other
+        wires, whichever job they ask for, and so sees that they are not absent.
+        """
+        self._inboxes, self._open_job, self._running = Inboxes(inboxes), open_job, running
         await race(self.serve(handler), self._inboxes.keep_open())
 
     async def _take(self, plain: socket.socket, address: str, handler: Handler) -> None:
         with plain, contextlib.suppress(OSError):
             async with self._limits.stranger(address):
-                job = job_in(_label_in(await _first_record(plain)))
-                if job not in (None, QUEUE) and await self._inboxes.hand_over(plain, job or ""):
+                job = job_in(label := _label_in(await _first_record(plain)))
+                taker = self._running() if label and job is None else job
+                if taker not in (None, QUEUE) and await self._inboxes.hand_over(plain, taker or ""):
                     return
             await self._serve_caller(plain, address, handler, job)
 

@@ -48,6 +48,7 @@ from splitledger.protocol.messages import (
 from splitledger.protocol.notices import Notice, SiteNotice
 from splitledger.protocol.ports import DamagedError, DeclinedError, Handler, LinkError
 from splitledger.protocol.release import RELEASE, job_in, label_of
+from splitledger.protocol.sightings import Sightings
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.limits import CORE_ANSWER_BYTES, ConnectionLimits
 from splitledger.transport.routes import (
@@ -96,6 +97,7 @@ class TlsNetwork:
         self._routes = Routes(proxy)
         self._limits = ConnectionLimits()
         self.trust = Trust(credentials, job)
+        self.sightings = Sightings()
         self._is_of_the_core = role_of(self.trust.own.name) != "hospital"
         # The connections that are kept for reuse, each with the time since when it has been idle.
         self._idle: dict[str, list[tuple[TlsChannel, float]]] = {name: [] for name in servers}
@@ -294,9 +296,12 @@ class TlsNetwork:
                 if (theirs := channel.peer_release or "another release") == self._label:
                     return
                 if (job := job_in(theirs) if job is None else job) is None:
+                    # Its handshake has not failed, so others at its address must not pay for it.
+                    self.sightings.note_other_wire(channel.peer, theirs, now_s())
+                    self._limits.tell(address, _other_release(channel.peer, theirs))
                     await channel.send(OtherRelease(RELEASE))
-                    raise LinkError(_other_release(channel.peer, theirs))
-                await channel.send(self._other_job(channel.peer, job))
+                else:
+                    await channel.send(self._other_job(channel.peer, job))
         except LinkError as error:
             self._limits.tell(address, str(error))
             await asyncio.sleep(LINGER_S)
@@ -311,6 +316,8 @@ class TlsNetwork:
                 return
             with channel.conversation():
                 try:
+                    if isinstance(opening, AskRevoked | SwapRevoked):
+                        self.sightings.note(channel.peer, opening.release, now_s())
                     if isinstance(opening, AskRevoked | SwapRevoked | Revoked):
                         await self.trust.revocations.answer(channel, opening)
                         continue

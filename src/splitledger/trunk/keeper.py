@@ -42,6 +42,7 @@ from splitledger.protocol.ports import (
     Workers,
 )
 from splitledger.protocol.rights import may_open
+from splitledger.protocol.sightings import Sightings
 from splitledger.trunk.aggregation.snapshots import Snapshots
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
@@ -70,6 +71,7 @@ class ServerPorts:
     can_be_dialled: Callable[[], bool] = lambda: True  # old connections outlive a certificate
     is_under_serve: bool = False
     zones: Zones = NO_ZONES  # of its node file
+    sightings: Sightings = field(default_factory=Sightings)
 
 
 @dataclass(frozen=True)
@@ -227,6 +229,7 @@ class Keeper:
             shortfall,
             lambda: self._peers.holders,
             self._to_be_pruned,
+            ports.sightings,
         )
 
     # What a server that computes does differently.

@@ -151,6 +151,7 @@ async def _live(
                 can_be_dialled=lambda: not network.trust.certificate_obstacle,
                 is_under_serve=is_inbox(config.listen or ""),
                 zones=config.zones,
+                sightings=network.sightings,
             )
             server = make(ports)
             archive = server.archive

@@ -76,7 +76,7 @@ class TrunkServer(Keeper):
         self._tasks = asyncio.TaskGroup()
 
         # The coordinator. Each part is given only parts that are made before it.
-        self._attendance = Attendance(state)
+        self._attendance = Attendance(state, ports.sightings)
         self._attachment = attachment = Attachment(
             *(archive, reader, peers, self._attendance, self._credits_to_offer, self._memory),
             self._has_room,

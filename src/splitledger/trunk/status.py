@@ -1,7 +1,7 @@
 """Tells an operator the state of this server and of the run. No step depends on this module."""
 
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from splitledger.concurrency import Waits, now_s
 from splitledger.config.timing import ANSWER_S, CHECK_IN_EVERY_S
@@ -11,10 +11,13 @@ from splitledger.protocol.messages import (
     CheckIn,
     Disk,
     Inspect,
+    Sighting,
     Status,
     Vitals,
 )
 from splitledger.protocol.ports import DeclinedError
+from splitledger.protocol.release import NUMBERS
+from splitledger.protocol.sightings import Sightings, named
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 
@@ -34,6 +37,7 @@ class Inspection:
     _shortfall: Callable[[int], Awaitable[str]] | None = None  # why the job is not whole
     _keepers: Callable[[], list[str]] = list
     _to_be_pruned: Callable[[], int] = lambda: 0
+    _sightings: Sightings = field(default_factory=Sightings)
 
     def __post_init__(self) -> None:
         self._members: dict[str, tuple[str, float]] = {}  # what each waits for, and when it said so
@@ -111,6 +115,7 @@ class Inspection:
             keepers=self._keepers(),
             to_be_pruned=self._to_be_pruned() if finished else 0,
             may_change_best=state.is_best_open,
+            releases=self._sightings.as_of(now_s()) | {self._name: Sighting(named(NUMBERS))},
             metric=state.metric,
             score_by_hospital={
                 name: account.score.value

@@ -12,6 +12,7 @@ from splitledger.process import waiting_for
 from splitledger.protocol.messages import RaftRole, Status
 from splitledger.protocol.retries import doubt_about_survey
 from splitledger.protocol.rounds import checkpoint_of
+from splitledger.protocol.sightings import latest
 from splitledger.protocol.snapshots import Snapshot
 
 
@@ -66,6 +67,8 @@ def describe(
         yield f"{name}: {raft_role}"
     for number, snapshot in enumerate(newest.snapshots):
         yield describe_snapshot(number, snapshot)
+    present = [name for name in job.nodes if name not in newest.retired]
+    yield from describe_releases(present, filter(None, statuses.values()))
     yield from describe_waits(folder, job.nodes, filter(None, statuses.values()))
     yield from certificate_warnings(folder)
 
@@ -86,6 +89,20 @@ def _describe_sharing(status: Status) -> Iterator[str]:
         yield f"{keys} go without the scores of {some_of(withholding)}, which are not shared"
     elif not status.score_by_hospital:
         yield f"{keys} have no score yet, and go only by the hospitals that set {fix}"
+
+
+def describe_releases(names: list[str], statuses: Iterable[Status]) -> Iterator[str]:
+    """Yields a line for each release, which names the nodes that were last seen to run it."""
+    seen, nodes = latest(status.releases for status in statuses), collections.defaultdict(list)
+    for name in names:
+        if (sighting := seen.get(name)) is None:
+            nodes["release not known, as no server has heard from them lately"].append(name)
+        elif sighting.shares_wire:
+            nodes[sighting.release].append(name)
+        else:
+            nodes[f"{sighting.release}, which cannot work with the servers' release"].append(name)
+    for release, running in sorted(nodes.items()):
+        yield f"{release}: {'every node' if running == names else ', '.join(running)}"
 
 
 def describe_steps(status: Status) -> str:

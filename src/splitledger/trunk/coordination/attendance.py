@@ -1,7 +1,8 @@
 """Tracks which hospitals are connected. This is only in memory, and decides no step's outcome.
 
-A hospital is *here* at a server where it asks for news or has a pass recomputed. Servers report
-that, and the coordinator retires one that none has seen for `retire_after_s`.
+A hospital is *here* at a server where it asks for news or has a pass recomputed, or where it
+calls with a release that has another wire. Servers report that, and the coordinator retires one
+that none has seen for `retire_after_s`.
 
 Retiring is final, so only time in which the hospital would have been seen counts. Only the
 presence of other hospitals shows that the servers can be reached. That takes half of them, as a few
@@ -21,15 +22,16 @@ from splitledger.concurrency import Waits, now_s
 from splitledger.config.timing import HERE_S, LOOK_S
 from splitledger.protocol.messages import Absence, Absences
 from splitledger.protocol.ports import Channel
+from splitledger.protocol.sightings import Sightings
 from splitledger.protocol.state import State
 
 log = logging.getLogger(__name__)
 
 
 class Attendance:
-    def __init__(self, state: State) -> None:
+    def __init__(self, state: State, sightings: Sightings | None = None) -> None:
         self.absences: Absences | None = None  # None until it has heard or made a count
-        self._state = state
+        self._state, self._sightings = state, sightings or Sightings()
         self._seen: set[str] = set()  # by any server, since the coordinator last looked
         self._here_s: dict[str, float] = {}  # when each hospital was last seen by this one
         self._recomputing: list[Channel] = []
@@ -55,7 +57,9 @@ class Attendance:
         since_s = now_s() - HERE_S
         self._here_s = {name: at_s for name, at_s in self._here_s.items() if at_s > since_s}
         recomputing = (channel.peer for channel in self._recomputing if channel.silent_s() < HERE_S)
-        return list(dict.fromkeys([*self._here_s, *recomputing]))
+        callers = self._sightings.turned_away_since(since_s)
+        not_upgraded = (name for name in callers if name in self._state.accounts)
+        return list(dict.fromkeys([*self._here_s, *recomputing, *not_upgraded]))
 
     def learn(self, absences: Absences | None) -> None:
         """From a heartbeat."""

@@ -1,0 +1,44 @@
+"""Remembers which release each node ran when it last called this server. No step depends on it.
+
+`status` shows the releases. And a hospital that calls on another wire is there, although no server
+can talk to it, so it must not be retired as absent while it waits for its upgrade.
+"""
+
+from collections.abc import Iterable, Mapping
+
+from splitledger.protocol.messages import Sighting
+
+
+class Sightings:
+    """The callers have shown certificates, so there are only as many as the operator has signed."""
+
+    def __init__(self) -> None:
+        self._last: dict[str, tuple[str, float]] = {}  # each caller's release, and when it called
+        self._of_other_wires: set[str] = set()
+
+    def note(self, caller: str, numbers: Iterable[int], now_s: float) -> None:
+        self._last[caller] = named(numbers), now_s
+        self._of_other_wires.discard(caller)
+
+    def note_other_wire(self, caller: str, label: str, now_s: float) -> None:
+        self._last[caller] = label.partition(" for ")[0], now_s
+        self._of_other_wires.add(caller)
+
+    def turned_away_since(self, since_s: float) -> list[str]:
+        return sorted(name for name in self._of_other_wires if self._last[name][1] > since_s)
+
+    def as_of(self, now_s: float) -> dict[str, Sighting]:
+        return {
+            name: Sighting(release, now_s - at_s, name not in self._of_other_wires)
+            for name, (release, at_s) in self._last.items()
+        }
+
+
+def named(numbers: Iterable[int]) -> str:
+    return f"splitledger {'.'.join(map(str, numbers))}"
+
+
+def latest(told: Iterable[Mapping[str, Sighting]]) -> dict[str, Sighting]:
+    """Returns the most recent sighting of each node, out of those that several servers have."""
+    pairs = (pair for sightings in told for pair in sightings.items())
+    return dict(sorted(pairs, key=lambda pair: pair[1].age_s, reverse=True))
