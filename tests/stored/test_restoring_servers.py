@@ -41,8 +41,9 @@ def test_hospitals_rewind_and_the_job_goes_on(tmp_path: Path, is_pruned: bool) -
     with Alliance(asker := Asker(tmp_path)) as alliance:
         alliance.provision(projects.job("epochs = 100000"))
         (mirror := tmp_path / "mirror").mkdir()
-        node_file = alliance.kit(SITES[0]) / "config" / f"{SITES[0]}.toml"
-        node_file.write_text(f'mirror = "{mirror}"\n{node_file.read_text()}')
+        for site in SITES if is_pruned else SITES[:1]:
+            node_file = alliance.kit(site) / "config" / f"{site}.toml"
+            node_file.write_text(f'mirror = "{mirror}"\n{node_file.read_text()}')
         alliance.serve()
         for site in SITES:
             alliance.until_more_saved(site, steps=40)
