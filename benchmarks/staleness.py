@@ -27,7 +27,9 @@ from splitledger.audit.baseline import THREADS, mock_secret
 from splitledger.audit.models import evaluate, train_step
 from splitledger.config.job import Job, load_job
 from splitledger.data.opening import open_hospital
+from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.scores import summarise
+from splitledger.learning.studies import Studies
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import HospitalModel, RoundFacts
 from splitledger.protocol.rounds import round_span, step_weight
@@ -38,12 +40,21 @@ class Timing(NamedTuple):
     round_ticks: float = 12  # from closing a round to serving its version
     late_ticks: float = 0  # `pass_ticks` at hospital-0, if it is on a thin link
     pacing: float = 1  # a site's speed goes as its size to this power; at 0, small ones end early
+    latecomer: float = -1  # the number of a site that begins only when all the others have finished
 
 
 class OpenStep(NamedTuple):
     due: float
+    own_progress: float  # the share of its site's batches that come before it
     steps_read: int  # how many steps the trunk version that it read contained
     gradients: Future[tuple[bytes, bytes]]
+
+
+class SavedStep(NamedTuple):
+    staleness: int
+    weight: float
+    own_progress: float
+    gradient: bytes
 
 
 @dataclass
@@ -57,18 +68,21 @@ class Site:
 
 
 class Simulation:
-    def __init__(self, job: Job, timing: Timing, threads: Executor) -> None:
+    def __init__(
+        self, job: Job, timing: Timing, threads: Executor, studies: dict[str, Studies] | None = None
+    ) -> None:
+        """`studies`, by site, take the place of those that the job names."""
         self.job, self.timing, self.threads = job, timing, threads
         self.total_steps, self.bound = job.total_steps, job.staleness_steps
         self.round_steps = job.round_steps
         self.random = random.Random(job.seed)
-        self.sites = {name: self._open_site(name) for name in job.hospitals}
+        self.sites = {name: self._open_site(name, studies) for name in job.hospitals}
         self.trunk = Trunk(job)
         self.state = self.trunk.initial_state()
         self.served = self.trunk.served(self.state)
         self.tick = self.rounds = self.steps_served = 0
         self.staleness: list[int] = []  # of every saved step
-        self.waiting: list[tuple[int, float, bytes]] = []  # saved, and in no round yet
+        self.waiting: list[SavedStep] = []  # saved, and in no round yet
         self.unfinished = [1.0]  # as `RoundFacts` has it, before each saved step
         self.round_ends: float | None = None
 
@@ -81,12 +95,14 @@ class Simulation:
             if len(self.staleness) - self.steps_served <= self.bound:
                 self._start()
             self.tick += 1
-        scores = self.threads.map(
+        scored = self.threads.map(
             lambda site: evaluate(site.model, site.state, self.trunk, self.served),
             self.sites.values(),
         )
+        scores = dict(zip(self.sites, scored, strict=True))
         return {
-            "auroc": summarise(dict(zip(self.sites, scores, strict=True))),
+            "auroc": summarise(scores),
+            "loss": {name: each.loss for name, each in scores.items()},
             "staleness_steps": {
                 "p50": statistics.median(self.staleness),
                 "max": max(self.staleness),
@@ -95,24 +111,30 @@ class Simulation:
             "steps_per_tick": self.total_steps / self.tick,
         }
 
-    def _open_site(self, name: str) -> Site:
-        model = open_hospital(self.job, name, mock_secret(self.job, name))
+    def _open_site(self, name: str, studies: dict[str, Studies] | None) -> Site:
+        secret = mock_secret(self.job, name)
+        if studies:
+            model = BottomAndHead(self.job, name, secret, studies[name])
+        else:
+            model = open_hospital(self.job, name, secret)
         late_ticks = self.timing.late_ticks if name == "hospital-0" else 0
         pass_ticks = late_ticks or self.timing.pass_ticks
         return Site(model, model.initial_state(), self.job.steps_of(name), pass_ticks)
 
     def _start(self) -> None:
+        saved = len(self.staleness)
         ready = [
             site
-            for site in self.sites.values()
+            for number, site in enumerate(self.sites.values())
             if site.started < site.steps and len(site.open) < self.job.in_flight
+            if number != self.timing.latecomer or saved >= self.total_steps - site.steps
         ]
         if site := min(ready, key=self._turn_of, default=None):
             gradients = self.threads.submit(
                 train_step, site.model, site.state, site.started, self.trunk, self.served
             )
             due = self.tick + site.pass_ticks * self.random.uniform(0.7, 1.3)
-            site.open.append(OpenStep(due, self.steps_served, gradients))
+            site.open.append(OpenStep(due, site.started / site.steps, self.steps_served, gradients))
             site.started += 1
 
     def _turn_of(self, site: Site) -> float:
@@ -124,8 +146,9 @@ class Simulation:
         site.state = site.model.apply(site.state, private, index / self.total_steps)
         busy = (each for each in self.sites.values() if each.open or each.started < each.steps)
         self.unfinished.append(sum(each.steps for each in busy) / self.total_steps)
-        self.staleness.append(index - step.steps_read)
-        self.waiting.append((index - step.steps_read, self.weigh(site, shared), shared))
+        self.staleness.append(staleness := index - step.steps_read)
+        weight = step_weight(staleness, self.bound) * self.weigh(site, shared)
+        self.waiting.append(SavedStep(staleness, weight, step.own_progress, shared))
 
     def weigh(self, site: Site, gradient: bytes) -> float:
         """By its gradient norm. poison.py shows that honest steps have full weight."""
@@ -144,15 +167,17 @@ class Simulation:
     def _close_round(self, steps_before: int) -> None:
         most = round_span(self.round_steps)[1]
         steps, self.waiting = self.waiting[:most], self.waiting[most:]
-        weighted = [(step_weight(stale, self.bound) * norm, each) for stale, norm, each in steps]
+        weighted = [(each.weight, each.gradient) for each in steps]
+        last = steps_before + len(steps) - 1
+        progress = last / self.total_steps
         self.rounds += 1
         facts = RoundFacts(
             number=self.rounds,
             steps=len(steps),
             weight=sum(weight for weight, _ in weighted),
-            mean_staleness=statistics.fmean(min(staleness, self.bound) for staleness, *_ in steps),
-            progress=(steps_before + len(steps) - 1) / self.total_steps,
-            unfinished=self.unfinished[steps_before + len(steps) - 1],
+            mean_staleness=statistics.fmean(min(each.staleness, self.bound) for each in steps),
+            progress=progress,
+            unfinished=self.unfinished[last],
         )
         self.state = self.trunk.advance(self.state, self.trunk.add(None, weighted), facts)
         self.round_ends = self.tick + self.timing.round_ticks * self.random.uniform(0.7, 1.3)

@@ -1,0 +1,46 @@
+"""Deals PneumoniaMNIST to made-up sites, each with its own scanner and its own share of the ill."""
+
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from splitledger.learning.studies import Batch, Studies
+
+FINDINGS = ("pneumonia",)
+
+
+class Site(NamedTuple):
+    healthy: int
+    ill: int
+    gamma: float
+    contrast: float
+    noise: float
+
+
+def studies_of(training: Batch, held_out: Batch, findings: tuple[str, ...]) -> Studies:
+    def reader(whole: Batch):
+        return lambda rows: Batch(whole.scans[rows], whole.labels[rows])
+
+    return Studies(findings, reader(training), reader(held_out), len(held_out.labels))
+
+
+def deal(npz: Path, sites: list[Site], split: str, seed: int) -> list[tuple[Batch, Batch]]:
+    """Returns each site's training X-rays, and the whole of `split` as its scanner shows it."""
+    draws = np.random.default_rng(seed)
+    with np.load(npz) as arrays:
+        training, held_out = (
+            Batch(arrays[f"{name}_images"], arrays[f"{name}_labels"]) for name in ("train", split)
+        )
+    left = [draws.permutation(np.flatnonzero(training.labels == n)).tolist() for n in (0, 1)]
+
+    def scanned(site: Site, pixels: np.ndarray, labels: np.ndarray) -> Batch:
+        shades = 4 * site.contrast * ((pixels[:, None] / 255) ** site.gamma - 0.5)
+        return Batch(np.float32(draws.normal(shades, site.noise)), np.float32(labels))
+
+    dealt = []
+    for site in sites:
+        rows = [left[n].pop() for n in [0] * site.healthy + [1] * site.ill]
+        own = scanned(site, training.scans[rows], training.labels[rows])
+        dealt.append((own, scanned(site, *held_out)))
+    return dealt
