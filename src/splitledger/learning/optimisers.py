@@ -53,8 +53,12 @@ def update(
     parts: list[Part],
     rules: dict[str, Rule],
     factories: Mapping[PartName, OptimiserFactory],
+    anchors: Tensors | None = None,
 ) -> None:
-    """Takes one step in place. Each part or weight follows its rule, unless it has a factory."""
+    """Takes one step in place. Each part or weight follows its rule, unless it has a factory.
+
+    A matrix decays towards its anchor if it has one, and otherwise towards zero.
+    """
     number = updates_in(state) + 1
     state[_UPDATES] = torch.tensor([number])
     for part in parts:
@@ -67,6 +71,7 @@ def update(
                     state[key] = torch.tensor([int(state.get(key, 0)) + 1])
                 else:
                     own_number = number - int(state.get(key, 0))
+                    _decay(state[name], (anchors or {}).get(name), rules.get(name, rule))
                     _step(state, name, gradient, rules.get(name, rule), own_number)
         elif own and not rule.is_frozen:
             step_with(factories[part.name], state, own, rule.share, part.attributes)
@@ -155,15 +160,21 @@ def square_root(tensor: Tensor) -> Tensor:
     return torch.from_numpy(np.asarray(np.sqrt(tensor.detach().numpy())))
 
 
+def _decay(weight: Tensor, anchor: Tensor | None, rule: Rule) -> None:
+    if weight.dim() < 2 or not (share := rule.learning_rate * rule.weight_decay):
+        return
+    if anchor is None:
+        weight.mul_(1 - share)
+    else:
+        weight.lerp_(anchor, share)
+
+
 def _step(state: Tensors, name: str, gradient: Tensor, rule: Rule, number: int) -> None:
-    is_matrix = gradient.dim() > 1
-    if is_matrix:
-        state[name].mul_(1 - rule.learning_rate * rule.weight_decay)
     if rule.optimiser == "sgd":
         _sgd(state, name, gradient, rule)
     elif rule.optimiser == "adam":
         _adam(state, name, gradient, rule, number)
-    elif is_matrix:
+    elif gradient.dim() > 1:
         _muon(state, name, gradient, rule)
     else:
         gentler = rule._replace(learning_rate=rule.learning_rate * _VECTOR_SHARE)

@@ -12,6 +12,10 @@ A pass normalises by its own batch, so each bottom and head learn around their o
 No running statistics could suit them all, and any would go stale as the trunk moves on. So rounds
 leave them alone, and `measure` finds one hospital's on the very version that is to score.
 
+Weight decay pulls a matrix that was drawn at random towards zero, so that the draw is forgotten. It
+pulls one that was pretrained, or comes from an earlier run, towards its starting values instead.
+Every party that makes versions has those *anchors* already, so they are no part of the state.
+
 Every version is finite, whatever the hospitals send. `advance` is the only place that makes one,
 and it *skips* a round whose result is not finite: the weights and the optimiser stay as they were.
 That depends on nothing but the round's inputs, so every server and every replay skips the same.
@@ -26,6 +30,7 @@ import torch
 from blake3 import blake3
 
 from splitledger.config.job import Job
+from splitledger.config.versions import FIRST
 from splitledger.errors import BadInputError
 from splitledger.learning import hyperparameters, optimisers
 from splitledger.learning.adding import KEPT, Adding, ahead
@@ -75,6 +80,7 @@ class Trunk(Adding):
         self._last_read: tuple[bytes, Tensors] = (b"", {})
         self._centring = 0 if self._network.optimisers else hyperparameters.centring(job)
         self._frozen = self._network.trunk.frozen_statistics()
+        self._anchored = self._matrices_to_anchor()
         self.cut = self._network.cut
         self.weights_bytes = self._network.trunk.weights_bytes
 
@@ -138,12 +144,28 @@ class Trunk(Adding):
         before = {name: tensors[name].clone() for name in trunk.trained}
         gradients = {name: sums[name] / self._job.round_steps for name in trunk.trained}
         rules = {"trunk": hyperparameters.trunk_rule(self._job, facts, self._network.schedule)}
-        optimisers.update(tensors, gradients, [trunk], rules, self._network.optimisers)
+        optimisers.update(
+            tensors, gradients, [trunk], rules, self._network.optimisers, self._anchors
+        )
         for name in trunk.momenta.keys() - self._frozen:
             optimisers.kept(tensors, _STALE, name)
         rounds = hyperparameters.rounds_ahead(self._job, facts)
         for name, old in before.items():
             torch.sub(tensors[name], old, out=optimisers.kept(tensors, "lead", name)).mul_(rounds)
+
+    def _matrices_to_anchor(self) -> list[str]:
+        if self._job.versions.arithmetic == FIRST.arithmetic:
+            return []
+        trunk = self._network.trunk
+        learnt = trunk.trained if self._start else self._network.pretrained
+        return [name for name in trunk.trained if name in learnt and trunk.initial[name].dim() > 1]
+
+    @functools.cached_property
+    def _anchors(self) -> Tensors:
+        """Only those of `start` take memory, and only in a process that makes versions."""
+        is_own_copy = self._start and self._anchored
+        first = decode(self.initial_state()) if is_own_copy else self._network.trunk.initial
+        return {name: first[name] for name in self._anchored}
 
     def _weights(self, served: bytes) -> Tensors:
         """Decoded once a version, and shared by its passes, which only read them."""

@@ -28,7 +28,7 @@ from splitledger.learning.network.definition import Setting, SplitNetwork
 from splitledger.learning.network.joined import layers_of, start_in_training
 from splitledger.learning.network.own_files import watched, with_files
 from splitledger.learning.network.parts import Part, Skips
-from splitledger.learning.network.pretrained import load_weights
+from splitledger.learning.network.pretrained import load_weights, loaded_matrices
 from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.network.user_code import file_digest, folder_of, load_function
 from splitledger.learning.network.zeros import why_zeros_matter
@@ -172,6 +172,15 @@ class BuiltNetwork:
 
     def fits(self, findings: int) -> bool:
         return self.logit_shape == self.task.logit_shape(findings, self.input_shape)
+
+    @functools.cached_property
+    def pretrained(self) -> frozenset[str]:
+        """The matrices of the bottom and the trunk that were loaded, and not drawn at random."""
+        if self.choice.build == STAND_IN:
+            return frozenset()
+        parts = build_network(self.choice, Setting(self.setting.findings, (self.seed + 1,))).parts
+        other = Part("bottom", parts["bottom"]).initial | Part("trunk", parts["trunk"]).initial
+        return loaded_matrices(self.bottom.initial | self.trunk.initial, other)
 
     def held_bytes(self, studies: int) -> int:
         # The activations and their gradient are both alive in the last layer's backward pass.

@@ -1,7 +1,10 @@
-"""Starts a whole model from the file that `network.weights` names.
+"""Starts a model from the file that `network.weights` names, and finds what is pretrained.
 
 The bottom and the trunk must be in the file as they are in the model. The head is usually made for
 other findings than the file was, so whatever does not fit there starts afresh.
+
+A build function may also load weights by itself, in any way. However a matrix was loaded, it comes
+out the same when the network is built with another seed, and a matrix that was drawn does not.
 """
 
 import io
@@ -14,6 +17,7 @@ import torch
 from torch import Tensor, nn
 
 from splitledger.errors import BadInputError, is_passing
+from splitledger.learning.tensors import Tensors
 
 _WRAPPERS = ("state_dict", "model_state_dict", "model")  # keys under which a checkpoint has them
 
@@ -32,6 +36,22 @@ def load_weights(model: nn.Module, needed: list[nn.Module], path: Path) -> None:
                 f"{[*tensor.shape]} in the model, but {found}. Give a `state_dict` of this model."
             )
     model.load_state_dict(fitting, strict=False)
+
+
+def loaded_matrices(weights: Tensors, with_another_seed: Tensors) -> frozenset[str]:
+    """Returns the names of the matrices that owe little or nothing to the seed, and are not zero.
+
+    Two independent draws are 1.4 times as far from each other as from zero. The margin is for a
+    function that adds a little noise to what it has loaded.
+    """
+    return frozenset(
+        name
+        for name, weight in weights.items()
+        if weight.dim() > 1
+        and (other := with_another_seed.get(name)) is not None
+        and other.shape == weight.shape
+        and weight.dist(other) < weight.norm() / 2
+    )
 
 
 def _read(path: Path) -> dict[str, Tensor]:

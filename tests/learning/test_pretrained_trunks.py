@@ -1,0 +1,114 @@
+"""What a trunk has learnt before its job began must survive the default settings."""
+
+from collections import OrderedDict
+from pathlib import Path
+
+import pytest
+import torch
+from safetensors.torch import load_file, save_file
+from torch import nn
+
+from splitledger import Setting, SplitNetwork
+from splitledger.config.job import Data, Job
+from splitledger.config.network import NetworkChoice
+from splitledger.config.versions import FIRST
+from splitledger.learning.network.building import network_of
+from splitledger.learning.tensors import Tensors, decode, encode
+from splitledger.learning.trunk import Trunk
+from splitledger.protocol.models import RoundFacts
+
+ROUNDS = 700
+WHOLE_MODEL = """
+from splitledger import SplitNetwork
+from tests.learning.test_pretrained_trunks import model
+
+def build(setting):
+    return SplitNetwork(model=model(), input_shape=(1, 4, 4))
+"""
+
+
+def model() -> nn.Sequential:
+    layers = OrderedDict(stem=nn.Conv2d(1, 8, 4), flat=nn.Flatten())
+    layers |= {"first": nn.Linear(8, 8), "second": nn.Linear(8, 8), "out": nn.Linear(8, 1)}
+    return nn.Sequential(layers)
+
+
+def build(setting: Setting, file: str = "", only: str = "", noise: float = 0) -> SplitNetwork:
+    """Loads the tensors of `file` whose names begin with `only`, as timm or Hugging Face would."""
+    whole = model()
+    if file:
+        given = {name: each for name, each in load_file(file).items() if name.startswith(only)}
+        noisy = {name: each + noise * torch.randn_like(each) for name, each in given.items()}
+        whole.load_state_dict(noisy, strict=False)
+    return SplitNetwork(bottom=whole[:2], trunk=whole[2:4], head=whole[4:], input_shape=(1, 4, 4))
+
+
+@pytest.fixture
+def file(tmp_path: Path) -> str:
+    with torch.random.fork_rng():
+        torch.manual_seed(0)
+        save_file(model().state_dict(), path := tmp_path / "start.safetensors")
+    return str(path)
+
+
+def job_with(network: NetworkChoice | None = None, **options: object) -> Job:
+    network = network or NetworkChoice(build=f"{__name__}:build", options=options)
+    return Job(studies=(32 * 24 * ROUNDS,), network=network, data=Data(findings=("finding",)))
+
+
+def shares_left(job: Job, start: bytes | None = None) -> list[float]:
+    """Returns what is left of each matrix after a job in which only the decay moves it."""
+    trunk, size = Trunk(job, start), job.round_steps
+    first = decode(state := trunk.initial_state())
+    total = encode({name: torch.zeros_like(each) for name, each in first.items()})
+    for number in range(ROUNDS):
+        state = trunk.advance(state, total, RoundFacts(number + 1, size, size, 0, number / ROUNDS))
+    last = decode(state)
+    return [float(last[n].norm() / each.norm()) for n, each in first.items() if each.dim() > 1]
+
+
+KEPT, FORGOTTEN = pytest.approx(1), pytest.approx(0.05, abs=0.01)
+
+
+def test_a_trunk_that_was_drawn_at_random_is_forgotten() -> None:
+    assert shares_left(job_with()) == [FORGOTTEN, FORGOTTEN]
+
+
+def test_the_weights_that_the_job_names_are_kept(file: str, tmp_path: Path) -> None:
+    (tmp_path / "whole_with_weights.py").write_text(WHOLE_MODEL)
+    network = NetworkChoice(
+        build="whole_with_weights:build",
+        path=str(tmp_path),
+        cut_after=("flat", "second"),
+        weights=Path(file).name,
+    )
+    assert shares_left(job_with(network)) == [KEPT, KEPT]
+
+
+@pytest.mark.parametrize("noise", [0, 0.02])
+def test_weights_that_the_function_loads_are_kept(file: str, noise: float) -> None:
+    assert shares_left(job_with(file=file, noise=noise)) == [KEPT, KEPT]
+
+
+def test_a_new_layer_beside_a_pretrained_one_is_forgotten(file: str) -> None:
+    assert shares_left(job_with(file=file, only="first")) == [KEPT, FORGOTTEN]
+
+
+def test_the_trunk_of_an_earlier_run_is_kept() -> None:
+    earlier: Tensors = {n: 3 * each for n, each in network_of(job_with()).trunk.initial.items()}
+    assert shares_left(job_with(), encode(earlier)) == [KEPT, KEPT]
+
+
+def test_a_stored_run_decays_as_it_did(file: str) -> None:
+    assert shares_left(job_with(file=file).with_versions(FIRST)) == [FORGOTTEN, FORGOTTEN]
+
+
+def test_a_pretrained_matrix_decays_towards_its_start(file: str) -> None:
+    trunk = Trunk(job := job_with(file=file))
+    first = decode(trunk.initial_state())
+    total = encode({name: torch.zeros_like(each) for name, each in first.items()})
+    moved = encode({name: each + 1 for name, each in first.items()})
+    facts = RoundFacts(1, job.round_steps, job.round_steps, 0, 0.1)
+    offset = decode(trunk.advance(moved, total, facts))["trunk.first.weight"]
+    offset -= first["trunk.first.weight"]
+    assert 0.99 < offset.min() <= offset.max() < 0.999
