@@ -2,17 +2,22 @@
 
 from collections import OrderedDict
 from pathlib import Path
+from unittest import mock
 
 import pytest
 import torch
+from msgspec.structs import replace
 from safetensors.torch import load_file, save_file
 from torch import nn
 
 from splitledger import Setting, SplitNetwork
-from splitledger.config.job import Data, Job
+from splitledger.config.job import Data, Job, Privacy
 from splitledger.config.network import NetworkChoice
+from splitledger.config.training import Training
 from splitledger.config.versions import FIRST
+from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
+from splitledger.learning.studies import Studies
 from splitledger.learning.tensors import Tensors, decode, encode
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import RoundFacts
@@ -112,3 +117,59 @@ def test_a_pretrained_matrix_decays_towards_its_start(file: str) -> None:
     offset = decode(trunk.advance(moved, total, facts))["trunk.first.weight"]
     offset -= first["trunk.first.weight"]
     assert 0.99 < offset.min() <= offset.max() < 0.999
+
+
+def rates_of(job: Job) -> dict[str, float]:
+    """Returns how far one round moves each weight of the trunk, at most."""
+    trunk, size = Trunk(job), job.round_steps
+    first = decode(state := trunk.initial_state())
+    gradients = {n: torch.eye(8) if w.dim() > 1 else torch.ones(8) for n, w in first.items()}
+    last = decode(trunk.advance(state, encode(gradients), RoundFacts(1, size, size, 0, 0.1)))
+    return {name: float((last[name] - first[name]).abs().max()) for name in first}
+
+
+def without_decay(job: Job, **training: float) -> Job:
+    return replace(job, training=Training(weight_decay=0, **training))
+
+
+def test_a_pretrained_matrix_moves_by_a_share_of_its_size(file: str) -> None:
+    weights = load_file(file)
+    weights["second.weight"] = 10 * weights["first.weight"]
+    save_file(weights, file)
+    usual, tuned = (rates_of(without_decay(job)) for job in (job_with(), job_with(file=file)))
+    gentleness, size = 0.06 / 3 / 0.015, float(weights["first.weight"].norm()) / 8**0.5
+    factors = {"first.weight": size, "second.weight": 10 * size, "first.bias": 1}
+    for name, factor in factors.items():
+        expected = gentleness * factor * usual[f"trunk.{name}"]
+        assert tuned[f"trunk.{name}"] == pytest.approx(expected, rel=0.01)
+
+
+def test_a_chosen_rate_and_a_stored_run_treat_all_matrices_alike(file: str) -> None:
+    usual = pytest.approx(rates_of(without_decay(job_with())), rel=0.001)
+    assert rates_of(without_decay(job_with(file=file), trunk_learning_rate=0.015)) == usual
+    assert rates_of(without_decay(job_with(file=file)).with_versions(FIRST)) == usual
+
+
+def with_adapter(setting: Setting, file: str) -> SplitNetwork:
+    network = build(setting, file, only="first")
+    network.parts["trunk"].get_submodule("first").requires_grad_(False)
+    return network
+
+
+def test_an_adapter_beside_frozen_weights_learns_faster(file: str) -> None:
+    job = job_with(NetworkChoice(build=f"{__name__}:with_adapter", options={"file": file}))
+    usual, adapted = (rates_of(without_decay(each)) for each in (job_with(), job))
+    name = "trunk.second.weight"
+    assert adapted[name] == pytest.approx(3 * usual[name], rel=0.001)
+
+
+@pytest.mark.parametrize("common_start", [False, True])
+@pytest.mark.parametrize(("only", "is_tuned"), [("", True), ("first", False)])
+def test_only_a_pretrained_bottom_has_rates_of_its_own(
+    file: str, only: str, is_tuned: bool, common_start: bool
+) -> None:
+    job = replace(job_with(file=file, only=only), privacy=Privacy(common_start=common_start))
+    studies = Studies(("finding",), mock.Mock(), mock.Mock(), held_out_count=0)
+    rules = BottomAndHead(job, "hospital-0", b"secret", studies).rules(100, 0.1, 0.1)
+    of_matrix = rules.get("bottom.stem.weight", rules["bottom"])
+    assert (of_matrix.learning_rate < 0.5 * rules["bottom"].learning_rate) == is_tuned

@@ -10,6 +10,7 @@ import torch
 from splitledger.config.job import Job
 from splitledger.learning import draws, hyperparameters, optimisers, privacy, untrained
 from splitledger.learning.augmentation import augmented
+from splitledger.learning.fine_tuning import FineTuning
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.definition import Loss
 from splitledger.learning.network.parts import Part, PartPass
@@ -58,6 +59,7 @@ class BottomAndHead:
         self._studies = studies
         self._network = network_of(job, len(studies.findings))
         self._bottom = self._network.bottom_of(job, secret)
+        self._fine_tuning = FineTuning(job, self._network, self._bottom)
         self.task, self.loss = self._network.task, self._network.loss
         if job.privacy.label_epsilon is not None:
             self.task.protection(job.privacy.label_epsilon)  # which may refuse
@@ -132,6 +134,7 @@ class BottomAndHead:
         network = self._network
         rules = hyperparameters.hospital_rules(self._job, updates, done, progress, network.schedule)
         of_offsets = hyperparameters.offset_rule(self._job, rules["head"], updates)
+        rules |= self._fine_tuning.rules(rules["bottom"])
         return rules | dict.fromkeys(network.offsets, of_offsets)
 
     def update(self, state: Tensors, gradients: Tensors, rules: dict[str, Rule]) -> None:

@@ -34,6 +34,7 @@ from splitledger.config.versions import FIRST
 from splitledger.errors import BadInputError
 from splitledger.learning import hyperparameters, optimisers
 from splitledger.learning.adding import KEPT, Adding, ahead
+from splitledger.learning.fine_tuning import FineTuning
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.tensors import (
     Tensors,
@@ -81,6 +82,7 @@ class Trunk(Adding):
         self._centring = 0 if self._network.optimisers else hyperparameters.centring(job)
         self._frozen = self._network.trunk.frozen_statistics()
         self._anchored = self._matrices_to_anchor()
+        self._fine_tuning = FineTuning(job, self._network, self._network.trunk)
         self.cut = self._network.cut
         self.weights_bytes = self._network.trunk.weights_bytes
 
@@ -143,7 +145,8 @@ class Trunk(Adding):
         trunk = self._network.trunk
         before = {name: tensors[name].clone() for name in trunk.trained}
         gradients = {name: sums[name] / self._job.round_steps for name in trunk.trained}
-        rules = {"trunk": hyperparameters.trunk_rule(self._job, facts, self._network.schedule)}
+        rule = hyperparameters.trunk_rule(self._job, facts, self._network.schedule)
+        rules = self._fine_tuning.rules(rule)
         optimisers.update(
             tensors, gradients, [trunk], rules, self._network.optimisers, self._anchors
         )

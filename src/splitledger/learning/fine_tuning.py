@@ -1,0 +1,83 @@
+"""Muon's default learning rates for a part that starts from pretrained weights.
+
+Muon moves every matrix equally far, which suits matrices that were all drawn alike. Pretrained ones
+differ in size by a factor of 50, so one rate wrecks a small matrix and hardly moves a large one.
+Each pretrained matrix therefore moves by a share of its own size. The changes of all layers add up
+in the features, so that share falls with the number of matrices that are trained.
+
+journal/pretrained-trunks.md has the measurements. Changing a number here changes what a log
+replays to.
+"""
+
+import math
+
+from torch import Tensor
+
+from splitledger.config.job import Job
+from splitledger.config.versions import FIRST
+from splitledger.learning.network.building import BuiltNetwork
+from splitledger.learning.network.parts import Part
+from splitledger.learning.network.pretrained import loaded_matrices
+from splitledger.learning.optimisers import Rule
+
+_CHANGE_OF_ALL = 0.06  # the shares of their sizes by which all matrices move in a step, added up
+_MOST_CHANGE = 0.03  # of one matrix
+_PEAK_RATES = {"bottom": 0.04, "trunk": 0.015}  # of the job in which those two were tuned
+_ADAPTER_HASTE = 3  # for new matrices beside frozen pretrained ones, as LoRA adds
+
+
+class FineTuning:
+    """Adapts the rule of a bottom or a trunk to each of its weights."""
+
+    def __init__(self, job: Job, network: BuiltNetwork, part: Part) -> None:
+        self._part = part.name
+        self._factors: dict[str, tuple[float, float]] = {}  # for the rate and the decay, by weight
+        if not _has_default_rate(job, part) or not (pretrained := _pretrained_in(network, part)):
+            return
+        if not (tuned := pretrained.intersection(part.trained)):
+            if part.name == "trunk":
+                self._factors = dict.fromkeys(_matrices(part), (_ADAPTER_HASTE, 1 / _ADAPTER_HASTE))
+            return
+        trained = len(_matrices(network.bottom) + _matrices(network.trunk))
+        gentleness = min(_MOST_CHANGE, _CHANGE_OF_ALL / trained) / _PEAK_RATES[part.name]
+        for name in part.trained:
+            if name in tuned:
+                size = _size(part.initial[name])
+                self._factors[name] = gentleness * size, 1 / size
+            elif part.initial[name].dim() < 2:
+                self._factors[name] = gentleness, 1
+
+    def rules(self, rule: Rule) -> dict[str, Rule]:
+        """Returns the part's rule under the part's name, and that of each weight that differs."""
+        return {self._part: rule} | {
+            name: rule._replace(
+                learning_rate=rule.learning_rate * for_rate,
+                weight_decay=rule.weight_decay * for_decay,
+            )
+            for name, (for_rate, for_decay) in self._factors.items()
+        }
+
+
+def _has_default_rate(job: Job, part: Part) -> bool:
+    training = job.training
+    chosen = {"bottom": training.bottom_learning_rate, "trunk": training.trunk_learning_rate}
+    is_new = job.versions.arithmetic > FIRST.arithmetic
+    return is_new and training.optimiser == "muon" and chosen[part.name] is None
+
+
+def _pretrained_in(network: BuiltNetwork, part: Part) -> frozenset[str]:
+    if part in network.parts:
+        return network.pretrained.intersection(part.initial)
+    # A secret bottom was built with another key already.
+    return loaded_matrices(part.initial, network.bottom.initial)
+
+
+def _matrices(part: Part) -> list[str]:
+    return [name for name in part.trained if part.initial[name].dim() > 1]
+
+
+def _size(weight: Tensor) -> float:
+    """Returns the root mean square of a matrix's singular values. Muon's step has about 1."""
+    matrix = weight.flatten(1)
+    # Rounded, since the last bits of a sum depend on how many threads add it up.
+    return float(f"{float(matrix.double().norm()) / math.sqrt(min(matrix.shape)):.3g}")
