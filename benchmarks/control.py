@@ -42,7 +42,7 @@ from splitledger.ledger.member.process import run_member
 from splitledger.process import dying_with_us
 from splitledger.protocol.entries import Begin
 from splitledger.storage.blobs import BlobFiles, BlobStore
-from splitledger.storage.files import PartFiles, make_folder
+from splitledger.storage.files import PartFiles, make_folder, settlement_path
 from splitledger.storage.records import SqliteRecords
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.keeper import ServerPorts
@@ -109,6 +109,7 @@ async def train(folder: RunFolder, name: str, rate: float) -> None:
         network=TlsNetwork(credentials, config.servers),
         records=SqliteRecords(state, waits),
         parts=PartFiles(state, waits),
+        settlements=PartFiles(state, waits, settlement_path),
         history=HistoryWriter(folder.history(name), waits),
         metrics=MetricsFiles(state, waits),
         egress=EgressFile(config.egress_path, credentials.secret(), waits),

@@ -74,7 +74,8 @@ class Scene:
         """It starts on an empty disk."""
         own, model, desk = self.credentials, HospitalHashes(JOB, SITE, Overflows()), Desk()
         with contextlib.closing(TlsNetwork(own, {SERVER: self._address})) as network:
-            disk = desk, PartFiles(self._folder / "parts", Waits()), self.record, desk, self.record
+            parts = [PartFiles(self._folder / each, Waits()) for each in ("parts", "settled")]
+            disk = desk, *parts, self.record, desk, self.record
             ports = HospitalPorts(network, *disk, desk, desk, Waits(), random.Random())
             keys = own.secret(), own.voucher(RUN)
             await Hospital(SITE, RUN, JOB, self._terms, model, *keys, ports, Policy()).run()

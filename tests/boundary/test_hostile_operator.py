@@ -29,7 +29,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.learning import stand_in
 from splitledger.learning.network.approval import require_approved
 from splitledger.learning.network.user_code import code_digest, load_function
-from splitledger.protocol.entries import TRUNK, Begin, Filed, Marked, Part, Score
+from splitledger.protocol.entries import TRUNK, Begin, Filed, Marked, Part, Score, SettledPart
 from splitledger.protocol.messages import (
     Activations,
     Done,
@@ -43,6 +43,7 @@ from splitledger.protocol.messages import (
     Recompute,
 )
 from splitledger.protocol.ports import Channel, DeclinedError
+from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import PartFiles
 from splitledger.transport.network import TlsNetwork
 from tests.alliance.kits import Kits
@@ -225,7 +226,8 @@ def test_a_patients_id_cannot_be_a_finding(tmp_path: Path) -> None:
             open_own(job, NAME)
 
 
-def test_a_lying_server_gets_one_score_for_each_epoch(tmp_path: Path) -> None:
+@pytest.mark.parametrize("settles", [False, True])
+def test_a_lying_server_gets_one_score_for_each_epoch(tmp_path: Path, settles: bool) -> None:
     """It makes up 20 snapshots, gives new features every time, and twice stops the hospital."""
     job, chance = Job(studies=(32,), epochs=2, lease_s=10, trunk_servers=1), random.Random(0)
     authorities, address = Authorities.found(tmp_path / "authorities"), free_address()
@@ -233,6 +235,12 @@ def test_a_lying_server_gets_one_score_for_each_epoch(tmp_path: Path) -> None:
     disk, shared, passes = Desk(), list[Score](), list[Recompute]()
     facts = [Marked(number, 0, False, epochs=1 + number % 5) for number in range(20)]
     facts += [Filed(Part(number, TRUNK, 0, bytes(16)), number) for number in range(20)]
+    model = HospitalHashes(job, SITE, Overflows())
+    model.settles, first = settles, model.initial_state()
+    if settles:  # it scores only once its own part is filed, whose digests it has told the server
+        settlement = model.begin_settling(first, [], True).finish([])
+        part, settled = (private_digest(own.secret(), each) for each in (first, settlement))
+        facts += [Filed(SettledPart(n, SITE, 0, part, settlement=settled), n) for n in range(20)]
 
     async def lie(channel: Channel, opening: Message) -> None:
         match opening:
@@ -252,11 +260,12 @@ def test_a_lying_server_gets_one_score_for_each_epoch(tmp_path: Path) -> None:
                 await channel.send(Done())
 
     async def hospital() -> None:
-        model, keys = HospitalHashes(job, SITE, Overflows()), (own.secret(), own.voucher(RUN))
+        keys = own.secret(), own.voucher(RUN)
         terms, policy = Begin("job", "hashes"), Policy(share_scores=True)
         while True:
             with contextlib.closing(TlsNetwork(own, {SERVER: address})) as network:
-                files = disk, PartFiles(tmp_path / "parts", Waits()), Record(), disk, Record()
+                parts = [PartFiles(tmp_path / each, Waits()) for each in ("parts", "settled")]
+                files = disk, *parts, Record(), disk, Record()
                 ports = HospitalPorts(network, *files, disk, disk, Waits(), chance)
                 try:
                     await Hospital(SITE, RUN, job, terms, model, *keys, ports, policy).run()

@@ -28,7 +28,7 @@ from splitledger.protocol.entries import Begin, encode
 from splitledger.protocol.messages import Message
 from splitledger.protocol.ports import LinkError
 from splitledger.storage.blobs import BlobFiles, BlobStore
-from splitledger.storage.files import PartFiles
+from splitledger.storage.files import PartFiles, part_path, settlement_path
 from splitledger.storage.records import SqliteRecords
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.network import TlsNetwork
@@ -154,11 +154,12 @@ class Storm:
     async def _live(self, name: str) -> None:
         _speaker.set(name)
         model, desk = HospitalHashes(JOB, name, Overflows()), Desk()
-        parts, policy = PartFiles(self._folder / name, Waits()), Policy(share_scores=True)
+        parts = [PartFiles(self._folder / name, Waits(), at) for at in (part_path, settlement_path)]
+        policy = Policy(share_scores=True)
         with contextlib.closing(self._network(name)) as network:
             while True:
                 ports = HospitalPorts(
-                    network, desk, parts, desk, desk, desk, desk, desk, Waits(), self._chance
+                    network, desk, *parts, desk, desk, desk, desk, desk, Waits(), self._chance
                 )
                 own = secret_of(name), voucher_of(name, RUN)
                 hospital = Hospital(name, RUN, JOB, _TERMS, model, *own, ports, policy)

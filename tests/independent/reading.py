@@ -55,6 +55,7 @@ class Snapshot:
     parties: set[str]
     parts: dict[str, str] = field(default_factory=dict)
     statistics: dict[str, str] = field(default_factory=dict)  # of the trunk, by hospital
+    settlements: dict[str, str] = field(default_factory=dict)  # by hospital
 
 
 def step_id(run: str, step: list) -> str:
@@ -214,6 +215,13 @@ class Reading:
             if party in self.awaited(snapshot):
                 snapshot.parts[party] = content
                 snapshot.statistics |= {party: own} if own else {}
+
+    def _settledpart(self, number: int, party: str, *fields) -> None:
+        *of_a_part, settlement = fields
+        was_in = number < len(self.snapshots) and party in self.snapshots[number].parts
+        self._part(number, party, *of_a_part)
+        if not was_in and number < len(self.snapshots) and party in self.snapshots[number].parts:
+            self.snapshots[number].settlements[party] = settlement
 
     def _score(self, hospital: str, epochs: int, digits: int, exponent: int, _: str) -> None:
         """It decides nothing."""

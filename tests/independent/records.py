@@ -154,6 +154,11 @@ def snapshots(evidence: Evidence, reading: Reading, retraining: Retraining):
                 held = evidence.part(node, number)
                 if held != due and (held or reading.is_finished):
                     yield f"{node} does not hold snapshot {number} as of step {snapshot.steps}"
+        for name in snapshot.settlements.keys() - reading.retired if reading.is_finished else ():
+            path = evidence.files[name].get(f"snapshots/settlement-{number}")
+            held = path.read_bytes() if path else b""
+            if keyed(evidence.secrets[name], held) != snapshot.settlements[name]:
+                yield f"{name} does not hold its settlement of snapshot {number}"
 
 
 def replicas(evidence: Evidence, reading: Reading, _):

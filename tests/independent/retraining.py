@@ -158,7 +158,7 @@ class Retraining:
                 self._compare_statistics(steps)
 
     def _compare_statistics(self, steps: int) -> None:
-        """Each hospital's are those of its last 32 batches, or of an epoch if that is shorter."""
+        """These and the settlements are of the last 32 batches, or of an epoch if that is less."""
         served, saved = self._trunk.served(self._trunk_state), self._reading.saved[:steps]
         for snapshot in (each for each in self._reading.snapshots if each.steps == steps):
             for name in snapshot.parts.keys() - {"trunk"}:
@@ -171,6 +171,11 @@ class Retraining:
                 computed = digest(so_far) if so_far else "none"
                 what = f"measuring {name} at step {steps}"
                 self._compare(what, computed, snapshot.statistics.get(name, "none"))
+                settling = model.begin_settling(self.parts[steps][name], last, True)
+                sent = map(settling.activations, settling.batches)
+                own = settling.finish([self._trunk.infer(served, each, so_far) for each in sent])
+                what, filed = f"settling {name} at step {steps}", snapshot.settlements.get(name)
+                self._compare(what, keyed(self._secrets[name], own), filed or "none")
 
     def _compare(self, what: str, computed: str, logged: str) -> None:
         if computed != logged:

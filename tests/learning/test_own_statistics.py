@@ -170,7 +170,7 @@ def test_without_a_server_the_file_names_statistics_that_the_checkpoint_lacks(tm
     state = HospitalState(Batches(9), [], b"", parts={0: b"own"}, unfiled=[0])
     (config := mock.Mock(run="run", state=str(tmp_path))).name = EARLY
     with mock.patch("splitledger.audit.disks.read_hospital_state", return_value=state):
-        assert _as_noted(config, path, None)[1].snapshot.statistics == {EARLY: b"s"}
+        assert _as_noted(config, b"secret", path, None)[1].snapshot.statistics == {EARLY: b"s"}
 
 
 def striped(seed: int, share_ill: float, gain: float, offset: float) -> Studies:
@@ -239,13 +239,7 @@ def losses_of(
     [
         pytest.param([(0, 1), (2,)], id="another comes last"),
         pytest.param([(0, 2), (1,)], id="it comes last"),
-        pytest.param(
-            [(1,), (0, 2)],
-            id="it finishes before the others begin",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="The trunk moves on without its head."
-            ),
-        ),
+        pytest.param([(1,), (0, 2)], id="it finishes before the others begin"),
     ],
 )
 def test_a_long_late_finish_leaves_the_probabilities_of_a_hospital_that_differs(
@@ -267,7 +261,6 @@ def test_a_small_hospital_that_comes_late_reaches_its_own_prevalence_with_adam()
     assert losses[1] < 0.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The trunk moves on without a head.")
 @pytest.mark.parametrize(
     ("turns", "changes"),
     [

@@ -105,7 +105,7 @@ def _plain(entry, run):
             return [{"kind": "Seal", "step": name(step), "left_ms": left_ms}]
         case ["Round", version, steps, _, total, *_]:
             return [{"kind": "Round", "version": version, "steps": steps, "digest": total.hex()}]
-        case ["Part", snapshot, party, _, part, *_]:
+        case ["Part" | "SettledPart", snapshot, party, _, part, *_]:
             return [{"kind": "Part", "snapshot": snapshot, "party": party, "digest": part.hex()}]
         case ["Prune", snapshot, version]:
             return [{"kind": "Prune", "snapshot": snapshot, "version": version}]

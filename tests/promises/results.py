@@ -69,7 +69,8 @@ class Studies:
             bias = found[f"{part}.bias"]
             values = values @ found[f"{part}.weight"].reshape(len(bias), -1).T + bias
             values = values.clip(0) if part == "bottom" else values
-        return 1 / (1 + numpy.exp(-values))
+        settlement = disks.weights(folder / "nodes" / name / f"snapshots/settlement-{snapshot}")
+        return 1 / (1 + numpy.exp(-values - settlement["offsets"]))
 
     def aurocs(self, folder, name, snapshot, numbers):
         chances = self.chances(folder, name, snapshot, numbers).T

@@ -8,7 +8,7 @@ import pytest
 from splitledger.errors import FatalError
 from splitledger.hospital.state import MOST_SNAPSHOTS
 from splitledger.operations.operator import Operator
-from splitledger.protocol.entries import TRUNK, Mark, Part, encode
+from splitledger.protocol.entries import TRUNK, Mark, Part, SettledPart, encode
 from splitledger.protocol.messages import Snapshots
 from splitledger.protocol.state import State
 from splitledger.transport.channel import MAX_MESSAGE_BYTES
@@ -23,7 +23,7 @@ def test_an_operators_snapshots_leave_room_for_the_runs_own(
         state.keeps_best, state.epochs = True, kept_epochs
     land(state, *map(Mark, range(MOST_SNAPSHOTS + 1)))
     assert len(state.snapshots) == room
-    land(state, Part(0, TRUNK, 0, DIGEST), Part(0, A, 1, DIGEST))
+    land(state, Part(0, TRUNK, 0, DIGEST), SettledPart(0, A, 1, DIGEST, settlement=DIGEST))
     told = state.snapshots[0].as_told_to(A)
     told.steps = told.version = 2**31 - 1
     assert len(encode(Snapshots(state.terms, [told] * 5000, []))) < MAX_MESSAGE_BYTES

@@ -216,6 +216,11 @@ class Aftermath:
                 not part or hospital.disk.parts.durable.get(number) == part,
                 f"snapshots: {hospital.name} has lost its part of snapshot {number}",
             )
+            self._world.require(
+                hospital.disk.settlements.durable.get(number)
+                == marker.settlements.get(hospital.name),
+                f"snapshots: {hospital.name} has lost its settlement of snapshot {number}",
+            )
 
     async def _is_mirrored(self, hospital: Machine) -> bool:
         digest = functools.partial(private_digest, secret_of(hospital.name))

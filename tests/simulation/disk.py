@@ -88,6 +88,7 @@ class Disk:
     def __init__(self, world: World, sync_s: float) -> None:
         self.world = world
         self.shelves = self.records, self.blobs, self.parts = [Shelf() for _ in range(3)]
+        self.settlements = self.blobs  # a hospital's, which has no blobs
         self.slowness = 1.0
         self.failing = 0  # full, or its fsyncs fail
         self.hung = 0  # a mirror's share never answers
@@ -250,9 +251,9 @@ class FakeBlobFiles(_Store):
 
 
 class FakeParts(_Store):
-    def __init__(self, process: Process, disk: Disk) -> None:
-        super().__init__(process, disk, disk.parts)
-        disk.parts.sync()  # as `PartFiles` does
+    def __init__(self, process: Process, disk: Disk, shelf: Shelf | None = None) -> None:
+        super().__init__(process, disk, shelf or disk.parts)
+        self._shelf.sync()  # as `PartFiles` does
 
     async def read(self, snapshot: int) -> bytes | None:
         await asyncio.sleep(0.001)

@@ -308,6 +308,7 @@ class Machine:
             network=self._connect(process),
             records=FakeRecords(process, self.disk),
             parts=FakeParts(process, self.disk),
+            settlements=FakeParts(process, self.disk, self.disk.settlements),
             history=FakeHistory(process, self, self._oracle),
             metrics=FakeMetrics(process, self._oracle),
             egress=FakeEgress(self.disk),
@@ -319,6 +320,7 @@ class Machine:
         )
         model = HospitalHashes(job, self.name, alliance.overflows, self._note_applied)
         model.has_trunk_statistics = self._oracle.has_statistics = alliance.shape.has_statistics
+        model.settles = self._oracle.settles = alliance.shape.settles
         secret, voucher = secret_of(self.name), voucher_of(self.name, RUN)
         policy = Policy(share_scores=job.training.keeps_best and self.name != "hospital-2")
         await Hospital(self.name, RUN, job, _TERMS, model, secret, voucher, ports, policy).run()

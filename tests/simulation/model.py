@@ -15,6 +15,7 @@ from tests.simulation.world import World
 CUT = Cut(activation_bytes=64, feature_bytes=16)
 PRIVATE = b"<private>"
 ACTIVATIONS, HELD_OUT, FEATURE_GRADIENT = b"ACTS", b"HELD", b"GRAD"
+SETTLED_BATCHES = 5  # more than go forward at once
 
 
 def mix(*parts: object) -> bytes:
@@ -65,10 +66,23 @@ class HospitalHashPass:
         return PRIVATE + self._overflows.check(mix(self._so_far, _value(activation_gradient)))
 
 
+class SettlingHashes:
+    def __init__(self, state: bytes, batches: list[int], fits_offsets: bool) -> None:
+        self._so_far = mix(state, batches)
+        self.batches = batches[-SETTLED_BATCHES:] if fits_offsets else []
+
+    def activations(self, batch: int) -> memoryview:
+        return memoryview(_tensor(HELD_OUT, CUT.activation_bytes, 1, self._so_far, batch))
+
+    def finish(self, features: list[bytes]) -> bytes:
+        return PRIVATE + mix(self._so_far, features)
+
+
 class HospitalHashes:
     cut = CUT
     held_out_batches = 1
     has_trunk_statistics = False
+    settles = True
 
     def __init__(
         self,
@@ -92,6 +106,12 @@ class HospitalHashes:
     def apply(self, state: bytes, gradient: bytes, progress: float) -> bytes:
         self._on_apply(after := PRIVATE + mix(state, gradient, progress))
         return after
+
+    def begin_settling(self, state: bytes, batches: list[int], fits: bool) -> SettlingHashes:
+        return SettlingHashes(state, batches, fits)
+
+    def settled(self, state: bytes, settlement: bytes) -> bytes:
+        return PRIVATE + mix(state, settlement)
 
     def held_out_activations(self, state: bytes, batch: int) -> memoryview:
         return memoryview(_tensor(HELD_OUT, CUT.activation_bytes, 3, state, batch))

@@ -25,6 +25,7 @@ from splitledger.protocol.entries import (
     Save,
     Saved,
     Seal,
+    SettledPart,
     Waive,
     decode_entry,
     encode,
@@ -84,6 +85,7 @@ class Oracle:
         self._in_time: set[StepId] = set()  # whose Save the ledger took while the lease ran
         self._dismissed: set[str] = set()  # by the operator
         self.has_statistics = False  # the trunk has running statistics
+        self.settles = True
         self._scored: set[tuple[str, int]] = set()  # hospitals, and the run's epochs
         self._votes: set[StepId] = set()
         self._held_bytes: dict[Process, dict[End, int]] = collections.defaultdict(dict)
@@ -291,6 +293,11 @@ class Oracle:
                     any(disk.parts.kept(entry.snapshot) for disk in self.disks[entry.party]),
                     f"durable: {entry.party} files a part that is not on its disk",
                 )
+                kept = (disk.settlements.kept(entry.snapshot) for disk in self.disks[entry.party])
+                self._require(
+                    not isinstance(entry, SettledPart) or any(kept),
+                    f"durable: {entry.party} files a settlement that is not on its disk",
+                )
             case Waive():
                 self._check_mirrored(entry)
         replay.read(entry)
@@ -471,8 +478,12 @@ class Oracle:
             self._scored.add((hospital, epochs))
         else:
             state = site.states[-1 if final else epochs * self._job.batches_of(hospital)]
-        activations = site.model.held_out_activations(state, 0)
         statistics = replay.statistics(hospital, state, version) if self.has_statistics else b""
+        if self.settles:
+            fits = final or self._job.training.keeps_best
+            settlement = replay.settlement(hospital, state, version, statistics, fits)
+            state = site.model.settled(state, settlement)
+        activations = site.model.held_out_activations(state, 0)
         features = replay.trunk.infer(replay.served(version), activations, statistics)
         self._require(
             scores == site.model.score(state, [features])
@@ -510,6 +521,12 @@ class Oracle:
                     replay.state_at(marker, party) in held,
                     f"snapshots: {party} does not hold its part of snapshot {number}",
                 )
+                if party in marker.settlements and party not in self.lacking_parts:
+                    settled = [disk.settlements.visible.get(number) for disk in own]
+                    self._require(
+                        marker.settlements[party] in settled,
+                        f"snapshots: {party} does not hold its settlement of snapshot {number}",
+                    )
                 if marker.epochs and party != TRUNK and party not in self.lacking_parts:
                     is_scored = (party, marker.epochs) in self._scored
                     self._require(is_scored, f"epochs: {party} never scores {marker.epochs}")

@@ -34,6 +34,7 @@ from splitledger.protocol.entries import (
     Saved,
     Score,
     Seal,
+    SettledPart,
     Stop,
     Waive,
     Zoned,
@@ -66,6 +67,7 @@ class Marker:
     epochs: int = 0  # that it ends, if the job keeps its best
     scores: dict[str, int] = field(default_factory=dict)  # in units of 10⁻⁹
     statistics: dict[str, bytes] = field(default_factory=dict)  # that have been filed
+    settlements: dict[str, bytes] = field(default_factory=dict)  # likewise
     excuses: dict[str, str] = field(default_factory=dict)  # for having shared none
 
 
@@ -473,6 +475,8 @@ class Replay:
         if counts and part.party not in self.retired:
             if part.statistics and part.party not in marker.parts:
                 self._file_statistics(part, marker, state)
+            if isinstance(part, SettledPart) and part.party not in marker.parts:
+                self._file_settlement(part, marker, state)
             marker.parts[part.party] = state
 
     def _file_statistics(self, part: Part, marker: Marker, state: bytes) -> None:
@@ -485,14 +489,36 @@ class Replay:
         marker.statistics[part.party] = statistics
         self.needed.add(Blob("statistics", str(version), digest(statistics)))
 
-    def statistics(self, hospital: str, state: bytes, version: int) -> bytes:
-        """On the highest batches that the hospital had trained when it had this state."""
-        site, so_far = self.sites[hospital], b""
+    def _file_settlement(self, part: SettledPart, marker: Marker, state: bytes) -> None:
+        ends = [steps for steps, _ in self.versions]
+        version = ends.index(marker.steps) if self._last_batches(part.party, state) else 0
+        statistics = marker.statistics.get(part.party, b"")
+        settlement = self.settlement(part.party, state, version, statistics, fits=True)
+        self._require(
+            part.settlement == private_digest(secret_of(part.party), settlement),
+            f"snapshots: {part.party}'s settlement is not that of snapshot {part.snapshot}",
+        )
+        marker.settlements[part.party] = settlement
+
+    def _last_batches(self, hospital: str, state: bytes) -> list[int]:
+        """The highest batches that the hospital had trained when it had this state."""
         own = [
             each.save.step.batch for each in self.steps if each.save.step.id.hospital == hospital
         ]
-        trained = sorted(own[: site.states.index(state)])
-        for batch in trained[-min(32, self.job.batches_of(hospital)) :]:
+        trained = sorted(own[: self.sites[hospital].states.index(state)])
+        return trained[-min(32, self.job.batches_of(hospital)) :]
+
+    def settlement(
+        self, hospital: str, state: bytes, version: int, statistics: bytes, fits: bool
+    ) -> bytes:
+        batches, served = self._last_batches(hospital, state), self.served(version)
+        settling = self.sites[hospital].model.begin_settling(state, batches, fits)
+        sent = map(settling.activations, settling.batches)
+        return settling.finish([self.trunk.infer(served, each, statistics) for each in sent])
+
+    def statistics(self, hospital: str, state: bytes, version: int) -> bytes:
+        site, so_far = self.sites[hospital], b""
+        for batch in self._last_batches(hospital, state):
             activations = site.model.begin(state, batch).activations
             so_far = self.trunk.measure(self.served(version), activations, so_far)
         return so_far

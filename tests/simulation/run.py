@@ -66,6 +66,7 @@ def simulate(whole_seed: int, tracing: bool = False) -> Result:
         shape = shape.to_be_closed(world.chance)
     elif seed % 10 == ON_SHARED_HOSTS:
         shape = shape.crowded(world.chance)
+    shape = dataclasses.replace(shape, settles=seed % 7 != 0)
     if seed in STATISTICS_SEEDS:
         shape = dataclasses.replace(shape, has_statistics=True)
     if (seed in BEST_EPOCH_SEEDS or seed in STATISTICS_SEEDS[::2]) and not shape.stalled:

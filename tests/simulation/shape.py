@@ -64,6 +64,7 @@ class Shape:
     is_zoned_later: bool = False  # the run begins with node files that name no zones
     mirrors: tuple[str, ...] = ()  # the hospitals that have one
     has_statistics: bool = False  # the trunk has running statistics
+    settles: bool = True  # as the hospitals of a run with the first arithmetic do not
     history_rounds: int = 0  # that fit the job's `history_mib`, since a trunk here is a few bytes
 
     @classmethod

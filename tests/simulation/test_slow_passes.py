@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from splitledger.config.job import Job
 from splitledger.protocol.messages import Ask, Recompute
 from tests.simulation.machines import Alliance, FakeWorkers
-from tests.simulation.model import TrunkHashes
+from tests.simulation.model import SETTLED_BATCHES, TrunkHashes
 from tests.simulation.network import End
 from tests.simulation.shape import Shape
 from tests.simulation.world import World
@@ -48,8 +48,9 @@ def _memory_for_one_pass(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 @contextlib.contextmanager
-def running(job: Job) -> Iterator[Alliance]:
-    alliance = Alliance(World(seed=0), Shape(job, 8, 0.002, 0.002, 0.002, 0, 0, None, {}))
+def running(job: Job, settles: bool = True) -> Iterator[Alliance]:
+    shape = Shape(job, 8, 0.002, 0.002, 0.002, 0, 0, None, {}, settles=settles)
+    alliance = Alliance(World(seed=0), shape)
     for machine in alliance.servers + alliance.hospitals:
         machine.start()
     try:
@@ -75,8 +76,15 @@ def outcomes(alliance: Alliance) -> collections.Counter[str]:
 @pytest.mark.parametrize("takes_s", [5, 100], ids=["a-few-leases", "longer-than-any-conversation"])
 def test_scoring_may_take_as_long_as_it_needs(upload_s: Uploads, takes_s: float) -> None:
     upload_s[Recompute] = takes_s
-    with running(JOB) as alliance:
+    with running(JOB, settles=False) as alliance:  # so the one pass that scores is the only one
         assert finishes(alliance, within_s=10 * takes_s)
+
+
+@pytest.mark.parametrize("takes_s", [5, 100], ids=["a-few-leases", "longer-than-any-conversation"])
+def test_settling_on_a_thin_link_adds_only_its_own_uploads(upload_s: Uploads, takes_s: float):
+    upload_s[Recompute] = takes_s
+    with running(JOB) as alliance:
+        assert finishes(alliance, within_s=(10 + SETTLED_BATCHES) * takes_s)
 
 
 def test_a_lost_disk_is_rebuilt_over_a_link_that_fits_one_step_in_a_lease(upload_s: Uploads):

@@ -11,7 +11,7 @@ from typing import Any
 
 import numpy as np
 
-from splitledger.audit.models import evaluate, statistics_of, train_step
+from splitledger.audit.models import as_in_a_snapshot, evaluate, train_step
 from splitledger.config.job import Data, Job
 from splitledger.config.names import as_choices
 from splitledger.config.training import Training
@@ -43,7 +43,7 @@ def baseline(job: Job, alone: str | None = None) -> dict[str, Any]:
         pooled = model_of(_pool([*sites.values()], sizes))
         state, served = train(central, pooled, trunk, threads)
         # Its batches mix the sites, so one set of statistics is what it has learned with.
-        statistics = statistics_of(pooled, state, pooled.last_batches(), trunk, served)
+        state, statistics = as_in_a_snapshot(pooled, state, trunk, served)
         rest = repeat(state), repeat(trunk), repeat(served), repeat(statistics)
         scores = threads.map(evaluate, map(model_of, sites.values()), *rest)
         return summarise(dict(zip(names, scores, strict=True)))

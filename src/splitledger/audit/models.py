@@ -102,6 +102,32 @@ def statistics_of(
     return so_far
 
 
+def settlement_of(
+    model: HospitalModel,
+    state: bytes,
+    batches: list[int],
+    trunk: TrunkModel,
+    served: bytes,
+    statistics: bytes,
+) -> bytes:
+    """Settles the bottom and the head on this trunk, given the trunk's `statistics`."""
+    settling = model.begin_settling(state, batches, True)
+    sent = map(settling.activations, settling.batches)
+    return settling.finish([trunk.infer(served, each, statistics) for each in sent])
+
+
+def as_in_a_snapshot(
+    model: BottomAndHead, state: bytes, trunk: TrunkModel, served: bytes
+) -> tuple[bytes, bytes]:
+    """Returns the state that scores and the trunk's statistics, from the last batches."""
+    batches = model.last_batches()
+    statistics = statistics_of(model, state, batches, trunk, served)
+    if model.settles:
+        settlement = settlement_of(model, state, batches, trunk, served, statistics)
+        state = model.settled(state, settlement)
+    return state, statistics
+
+
 def held_out_results(
     model: HospitalModel, state: bytes, trunk: TrunkModel, served: bytes, statistics: bytes = b""
 ) -> list[bytes]:
@@ -119,7 +145,7 @@ def evaluate(
     served: bytes,
     statistics: bytes | None = None,
 ) -> Scores:
-    """By the hospital's own statistics, unless others are given."""
+    """Scores the model as a snapshot has it. If `statistics` are given, `state` scores as it is."""
     if statistics is None:
-        statistics = statistics_of(model, state, model.last_batches(), trunk, served)
+        state, statistics = as_in_a_snapshot(model, state, trunk, served)
     return model.score(state, held_out_results(model, state, trunk, served, statistics))

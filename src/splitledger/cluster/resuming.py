@@ -23,7 +23,7 @@ from splitledger.data.opening import open_held, open_studies
 from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.hospital.metrics import lines_of, notes_in
 from splitledger.identity.credentials import Credentials
-from splitledger.storage.files import files_in, is_in_use, part_path
+from splitledger.storage.files import files_in, is_in_use, part_path, settlement_path
 from splitledger.storage.records import records_path
 
 
@@ -129,7 +129,9 @@ def has_lost_a_model(folder: RunFolder) -> bool:
         """The score comes last, so a rebuild that was cut short lacks it."""
         state, snapshots = folder.state(name), log.state.snapshots
         best = {n: each for n, each in enumerate(snapshots) if each.is_best and name in each.parts}
-        files = records_path(state), *(part_path(state, n) for n in (*best, len(snapshots) - 1))
+        used = *best, len(snapshots) - 1
+        files = [records_path(state), *(part_path(state, n) for n in used)]
+        files += [settlement_path(state, n) for n in used if name in snapshots[n].settlements]
         notes = [note for note in notes_in(lines_of(state)) if note.step is None]
         shared = {each.epochs for each in best.values() if isinstance(each.scores.get(name), float)}
         is_scored = any(note.final for note in notes) and shared <= {note.epochs for note in notes}

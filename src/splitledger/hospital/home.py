@@ -151,9 +151,14 @@ class HomeServer:
         await self.insist(what, lambda server: self._boundary.propose(server, entry))
 
     async def infer(
-        self, version: int, activations: Parcel, statistics: Measurement | bytes | None
+        self,
+        version: int,
+        activations: Parcel,
+        statistics: Measurement | bytes | None,
+        purpose: str = "score its held-out studies",
+        turn: int | None = None,
     ) -> bytes:
-        """By statistics that are measured for the purpose, or by those of a snapshot."""
+        """Returns the features, by statistics that are measured for the purpose or are filed."""
 
         async def at(server: str) -> bytes:
             infer = functools.partial(self._boundary.infer, server, version, activations)
@@ -161,7 +166,7 @@ class HomeServer:
                 return await statistics.using(server, infer)
             return await infer(statistics)
 
-        return await self.insist("the trunk, to score its held-out studies", at)
+        return await self.insist(f"the trunk, to {purpose}", at, turn)
 
     async def insist(
         self, what: str, request: Callable[[str], Awaitable[T]], turn: int | None = None

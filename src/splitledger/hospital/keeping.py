@@ -21,7 +21,7 @@ from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.store import TABLES, Store, worth_taking_back
 from splitledger.identity.credentials import Credentials
 from splitledger.process import live_in
-from splitledger.storage.files import PartFiles
+from splitledger.storage.files import PartFiles, settlement_path
 from splitledger.storage.mirror import MirrorDisk, MirrorFolder
 from splitledger.storage.ownership import own_records
 from splitledger.storage.records import SqliteRecords, salvage
@@ -88,7 +88,8 @@ async def _mend(
             files, state = PartFiles(Path(config.state), waits), store.state
             rest = store, no_server, Signal(), waits
             await copy(Mirror(name, run, job, mirror_of(config), records, files, *rest, papers))
-            parts = OwnParts(name, files, *rest, _measuring=no_server)
+            settlements = PartFiles(Path(config.state), waits, settlement_path)
+            parts = OwnParts(name, files, settlements, *rest, *[no_server] * 3)
             restored = [await parts.restore(snapshot) for snapshot in state.parts]
             is_whole = state.final_version is not None and not state.unfiled and all(restored)
 

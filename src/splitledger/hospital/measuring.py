@@ -5,6 +5,7 @@ keeps the statistics in its memory, and the hospital knows only their digest. So
 must go to the same server, and another server must first measure them anew, to the same bits.
 """
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import TypeVar
@@ -29,21 +30,24 @@ class Measurement:
 
     def __post_init__(self) -> None:
         self._so_far: dict[str, list[bytes]] = {}  # by server, the digest after each batch
+        self._measuring = asyncio.Lock()  # as several passes may wait for the statistics at once
 
     async def using(self, server: str, use: Callable[[bytes | None], Awaitable[T]]) -> T:
         """Calls `use` with their digest. After a `LinkError` it can go on from where it was."""
         digests = self._so_far.setdefault(server, [])
         try:
-            for batch in self._batches[len(digests) :]:
-                activations = await self._workers.run(self._activations, batch)
-                so_far = digests[-1] if digests else None
-                digests.append(
-                    await self._boundary.measure(server, self._version, activations, so_far)
-                )
+            async with self._measuring:
+                for batch in self._batches[len(digests) :]:
+                    activations = await self._workers.run(self._activations, batch)
+                    so_far = digests[-1] if digests else None
+                    digests.append(
+                        await self._boundary.measure(server, self._version, activations, so_far)
+                    )
             return await use(digests[-1] if digests else None)
         except DeclinedError as declined:
-            if declined.reason == "not-found":  # the server has restarted, say
-                digests.clear()
+            # The server has restarted, say. Another pass may have begun again already.
+            if declined.reason == "not-found" and self._so_far.get(server) is digests:
+                del self._so_far[server]
             raise
 
     def _activations(self, batch: int) -> Parcel:

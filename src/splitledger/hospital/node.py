@@ -35,6 +35,7 @@ from splitledger.hospital.rebuilding import Rebuilder, Recomputer
 from splitledger.hospital.refusals import Refusals
 from splitledger.hospital.scoring import Scorer
 from splitledger.hospital.servers import Servers
+from splitledger.hospital.settling import Settler
 from splitledger.hospital.snapshots import LostPartError, OwnParts
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import OtherStudiesError, Store
@@ -52,6 +53,7 @@ from splitledger.protocol.entries import (
     Retired,
     Save,
     Saved,
+    SettledPart,
     Stopped,
     Voucher,
 )
@@ -84,6 +86,7 @@ class HospitalPorts:
     network: Network
     records: Records
     parts: Parts
+    settlements: Parts
     history: HistoryStore
     metrics: MetricsLog
     egress: Egress
@@ -155,7 +158,19 @@ class Hospital:
         self._overruns = Overruns(job, state, recomputer)
         self._refusals = Refusals(changed, waits, self._overruns)
         measuring = functools.partial(Measurement, model, workers, boundary)
-        self._parts = OwnParts(name, ports.parts, store, home, changed, waits, measuring)
+        settler = Settler(job, model, workers, home)
+        self._parts = OwnParts(
+            name,
+            ports.parts,
+            ports.settlements,
+            store,
+            home,
+            changed,
+            waits,
+            model,
+            measuring,
+            settler,
+        )
         disks = ports.mirror, ports.records, ports.parts
         self._mirror = Mirror(name, run, job, *disks, store, home, changed, waits, ports.papers)
         self._scorer = Scorer(
@@ -170,6 +185,7 @@ class Hospital:
             ports.metrics,
             changed,
             measuring,
+            settler,
             ports.note_judged,
         )
 
@@ -213,9 +229,11 @@ class Hospital:
     async def _train(self) -> None:
         if self._history.is_behind and not self.state.scored:
             await self._report_ahead()
-        snapshots = sorted(self.state.parts)
-        lost = [each for each in snapshots if not await self._mend_part(each)]
-        self._parts.lost = self._mirror.lost_parts = lost
+        self._parts.lost = lost = []
+        for snapshot in sorted(self.state.parts):
+            if not await self._mend_part(snapshot):
+                lost.append(snapshot)  # at once, as mending a later part may ask for this one
+        self._mirror.lost_parts = lost
         self._scorer.notice_lost_scores()
         if self.state.scored:
             return
@@ -450,7 +468,7 @@ class Hospital:
             case Marked() as marked:
                 await self._in_attendance(self._parts.write(marked, self._to_measure()))
             case Filed() as filed:
-                self._parts.note_filed(filed)
+                self._parts.note_filed(filed, await self._settlement_in(filed))
             case Begun(terms=terms):
                 self._note_terms(terms)
             case Admitted() as admitted:
@@ -488,7 +506,7 @@ class Hospital:
             raise
 
     def _to_measure(self) -> list[int]:
-        if not self._model.has_trunk_statistics:
+        if not (self._model.has_trunk_statistics or self._model.settles):
             return []
         return self.state.batches.to_measure(self._job.batches_of(self._name))
 
@@ -533,6 +551,12 @@ class Hospital:
                 "secret."
             )
         return gradient
+
+    async def _settlement_in(self, filed: Filed) -> bytes | None:
+        if not isinstance(filed.part, SettledPart):
+            return None
+        may_settle = self._last_mark is None  # the servers let a retired hospital only redo steps
+        return await self._in_attendance(self._parts.settlement_in(filed.part, may_settle))
 
     async def _follow_as_far_as(self, snapshot: int) -> None:
         self._last_mark = snapshot

@@ -41,7 +41,7 @@ from splitledger.learning.network.check import check_last_batch
 from splitledger.learning.terms import own_terms
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
 from splitledger.protocol.accounts import Batches
-from splitledger.storage.files import PartFiles
+from splitledger.storage.files import PartFiles, settlement_path
 from splitledger.storage.records import SqliteRecords
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up
@@ -177,9 +177,10 @@ async def _take_part(
             closing(MetricsFiles(state, waits)) as metrics,
             closing(EgressFile(config.egress_path, secret, waits)) as egress,
         ):
-            parts, chance = PartFiles(state, waits), random.Random()
+            parts = PartFiles(state, waits), PartFiles(state, waits, settlement_path)
+            chance = random.Random()
             ports = HospitalPorts(
-                network, records, parts, history, metrics, egress, passes, updates, waits, chance
+                network, records, *parts, history, metrics, egress, passes, updates, waits, chance
             )
             ports = replace(ports, accept_studies=accept_studies, mirror=mirror_of(config))
             ports = replace(ports, note_joined=credentials.note_joined, turn=turn or 0)

@@ -20,6 +20,7 @@ from splitledger.config.timing import PROGRESS_EVERY_S
 from splitledger.hospital.boundary import Boundary, Exchange, Parcel, begin_pass
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.measuring import Measurement
+from splitledger.hospital.settling import Settler
 from splitledger.hospital.state import HospitalState
 from splitledger.protocol.entries import Save
 from splitledger.protocol.messages import ActivationGradient, Recompute
@@ -83,6 +84,15 @@ class Recomputer:
 
         with contextlib.suppress(NonFiniteError):
             return await self._home.insist("the trunk, to measure", lambda at: own.using(at, name))
+        return b""
+
+    async def settlement(
+        self, state: bytes, version: int, batches: list[int], statistics: bytes | None
+    ) -> bytes:
+        """Returns a snapshot's settlement, made once more. It is empty if it is not finite."""
+        settler = Settler(self._job, self._model, self._workers, self._home)
+        with contextlib.suppress(NonFiniteError):
+            return await settler.settle(state, version, batches, statistics, has_the_link=True)
         return b""
 
     async def _upload(self, exchange: Exchange, activations: Parcel) -> None:

@@ -23,6 +23,7 @@ from splitledger.config.policy import Policy
 from splitledger.hospital.boundary import Parcel
 from splitledger.hospital.home import HomeServer, PrunedError
 from splitledger.hospital.measuring import Measurement, Measuring
+from splitledger.hospital.settling import Settler
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import UNNAMED, NoScore, Score
@@ -41,6 +42,8 @@ class _Model(NamedTuple):
     version: int  # of the trunk
     state: bytes  # of the hospital
     statistics: Measurement | bytes | None
+    settlement: bytes | None = None  # a snapshot's
+    batches: list[int] | None = None  # to measure on, for weights that are in no snapshot
 
 
 @dataclass
@@ -56,6 +59,7 @@ class Scorer:
     _metrics: MetricsLog
     _changed: Signal
     _measuring: Measuring
+    _settler: Settler
     _note_judged: Callable[[], bytes]
 
     def __post_init__(self) -> None:
@@ -66,9 +70,10 @@ class Scorer:
         """A step that read this version of the trunk was just applied, and may end an epoch."""
         epochs, into_next = divmod(self._state.applied, self._job.batches_of(self._hospital))
         if not into_next and self._state.batches.left and not self._job.training.keeps_best:
-            weights = self._state.states[-1]
-            statistics = self._measuring(weights, version, to_measure)
-            self._waiting.append(_Model(epochs, version, weights, statistics))
+            weights, statistics = self._state.states[-1], None
+            if self._model.has_trunk_statistics:
+                statistics = self._measuring(weights, version, to_measure)
+            self._waiting.append(_Model(epochs, version, weights, statistics, batches=to_measure))
 
     def notice_lost_scores(self) -> None:
         """Those of snapshots can be made again."""
@@ -104,7 +109,8 @@ class Scorer:
         """The snapshots of earlier epochs that can be scored."""
         state = self._state
         earlier = (each for each in state.unscored if each != state.final_snapshot)
-        return [each for each in earlier if each in state.versions and each not in state.unmeasured]
+        unready = state.unfiled if self._model.settles else state.unmeasured
+        return [each for each in earlier if each in state.versions and each not in unready]
 
     async def _score_snapshot(self, snapshot: int) -> None:
         state, shares = self._state, self._policy.share_scores
@@ -116,8 +122,10 @@ class Scorer:
             await self._home.share(self._signer.signed(NoScore(self._hospital, epochs, "withheld")))
         part = state.states[-1] if is_final else await self._parts.read(snapshot)
         statistics, mean, held_out = state.statistics.get(snapshot), None, UNNAMED
-        if part and (statistics or not self._model.has_trunk_statistics):
-            mean = await self._mean(_Model(epochs, version, part, statistics), is_final)
+        settlement = state.settlements.get(snapshot)
+        is_measured = statistics or not self._model.has_trunk_statistics
+        if part and is_measured and (settlement or not self._model.settles):
+            mean = await self._mean(_Model(epochs, version, part, statistics, settlement), is_final)
         if mean is None:
             await self._metrics.note_no_scores(epochs, is_final)
         if is_judged and shares and mean is None:
@@ -136,11 +144,13 @@ class Scorer:
 
     async def _mean(self, model: _Model, final: bool) -> float | None:
         """A bad held-out study, or a version that was pruned meanwhile, costs only a score."""
-        epochs, version, state, _ = model
+        epochs, version, *_ = model
         try:
+            if self._model.settles:
+                model = model._replace(state=await self._settled(model))
             batches = range(self._model.held_out_batches)
             results = [await self._results(model, batch) for batch in batches]
-            scores = await self._workers.run(self._model.score, state, results)
+            scores = await self._workers.run(self._model.score, model.state, results)
             await self._metrics.note_scores(epochs, version, final, scores)
             return scores.mean
         except NonFiniteError:
@@ -155,6 +165,17 @@ class Scorer:
                 "has no score for epoch %d: version %d of the trunk is pruned", epochs, version
             )
         return None
+
+    async def _settled(self, model: _Model) -> bytes:
+        """Returns the state that scores.
+
+        At its own epoch's end a hospital fits no offsets. Its head has just been trained on that
+        trunk, and the passes would double what a small hospital uploads.
+        """
+        settlement = model.settlement or await self._settler.settle(
+            model.state, model.version, model.batches or [], model.statistics, fits_offsets=False
+        )
+        return await self._workers.run(self._model.settled, model.state, settlement)
 
     async def _results(self, model: _Model, batch: int) -> bytes:
         run = self._workers.run

@@ -3,8 +3,13 @@
 When its feed marks a snapshot, it writes its weights to a file. It then proposes the file's
 digest to the ledger until its feed says that the part is filed. Training goes on meanwhile.
 
-If the trunk has running statistics, the hospital first waits for the trunk's part, and has its own
-statistics measured on that. They are filed with its part, so a complete snapshot has everyone's.
+Before it files, the hospital waits for the trunk's part. It has its own running statistics of the
+trunk measured on that, and settles its bottom and head on it (`learning/settling.py`). Both are
+filed with its part, so a complete snapshot has everyone's.
+
+A settlement is in a file of its own before it is filed. Whenever the feed says that one is filed,
+the hospital takes it into its state, from that file or by settling again. So every later checkpoint
+has the settlement, and the mirror and a rebuild need no rule of their own.
 """
 
 import logging
@@ -13,10 +18,11 @@ from dataclasses import dataclass
 from splitledger.concurrency import Signal, Waits
 from splitledger.errors import FatalError, StartAgainError
 from splitledger.hospital.home import HomeServer
-from splitledger.hospital.measuring import Measuring
-from splitledger.hospital.store import Store
-from splitledger.protocol.entries import TRUNK, Filed, Marked, Part
-from splitledger.protocol.models import NonFiniteError
+from splitledger.hospital.measuring import Measurement, Measuring
+from splitledger.hospital.settling import Settler
+from splitledger.hospital.store import OtherStudiesError, Store
+from splitledger.protocol.entries import TRUNK, Filed, Marked, Part, SettledPart
+from splitledger.protocol.models import HospitalModel, NonFiniteError
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Parts
 
@@ -31,11 +37,14 @@ class LostPartError(FatalError):
 class OwnParts:
     _hospital: str
     _files: Parts
+    _settlement_files: Parts
     _store: Store
     _home: HomeServer
     _changed: Signal
     _waits: Waits
+    _model: HospitalModel
     _measuring: Measuring
+    _settler: Settler
 
     def __post_init__(self) -> None:
         self._unkept: set[int] = set()  # snapshots whose checkpoint is yet to be durable
@@ -76,7 +85,7 @@ class OwnParts:
         def holds_up() -> str:
             """Until its training is over, that goes on meanwhile."""
             is_last = state.final_snapshot is not None and state.unmeasured
-            return "a trunk server to measure the statistics for its snapshots" if is_last else ""
+            return "a trunk server, to settle its model for its snapshots" if is_last else ""
 
         while True:
             await self._changed.until(lambda: can_file() or self._awaits_the_trunk())
@@ -92,12 +101,14 @@ class OwnParts:
         state = self._store.state
         return state.final_snapshot is not None and state.final_version is None
 
-    def note_filed(self, filed: Filed) -> None:
+    def note_filed(self, filed: Filed, settlement: bytes | None) -> None:
         state, part = self._store.state, filed.part
         if part.party == TRUNK:
             if part.snapshot in state.parts and filed.version is not None:
                 state.versions[part.snapshot] = filed.version
         elif part.digest == state.parts[part.snapshot]:
+            if settlement:
+                state.settlements[part.snapshot] = settlement
             state.unfiled.remove(part.snapshot)
             state.unmeasured.pop(part.snapshot, None)
             if part.statistics:
@@ -105,9 +116,50 @@ class OwnParts:
         else:
             raise FatalError(f"This hospital's weights differ from its snapshot {part.snapshot}.")
 
+    async def settlement_in(self, part: SettledPart, may_settle: bool) -> bytes | None:
+        """Returns the settlement that the log names, or None if that cannot be made again."""
+        snapshot, digest = part.snapshot, self._store.digest
+        kept = await self._settlement_files.read(snapshot)
+        if kept and digest(kept) == part.settlement:
+            return kept
+        if not (may_settle and (weights := await self.read(snapshot))):
+            log.warning("cannot settle its model of snapshot %d again", snapshot)
+            return None
+        try:
+            again = await self._settle(snapshot, weights, part.statistics)
+        except NonFiniteError:
+            again = b""  # it was finite at the time, so this matches no digest
+        if digest(again) != part.settlement:
+            raise OtherStudiesError(
+                f"Settling snapshot {snapshot} now gives a different result than when it was "
+                "filed. Restore this hospital's studies and its secret."
+            )
+        await self._settlement_files.write(snapshot, again)
+        return again
+
+    async def _settle(
+        self, snapshot: int, weights: bytes, statistics: Measurement | bytes | None
+    ) -> bytes:
+        """While steps are left, it makes one pass at a time, so that they keep their leases."""
+        state = self._store.state
+        batches = state.unmeasured.get(snapshot, [])
+        # Statistics that are not filed yet are on one server only.
+        is_anywhere = snapshot == state.final_snapshot and not isinstance(statistics, Measurement)
+        return await self._settler.settle(
+            weights,
+            state.versions[snapshot] if batches else 0,
+            batches,
+            statistics,
+            has_the_link=not state.batches.left,
+            is_spread=is_anywhere,
+        )
+
     async def restore(self, snapshot: int) -> bool:
         """Writes a bad part again, if a checkpoint has its weights. Returns whether it is whole."""
         store, expected = self._store, self._store.state.parts[snapshot]
+        settlement = store.state.settlements.get(snapshot)
+        if settlement and await self._settlement_files.read(snapshot) != settlement:
+            await self._settlement_files.write(snapshot, settlement)
         if store.digest(await self._files.read(snapshot) or b"") == expected:
             return True
         log.warning(
@@ -134,19 +186,28 @@ class OwnParts:
         return None
 
     async def _file(self, snapshot: int) -> None:
-        state, batches = self._store.state, self._store.state.unmeasured.get(snapshot)
+        state, model = self._store.state, self._model
+        batches, measurement, settled = state.unmeasured.get(snapshot), None, None
 
         def part_with(statistics: bytes | None) -> Part:
-            own = self._hospital, state.incarnation, state.parts[snapshot]
-            return self._store.signer.signed(Part(snapshot, *own, statistics))
+            own = snapshot, self._hospital, state.incarnation, state.parts[snapshot], statistics
+            part = SettledPart(*own, settlement=settled) if settled else Part(*own)
+            return self._store.signer.signed(part)
 
         def is_filed() -> bool:
             return snapshot not in state.unfiled
 
-        if batches and (weights := await self.read(snapshot)):
-            measurement = self._measuring(weights, state.versions[snapshot], batches)
+        if (batches or model.settles) and (weights := await self.read(snapshot)):
+            if batches and model.has_trunk_statistics:
+                measurement = self._measuring(weights, state.versions[snapshot], batches)
             try:
-                await self._home.propose_measured(measurement, part_with, is_filed)
+                if model.settles:
+                    settlement = await self._settle(snapshot, weights, measurement)
+                    await self._settlement_files.write(snapshot, settlement)
+                    settled = self._store.digest(settlement)
+                if measurement:
+                    await self._home.propose_measured(measurement, part_with, is_filed)
             except NonFiniteError:
-                log.warning("cannot use snapshot %d, whose statistics are not finite", snapshot)
+                log.warning("cannot use snapshot %d, whose outputs are not finite", snapshot)
+                settled = None
         await self._home.propose(part_with(None), is_filed)

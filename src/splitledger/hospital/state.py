@@ -5,7 +5,17 @@ from typing import Literal
 import msgspec
 
 from splitledger.protocol.accounts import Batches
-from splitledger.protocol.entries import TRUNK, Begin, Filed, Joined, Marked, Refused, Save, Saved
+from splitledger.protocol.entries import (
+    TRUNK,
+    Begin,
+    Filed,
+    Joined,
+    Marked,
+    Refused,
+    Save,
+    Saved,
+    SettledPart,
+)
 from splitledger.protocol.messages import Follow, Item
 from splitledger.protocol.steps import StepId
 
@@ -34,8 +44,9 @@ class HospitalState(msgspec.Struct):
     parts: dict[int, bytes] = {}  # the digests of its parts, by snapshot
     unfiled: list[int] = []  # snapshots whose part is written, but not yet in the log
     versions: dict[int, int] = {}  # of the trunk, by snapshot, once the trunk's part is filed
-    unmeasured: dict[int, list[int]] = {}  # by snapshot, the batches for the trunk's statistics
-    statistics: dict[int, bytes] = {}  # their digests, by snapshot, once its part is filed
+    unmeasured: dict[int, list[int]] = {}  # by snapshot, the batches to measure and settle on
+    statistics: dict[int, bytes] = {}  # the trunk's digests, by snapshot, once its part is filed
+    settlements: dict[int, bytes] = {}  # likewise, but whole, so that the mirror has them
     epochs: dict[int, int] = {}  # that each snapshot ends, if the job keeps its best
     unscored: list[int] = []  # of those snapshots
     has_withheld: bool = False  # some of their scores, by its policy at the time
@@ -102,6 +113,9 @@ class HospitalState(msgspec.Struct):
                 return (joined.hospital, joined.incarnation) == (hospital, self.incarnation + 1)
             case Marked(snapshot=snapshot):
                 return snapshot not in self.parts and len(self.parts) < MOST_SNAPSHOTS
+            case Filed(part=SettledPart(snapshot=snapshot)):
+                has_trunk = snapshot in self.versions or snapshot not in self.unmeasured
+                return snapshot in self.unfiled and has_trunk
             case Filed(part=part):
                 return part.party == TRUNK or part.snapshot in self.unfiled
             case _:

@@ -8,7 +8,7 @@ import numpy as np
 import torch
 
 from splitledger.config.job import Job
-from splitledger.learning import draws, hyperparameters, optimisers, privacy, untrained
+from splitledger.learning import draws, hyperparameters, optimisers, privacy, settling, untrained
 from splitledger.learning.augmentation import augmented
 from splitledger.learning.fine_tuning import FineTuning
 from splitledger.learning.network.building import BuiltNetwork, network_of
@@ -19,7 +19,14 @@ from splitledger.learning.optimisers import Rule
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
 from splitledger.learning.tensors import Tensors, decode, encode, from_wire, require_finite, to_wire
 from splitledger.protocol.accounts import Batches
-from splitledger.protocol.models import Buffer, HospitalPass, Measure, NonFiniteError, Scores
+from splitledger.protocol.models import (
+    Buffer,
+    HospitalPass,
+    Measure,
+    NonFiniteError,
+    Scores,
+    Settling,
+)
 
 
 class HeldOut(NamedTuple):
@@ -67,6 +74,7 @@ class BottomAndHead:
         self.findings, self.held_out_identities = studies.findings, studies.held_out_identities
         self.cut, self.training_count = self._network.cut, job.studies_of(name)
         self.has_trunk_statistics = bool(self._network.trunk.momenta)
+        self.settles = settling.is_done_in(job)
         self._order = SampleOrder(job, name, secret)
         self.held_out_batches = math.ceil(studies.held_out_count / job.batch_size)
 
@@ -114,7 +122,7 @@ class BottomAndHead:
         return True
 
     def last_batches(self) -> list[int]:
-        """Those on which the trunk's statistics are measured once every batch has been trained."""
+        """Returns the batches on which the model is settled once every batch has been trained."""
         steps = self._job.steps_of(self._name)
         return Batches(steps, below=steps).to_measure(self._job.batches_of(self._name))
 
@@ -144,6 +152,14 @@ class BottomAndHead:
             part.blend_statistics(state, gradients)
         untrained.note(state, gradients)
 
+    def begin_settling(self, state: bytes, batches: list[int], fits_offsets: bool) -> Settling:
+        loss = self.loss if fits_offsets else None
+        own = self._network, self._bottom, loss, self.read, self.chance_key
+        return settling.BatchesForward(*own, state, batches, self._job.batch_size)
+
+    def settled(self, state: bytes, settlement: bytes) -> bytes:
+        return settling.settled(state, settlement)
+
     def held_out_activations(self, state: bytes, batch: int) -> memoryview:
         images = self._images(self._held_out(batch))
         return self._network.wire.pack(self._bottom.infer(decode(state), images))
@@ -151,7 +167,8 @@ class BottomAndHead:
     def held_out_results(self, state: bytes, batch: int, features: bytes) -> bytes:
         network, weights, studies = self._network, decode(state), self._held_out(batch)
         skips = self._bottom.skips(weights, self._images(studies)) if self._bottom.has_skips else ()
-        logits = network.head.infer(weights, from_wire(features, network.feature_shape), skips)
+        received = from_wire(features, network.feature_shape)
+        logits = settling.logits_of(network.head, weights, received, skips)
         return self._results(logits, torch.tensor(studies.labels))
 
     def _results(self, logits: torch.Tensor, labels: torch.Tensor) -> bytes:

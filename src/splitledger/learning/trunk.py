@@ -35,6 +35,7 @@ from splitledger.errors import BadInputError
 from splitledger.learning import hyperparameters, optimisers
 from splitledger.learning.adding import KEPT, Adding, ahead
 from splitledger.learning.fine_tuning import FineTuning
+from splitledger.learning.measuring import add_batch
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.tensors import (
     Tensors,
@@ -51,7 +52,6 @@ from splitledger.protocol.models import Buffer, ModelError, NonFiniteError, Roun
 
 log = logging.getLogger(__name__)
 
-_STUDIES = f"{KEPT}studies"  # on how many each of a hospital's statistics has been measured
 _STALE = "stale"  # is kept beside each statistic of a state whose weights have moved on without it
 
 
@@ -111,16 +111,10 @@ class Trunk(Adding):
     @_users_code()
     def measure(self, served: bytes, activations: Buffer, so_far: bytes) -> bytes:
         network, received = self._network, self._network.wire.unpack(activations)
-        weights, names = self._weights(served), sorted(network.trunk.momenta)
+        weights, means = self._weights(served), decode(so_far) if so_far else {}
         with self._precision(), torch.no_grad():
             own = network.trunk.train(weights, received, _key(network, received)).statistics
-        require_finite("the trunk's statistics are", [own[name] for name in names])
-        means = decode(so_far) if so_far else {name: weights[name] for name in names}
-        studies = means.setdefault(_STUDIES, torch.zeros(len(names), dtype=torch.int64))
-        for place, name in enumerate(names):
-            if not own[name].equal(weights[name]):  # or the pass has left that layer out
-                studies[place] += len(received)
-                means[name] = means[name].lerp(own[name], len(received) / int(studies[place]))
+        add_batch(means, network.trunk, weights, own, len(received))
         return encode(means)
 
     @_users_code()

@@ -41,7 +41,7 @@ class Batches(msgspec.Struct):
             self.below += 1
 
     def to_measure(self, in_an_epoch: int) -> list[int]:
-        """Those on which the trunk's statistics are measured: the last, and no more than an epoch.
+        """Returns the batches to measure and settle on: the last, and no more than an epoch.
 
         They have been trained, so nothing leaves the hospital that has not left it before.
         """

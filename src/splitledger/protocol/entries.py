@@ -229,6 +229,12 @@ class Part(Tagged, frozen=True):
     signature: Signature = UNSIGNED  # as the trunk's remains
 
 
+class SettledPart(Part, frozen=True):
+    """A hospital's `Part` with a settlement, which is durable too: see `learning/settling.py`."""
+
+    settlement: Digest = bytes(16)  # keyed, as `digest` is
+
+
 class Score(Tagged, frozen=True):
     """A hospital's mean held-out score, if its policy lets the alliance know.
 
@@ -388,7 +394,7 @@ class Prune(Tagged, frozen=True):
 # What only an operator may propose.
 Order = Mark | Retire | Admit | Add | Drain | Pause | Resume | Stop | StopWaiting | Prune
 # What a hospital may propose, of itself.
-Proposal = Join | Refuse | Part | Score | NoScore | Evaluation | Waive
+Proposal = Join | Refuse | Part | SettledPart | Score | NoScore | Evaluation | Waive
 Entry = (
     Begin
     | Join
@@ -398,6 +404,7 @@ Entry = (
     | Refuse
     | Round
     | Part
+    | SettledPart
     | Score
     | NoScore
     | Evaluation
@@ -448,7 +455,7 @@ class Marked(Tagged, frozen=True):
 
 
 class Filed(Tagged, frozen=True):
-    part: Part
+    part: Part | SettledPart
     version: Number | None  # the trunk's in that snapshot, once its round has closed
 
 

@@ -117,6 +117,19 @@ class HospitalPass(Protocol):
         """Runs the bottom backward, and returns the gradient of bottom and head."""
 
 
+class Settling(Protocol):
+    """A hospital's last batches on their way forward: see `learning/settling.py`."""
+
+    @property
+    def batches(self) -> list[int]:
+        """The batches whose features `finish` needs."""
+
+    def activations(self, batch: int) -> memoryview: ...
+
+    def finish(self, features: list[bytes]) -> bytes:
+        """Returns the settlement, given the trunk's features of each of `batches` in turn."""
+
+
 class HospitalModel(Protocol):
     """A hospital's bottom, head and studies. A state is weights and optimiser, in safetensors."""
 
@@ -130,6 +143,10 @@ class HospitalModel(Protocol):
     def has_trunk_statistics(self) -> bool:
         """Whether the trunk has running statistics, which must be measured before it can score."""
 
+    @property
+    def settles(self) -> bool:
+        """Whether the bottom and the head must be settled on a trunk before they can score."""
+
     def initial_state(self) -> bytes: ...
 
     def begin(self, state: bytes, batch: int) -> HospitalPass:
@@ -137,6 +154,11 @@ class HospitalModel(Protocol):
 
     def apply(self, state: bytes, gradient: bytes, progress: float) -> bytes:
         """The state after one more saved step; `progress` is the share of the job saved before."""
+
+    def begin_settling(self, state: bytes, batches: list[int], fits_offsets: bool) -> Settling: ...
+
+    def settled(self, state: bytes, settlement: bytes) -> bytes:
+        """Returns the state that scores. It cannot be trained on."""
 
     def held_out_activations(self, state: bytes, batch: int) -> memoryview: ...
 

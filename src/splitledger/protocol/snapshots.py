@@ -12,7 +12,7 @@ from splitledger.protocol.steps import Blob
 MOST_MARKS = 5000  # a hospital must be able to list all snapshots in one message
 
 
-class Snapshot(msgspec.Struct):
+class Snapshot(msgspec.Struct, omit_defaults=True):
     steps: int  # how many were saved before it was taken
     final: bool
     version: int | None  # of the trunk; known once a round has closed after its last step
@@ -23,6 +23,7 @@ class Snapshot(msgspec.Struct):
     scores: dict[str, float | WhyNoScore] = {}  # of the hospitals that have answered
     is_best: bool = False
     statistics: dict[str, bytes] = {}  # the digest of each hospital's own, if the trunk has any
+    settlements: dict[str, bytes] = {}  # the digest of each hospital's, if it has filed one
 
     @property
     def complete(self) -> bool:
@@ -54,8 +55,12 @@ class Snapshot(msgspec.Struct):
         """Without the names of the other hospitals."""
         parts = {party: part for party, part in self.parts.items() if party in (TRUNK, hospital)}
         awaited = [] if self.complete else ["someone"]
-        own = {name: each for name, each in self.statistics.items() if name == hospital}
-        return replace(self, awaited=awaited, parts=parts, oldest_read=0, scores={}, statistics=own)
+        statistics, settlements = (
+            {name: each for name, each in digests.items() if name == hospital}
+            for digests in (self.statistics, self.settlements)
+        )
+        told = replace(self, awaited=awaited, parts=parts, oldest_read=0, scores={})
+        return replace(told, statistics=statistics, settlements=settlements)
 
 
 def usual_snapshot(snapshots: list[Snapshot]) -> int:

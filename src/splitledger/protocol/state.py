@@ -66,6 +66,7 @@ from splitledger.protocol.entries import (
     Saved,
     Score,
     Seal,
+    SettledPart,
     Stop,
     Stopped,
     StopWaiting,
@@ -398,6 +399,8 @@ class State(msgspec.Struct):
         snapshot.parts[part.party] = part.digest
         if part.statistics:
             snapshot.statistics[part.party] = part.statistics
+        if isinstance(part, SettledPart):
+            snapshot.settlements[part.party] = part.settlement
         return [Filed(part, snapshot.version)]
 
     @property

@@ -30,8 +30,17 @@ from splitledger.learning.network.agreement import DrawsInAnyLayout
 from splitledger.learning.network.building import BuiltNetwork, blamed, build_network, network_of
 from splitledger.learning.network.cutting import InParts
 from splitledger.learning.network.definition import Setting, SplitNetwork
-from splitledger.learning.network.joined import fill, joined, restored, tensors_of, withholding
+from splitledger.learning.network.joined import (
+    EXPORTED_OFFSETS,
+    OFFSETS,
+    fill,
+    joined,
+    restored,
+    tensors_of,
+    withholding,
+)
 from splitledger.learning.network.user_code import folder_of, load_function, sources
+from splitledger.learning.offsets import shifted
 from splitledger.learning.tensors import decode
 from splitledger.learning.trunk import Trunk
 from splitledger.results.model import OwnModel
@@ -56,20 +65,27 @@ def export_warning(job: Job) -> str | None:
 
 
 def as_program(model: OwnModel, trunk_part: bytes) -> bytes:
-    whole = _of_the_parts(_trained(model, trunk_part))
+    whole = _of_the_parts(*_trained(model, trunk_part))
     about = _about(model)
     return _program(withholding(whole, about), model.job, model.network, about)
 
 
 def as_weights(model: OwnModel, trunk_part: bytes) -> bytes:
     """Of a model that was given whole, they are its `state_dict`."""
-    choice, trained = model.job.network, _trained(model, trunk_part)
+    choice, (trained, offsets) = model.job.network, _trained(model, trunk_part)
     held = tensors_of(nn.ModuleDict(trained.parts))
     if trained.model is not None:
         common = build_network(choice, model.network.setting)
         fill(nn.ModuleDict(common.parts), held)  # which are the model's own
         assert common.model is not None
         held = common.model.state_dict()
+    if offsets is not None:
+        held[EXPORTED_OFFSETS] = offsets
+        logging.getLogger(__name__).warning(
+            "The head does not end with a bias, so the file has the further tensor `%s`, which "
+            "must be added to the logits. `splitledger.load_model` does that.",
+            EXPORTED_OFFSETS,
+        )
     recipe = {"build": choice.build, "options": choice.options, "seed": model.job.seed}
     about = msgspec.json.encode(_about(model) | recipe).decode()
     tensors = {name: each.detach().contiguous().clone() for name, each in held.items()}
@@ -83,7 +99,8 @@ def as_weights(model: OwnModel, trunk_part: bytes) -> bytes:
         build = cast(Callable[..., SplitNetwork], load_function(choice))
         for seed in seeds:
             again = restored(build, json.loads(about) | {"seed": seed}, tensors)
-            _require_same_logits(again, _of_the_parts(trained), model.network.made_up_scans(3))
+            whole = _of_the_parts(trained, offsets)
+            _require_same_logits(again, whole, model.network.made_up_scans(3))
     return safetensors.torch.save(tensors, {"about.json": about})
 
 
@@ -95,19 +112,49 @@ def _untrained(network: BuiltNetwork, secret: bytes | None) -> SplitNetwork:
     return dataclasses.replace(common, bottom=own.bottom)
 
 
-def _trained(model: OwnModel, trunk_part: bytes) -> SplitNetwork:
+def _trained(model: OwnModel, trunk_part: bytes) -> tuple[SplitNetwork, Tensor | None]:
+    """Returns the network, and the offsets if those must still be added to its logits."""
     network = _untrained(model.network, None if model.job.privacy.common_start else model.secret)
     # The trunk as it is served, with its lead: that is what the hospital was scored through.
     weights = decode(model.own_part) | decode(Trunk(model.job).served(trunk_part))
     names = (name for part in model.network.parts for name in part.initial)
     fill(nn.ModuleDict(network.parts), {name: weights[name] for name in names})
-    return network
+    offsets = weights.get(OFFSETS)
+    if offsets is None or not offsets.any():
+        return network, None
+    if (bias := _last_bias(network, model.network.made_up_scans(3))) is None:
+        return network, offsets
+    bias.add_(offsets)  # so the model keeps its own layers, and its `state_dict` its own keys
+    return network, None
 
 
-def _of_the_parts(network: SplitNetwork) -> nn.Sequential:
+def _last_bias(network: SplitNetwork, scans: Tensor) -> Tensor | None:
+    """Returns the head's weight that is simply added to the logits, if the head has one.
+
+    Each candidate is moved far both ways, which shows any clamp or activation that follows it.
+    """
+    before = _logits(whole := _of_the_parts(network), scans)
+    outputs = before.shape[1]
+    move = 100 * (1 + torch.arange(outputs) / outputs)
+
+    def moves_the_logits(bias: Tensor, by: Tensor) -> bool:
+        kept = bias.clone()
+        bias.add_(by)
+        after = _logits(whole, scans)
+        bias.copy_(kept)
+        return torch.allclose(after, shifted(before, by), atol=1e-3)
+
+    weights = (each.detach() for each in network.parts["head"].parameters())
+    for bias in (each for each in weights if each.shape == (outputs,)):
+        if moves_the_logits(bias, move) and moves_the_logits(bias, -move):
+            return bias
+    return None
+
+
+def _of_the_parts(network: SplitNetwork, offsets: Tensor | None = None) -> nn.Sequential:
     if network.model is not None:
         network = dataclasses.replace(network, model=InParts(**network.parts))
-    return joined(network)
+    return joined(network, offsets)
 
 
 def _program(whole: nn.Module, job: Job, network: BuiltNetwork, about: dict[str, Any]) -> bytes:
@@ -158,14 +205,14 @@ def _require_alike(copy: nn.Module, original: nn.Module, scans: Tensor) -> None:
 
 def _require_same_logits(copy: nn.Sequential, original: nn.Sequential, scans: Tensor) -> None:
     """Predictions would hide a difference wherever they are sure."""
-
-    def logits(model: nn.Sequential) -> Any:
-        with torch.no_grad(), DrawsInAnyLayout("export"):
-            return model[:-1](scans.clone(memory_format=torch.contiguous_format))
-
-    wanted = logits(original)
-    if not (logits(copy) - wanted).norm() <= 1e-4 * wanted.norm() + 1e-6:
+    wanted = _logits(original, scans)
+    if not (_logits(copy, scans) - wanted).norm() <= 1e-4 * wanted.norm() + 1e-6:
         raise ValueError("the copy gives other logits")
+
+
+def _logits(model: nn.Sequential, scans: Tensor) -> Any:
+    with torch.no_grad(), DrawsInAnyLayout("export"):
+        return model[:-1](scans.clone(memory_format=torch.contiguous_format))
 
 
 @contextlib.contextmanager

@@ -4,6 +4,7 @@ It all happens in this process, and nothing is sent. The trunk is *frozen*: its 
 are, and it runs in `eval` mode. A trunk with running statistics runs as in the alliance's steps
 instead, and its statistics are then measured on this hospital's studies, as any other hospital's.
 The head starts where every head of the alliance did, which is what the trunk has learned to serve.
+At the end the bottom and the head are settled, as those of a snapshot are.
 """
 
 import itertools
@@ -18,7 +19,7 @@ from safetensors import SafetensorError
 from splitledger.audit import disks
 from splitledger.audit.baseline import mock_secret
 from splitledger.audit.log import read_facts
-from splitledger.audit.models import evaluate, statistics_of
+from splitledger.audit.models import as_in_a_snapshot, evaluate
 from splitledger.audit.snapshots import load_part
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Data, Job, Privacy
@@ -135,7 +136,8 @@ def fit(
             raise FatalError(f"In step {step}, {error}. Check the scans' scale.") from None
         tell(f"step {step + 1:,} of {steps:,}")
     origin = {"fitted_to_trunk": digest(trunk_part).hex()}
+    site.settles = True  # even for a trunk of the first release, since this model is a new one
+    state, statistics = as_in_a_snapshot(site, state, trunk, served)
     model = OwnModel(alone, secret, studies.findings, network, state, origin)
-    statistics = statistics_of(site, state, site.last_batches(), trunk, served)
     scores = evaluate(site, state, trunk, served, statistics)
     return model, own_statistics.in_place(trunk_part, statistics), scores

@@ -23,7 +23,7 @@ from splitledger.data.opening import findings_of
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
-from splitledger.learning import own_statistics
+from splitledger.learning import own_statistics, settling
 from splitledger.learning.network.approval import require_approved
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.constants import has_drawn_constants
@@ -33,7 +33,7 @@ from splitledger.learning.untrained import Untrained
 from splitledger.protocol.entries import TRUNK, Begin
 from splitledger.protocol.steps import digest, private_digest
 from splitledger.results.trunks import Chosen, FromTheDisks, NoServerError, OverTheWire, choose
-from splitledger.storage.files import part_path
+from splitledger.storage.files import part_path, settlement_path
 
 _log = logging.getLogger(__name__)
 
@@ -46,7 +46,7 @@ class OwnModel:
     secret: bytes
     findings: tuple[str, ...]
     network: BuiltNetwork
-    own_part: bytes
+    own_part: bytes  # as it scores: settled, if the job settles its models
     origin: Mapping[str, object]  # which an exported model says of itself
 
     @functools.cached_property
@@ -115,7 +115,7 @@ async def open_model(
         try:
             terms, snapshots = await trunk.read_log(number)
         except NoServerError:
-            if not (trunk_file and (noted := _as_noted(config, trunk_file, number))):
+            if not (trunk_file and (noted := _as_noted(config, secret, trunk_file, number))):
                 raise
             terms, chosen = noted
         else:
@@ -128,6 +128,8 @@ async def open_model(
                 f"Snapshot {chosen.number} has no running statistics for {config.name}, which had "
                 "trained nothing yet or could not measure them. Choose another with `--snapshot`."
             )
+        if settling.is_done_in(job):
+            part = settling.settled(part, _own_settlement(folder, config, secret, chosen))
         origin = {"run": config.run, "hospital": config.name, "snapshot": chosen.number}
         yield TrainedModel(
             job, secret, findings, network, part, origin, config, bottom, chosen, trunk
@@ -156,7 +158,7 @@ def _require_usable(logged: Begin, job: Job) -> None:
 
 
 def _as_noted(
-    config: NodeConfig, trunk_file: Path, number: int | None
+    config: NodeConfig, secret: bytes, trunk_file: Path, number: int | None
 ) -> tuple[Begin | None, Chosen] | None:
     origin = own_statistics.origin_of(disks.read_file(trunk_file) or b"")
     state = disks.read_hospital_state(Path(config.state))
@@ -173,9 +175,18 @@ def _as_noted(
         raise BadInputError(f"{trunk_file} is damaged. Have the operator send it again.")
     parts = origin.snapshot.parts | ({name: state.parts[number]} if number in state.parts else {})
     own = {name: state.statistics[number]} if state.statistics.get(number) else {}
+    kept = state.settlements.get(number)
+    settlements = {name: private_digest(secret, kept)} if kept else {}
     if number in state.unfiled:  # its last checkpoint is from before the log had its part
-        own = origin.snapshot.as_told_to(name).statistics
-    return state.terms, Chosen(number, replace(origin.snapshot, parts=parts, statistics=own))
+        told = origin.snapshot.as_told_to(name)
+        own, settlements = told.statistics, told.settlements
+        if not settlements and settlement_path(Path(config.state), number).exists():
+            raise BadInputError(
+                f"{trunk_file} does not say which settlement {name} has filed, and no trunk server "
+                f"answers. Ask the operator for a file that `export --hospital {name}` has written."
+            )
+    noted = replace(origin.snapshot, parts=parts, statistics=own, settlements=settlements)
+    return state.terms, Chosen(number, noted)
 
 
 def _own_part(folder: RunFolder, config: NodeConfig, secret: bytes, chosen: Chosen) -> bytes:
@@ -184,7 +195,22 @@ def _own_part(folder: RunFolder, config: NodeConfig, secret: bytes, chosen: Chos
         raise BadInputError(
             f"Snapshot {chosen.number} does not include {name}. Choose another with `--snapshot`."
         )
-    part = disks.read_file(path) or b""
-    if private_digest(secret, part) != chosen.snapshot.parts[name]:
+    return _vouched_for(folder, name, secret, path, chosen.snapshot.parts[name])
+
+
+def _own_settlement(folder: RunFolder, config: NodeConfig, secret: bytes, chosen: Chosen) -> bytes:
+    name, path = config.name, settlement_path(Path(config.state), chosen.number)
+    if name not in chosen.snapshot.settlements:
+        raise BadInputError(
+            f"{name} could not settle its model of snapshot {chosen.number}, because the outputs "
+            "were not finite or its part was lost. Choose another with `--snapshot`."
+        )
+    return _vouched_for(folder, name, secret, path, chosen.snapshot.settlements[name])
+
+
+def _vouched_for(folder: RunFolder, name: str, secret: bytes, path: Path, filed: bytes) -> bytes:
+    """Returns the file's content, if that has the digest which the hospital has `filed`."""
+    content = disks.read_file(path) or b""
+    if private_digest(secret, content) != filed:
         raise FatalError(describe_damaged(folder, name, path))
-    return part
+    return content

@@ -19,7 +19,7 @@ from splitledger.data.decoders import Decode, decoded
 from splitledger.data.pictures import Window
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.state import HospitalState
-from splitledger.learning import privacy, untrained
+from splitledger.learning import privacy, settling, untrained
 from splitledger.learning.studies import Floats, Shape
 from splitledger.learning.tensors import decode, from_wire
 from splitledger.protocol.models import NonFiniteError
@@ -137,5 +137,5 @@ async def _score(model: TrainedModel, scans: Floats) -> Floats:
             "training. If they are, this snapshot's trunk is at fault: choose another with "
             "`--snapshot`."
         ) from None
-    logits = network.head.infer(weights, features, model.bottom.skips(weights, given))
+    logits = settling.logits_of(network.head, weights, features, model.bottom.skips(weights, given))
     return network.task.predict(logits.double()).numpy()  # as for `evaluate`, and its thresholds

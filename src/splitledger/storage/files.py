@@ -146,25 +146,32 @@ def read_from_disk(path: Path) -> bytes:
     return path.read_bytes()
 
 
+def part_path(state: Path, snapshot: int) -> Path:
+    return state / "snapshots" / f"{snapshot}.safetensors"
+
+
+def settlement_path(state: Path, snapshot: int) -> Path:
+    """It is a safetensors file too, under a name that no search for the parts' files finds."""
+    return part_path(state, snapshot).with_name(f"settlement-{snapshot}")
+
+
 class PartFiles:
     """A party's parts of snapshots, as plain safetensors files. The log has their digests."""
 
-    def __init__(self, state: Path, waits: Waits) -> None:
+    def __init__(
+        self, state: Path, waits: Waits, path_of: Callable[[Path, int], Path] = part_path
+    ) -> None:
         # A process that was killed may have left names unsynced.
         sync_folder(make_folder(part_path(state, 0).parent))
-        self._state = state
+        self._state, self._path_of = state, path_of
         self._waits = waits
 
     async def read(self, snapshot: int) -> bytes | None:
         try:
-            return await asyncio.to_thread(read_from_disk, part_path(self._state, snapshot))
+            return await asyncio.to_thread(read_from_disk, self._path_of(self._state, snapshot))
         except OSError:
             return None
 
     async def write(self, snapshot: int, data: bytes) -> None:
-        path = part_path(self._state, snapshot)
+        path = self._path_of(self._state, snapshot)
         await insist(lambda: asyncio.to_thread(write_durably, path, data), self._waits)
-
-
-def part_path(state: Path, snapshot: int) -> Path:
-    return state / "snapshots" / f"{snapshot}.safetensors"

@@ -17,6 +17,7 @@ from splitledger.audit.log import Log
 from splitledger.audit.replay.tasks import (
     gradients_of,
     served_at,
+    settlement_in,
     state_of,
     statistics_in,
     sum_through,
@@ -24,10 +25,10 @@ from splitledger.audit.replay.tasks import (
 from splitledger.audit.sources.source import Source
 from splitledger.config.folder import RunFolder
 from splitledger.hospital.state import HospitalState
-from splitledger.protocol.entries import TRUNK, Closed, Filed, Saved, encode
+from splitledger.protocol.entries import TRUNK, Closed, Filed, Saved, SettledPart, encode
 from splitledger.protocol.steps import digest, private_digest
 from splitledger.storage.blobs import blob_path
-from splitledger.storage.files import part_path
+from splitledger.storage.files import part_path, settlement_path
 from splitledger.storage.records import records_path
 
 
@@ -62,12 +63,31 @@ def in_log(log: Log) -> Iterator[Claim]:
                 if part.statistics:
                     what = f"snapshot {part.snapshot} ({at}): the statistics of {part.party}"
                     yield Claim(statistics_in(part.snapshot, part.party), part.statistics, what)
+                if isinstance(part, SettledPart):
+                    what = f"snapshot {part.snapshot} ({at}): the settlement of {part.party}"
+                    yield Claim(settlement_in(part.snapshot, part.party), part.settlement, what)
 
 
 def counted(log: Log) -> dict[str, bytes]:
     """The digest of how many steps each version contains. A hospital's feed has no rounds."""
     rounds = {closed.round.version: closed.round.steps for closed in log.facts(Closed)}
     return {_steps_in(each): digest(encode(steps)) for each, steps in ({0: 0} | rounds).items()}
+
+
+def filed_settlements(log: Log) -> dict[str, bytes]:
+    """Returns the digests that the files of settlements must have, which `in_log` claims in turn.
+
+    A replay that begins after pruned history cannot compute the earlier settlements.
+    """
+    return {
+        _as_filed(number, name): filed
+        for number, snapshot in enumerate(log.state.snapshots)
+        for name, filed in snapshot.settlements.items()
+    }
+
+
+def _as_filed(snapshot: int, hospital: str) -> str:
+    return f"filed {settlement_in(snapshot, hospital)}"
 
 
 def _steps_in(version: int) -> str:
@@ -89,6 +109,11 @@ def _on_hospital(folder: RunFolder, log: Log, name: str, disk: HospitalDisk) -> 
         data = disks.read_file(path := part_path(state, snapshot))
         found = None if data is None else private_digest(secret, data)
         yield Claim(part_of(log, snapshot, name), found, f"{name}: {path}")
+    for snapshot in (each for each in due if name in log.state.snapshots[each].settlements):
+        data = disks.read_file(path := settlement_path(state, snapshot))
+        if data is not None or is_due:
+            found = None if data is None else private_digest(secret, data)
+            yield Claim(_as_filed(snapshot, name), found, f"{name}: {path}")
     what = f"{name}: the checkpoint in {records_path(state)}"
     last = state_of(name, log.state.accounts[name].batches.saved)
     if isinstance(checkpoint, HospitalState):

@@ -54,7 +54,7 @@ def replay(folder: RunFolder, workers: int, on_step: OnStep) -> Replayed:
         held |= {node: own for node in log.extras if (own := [*claims.on_disk(source, node)])}
         steps, digests, is_from_seed = _recompute(source, workers, on_step)
 
-    digests |= claims.counted(log)
+    digests |= claims.counted(log) | claims.filed_settlements(log)
     result = Replayed(steps, {}, source.findings.problems, source.findings.unchecked, notes)
     is_partial = source.is_kit or log.state.retired  # so not all that the log claims is computed
     in_log = (claim for claim in claims.in_log(log) if claim.value in digests or not is_partial)

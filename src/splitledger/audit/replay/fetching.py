@@ -1,6 +1,12 @@
 """Does the tasks whose values come from elsewhere: from a disk, or from the trunk servers."""
 
-from splitledger.audit.replay.tasks import Fetching, Made, RemotePass, RemoteStatistics
+from splitledger.audit.replay.tasks import (
+    Fetching,
+    Made,
+    RemotePass,
+    RemoteSettle,
+    RemoteStatistics,
+)
 from splitledger.audit.sources.source import Source
 from splitledger.hospital.state import HospitalState
 from splitledger.process import ThreadWorkers
@@ -25,6 +31,13 @@ class Fetcher:
             if self._has_differed:
                 return [b""], [b""]
             return [await self._recomputer.statistics(needed[0], task.version, task.batches)], [b""]
+        if isinstance(task, RemoteSettle):
+            assert self._recomputer and self._source.feed
+            if self._has_differed:
+                return [b""], [b""]
+            on = task.version, task.batches, task.statistics
+            settlement = await self._recomputer.settlement(needed[0], *on)
+            return [private_digest(self._source.feed.secret, settlement)], [b""]
         if task.blob:
             value = await self._thread.run(self._source.fetch, task.blob)
             return [digest(value)], [value]

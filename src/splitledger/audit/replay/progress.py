@@ -12,10 +12,10 @@ import msgspec
 
 from splitledger.audit.disks import read_file
 from splitledger.audit.replay.claims import part_of
-from splitledger.audit.replay.tasks import statistics_in
+from splitledger.audit.replay.tasks import settlement_in, statistics_in
 from splitledger.audit.sources.source import Source
 from splitledger.hospital.state import HospitalState
-from splitledger.protocol.entries import TRUNK, Closed, Filed, encode
+from splitledger.protocol.entries import TRUNK, Closed, Filed, SettledPart, encode
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import make_folder, write_durably
 
@@ -43,6 +43,8 @@ class Progress(msgspec.Struct):
             number, party = item.fact.part.snapshot, item.fact.part.party
             if source.servers and party == TRUNK:
                 value = part_of(source.log, number, TRUNK)
+            elif source.feed and isinstance(item.fact.part, SettledPart):
+                value = settlement_in(number, party)
             elif source.feed and item.fact.part.statistics:
                 value = statistics_in(number, party)
             else:

@@ -5,8 +5,8 @@ and each hospital's updates form chains.
 
 A party that is *gone* is one that cannot be computed here: at a hospital the trunk, at an operator
 every hospital, and in a run's folder a retired hospital that has taken its studies with it. Only
-three tasks trust anything that was computed elsewhere, and they stand in for such a party or for
-pruned history: `Recall`, `RemotePass` and `RemoteStatistics`.
+four tasks trust anything that was computed elsewhere, and they stand in for such a party or for
+pruned history: `Recall`, `RemotePass`, `RemoteStatistics` and `RemoteSettle`.
 
 A step's weight is the log's. It follows from the norms of the steps so far and from how stale the
 step was, and `claims.py` holds the log to both.
@@ -21,9 +21,18 @@ from typing import assert_never
 import msgspec
 
 from splitledger.audit.log import Log
-from splitledger.audit.models import measured_step, statistics_of
+from splitledger.audit.models import measured_step, settlement_of, statistics_of
 from splitledger.protocol.accounts import Batches
-from splitledger.protocol.entries import TRUNK, Closed, Filed, Save, Saved, Tagged, encode
+from splitledger.protocol.entries import (
+    TRUNK,
+    Closed,
+    Filed,
+    Save,
+    Saved,
+    SettledPart,
+    Tagged,
+    encode,
+)
 from splitledger.protocol.models import HospitalModel, NonFiniteError, RoundFacts, TrunkModel
 from splitledger.protocol.rounds import by_first_of_shard
 from splitledger.protocol.steps import Blob, digest, private_digest
@@ -54,6 +63,11 @@ def gradients_of(index: int) -> tuple[str, str, str]:
 def statistics_in(snapshot: int, hospital: str) -> str:
     """Names the trunk's running statistics that a hospital has in a snapshot."""
     return f"statistics/{snapshot}/{hospital}"
+
+
+def settlement_in(snapshot: int, hospital: str) -> str:
+    """Names a hospital's settlement in a snapshot."""
+    return f"settlement/{snapshot}/{hospital}"
 
 
 class _Task(Tagged, frozen=True):
@@ -116,9 +130,23 @@ class RemoteStatistics(_Task, frozen=True):
     batches: list[int]
 
 
-_Computing = Start | Pass | Update | Add | Advance | Statistics
+class Settle(_Task, frozen=True):
+    """Settles a hospital's state. With batches it needs a trunk, and before that any statistics."""
+
+    batches: list[int]
+
+
+class RemoteSettle(_Task, frozen=True):
+    """`Settle` whose trunk is a server's."""
+
+    version: int
+    batches: list[int]
+    statistics: bytes | None  # the digest in the log, which `RemoteStatistics` checks
+
+
+_Computing = Start | Pass | Update | Add | Advance | Statistics | Settle
 # No worker does these, as the connections are not theirs.
-Fetching = Recall | RemotePass | RemoteStatistics
+Fetching = Recall | RemotePass | RemoteStatistics | RemoteSettle
 Task = _Computing | Fetching
 Made = tuple[list[bytes], list[bytes]]  # a task's digests, and its values
 _decode_task = msgspec.msgpack.Decoder(_Computing).decode
@@ -136,7 +164,7 @@ def rounds_with_steps(log: Log) -> Iterator[tuple[Closed | None, list[Saved]]]:
 def plan(log: Log, gone: set[str], first: int = 0) -> Iterator[Task]:
     """If only one party is not `gone`, it may begin after its `first` steps or rounds."""
     following = collections.defaultdict(list)  # by the last value that they need
-    for each in _statistics(log, gone):
+    for each in _of_snapshots(log, gone):
         following[each.needs[-1]].append(each)
     for task in _training(log, gone, first):
         yield task
@@ -144,24 +172,33 @@ def plan(log: Log, gone: set[str], first: int = 0) -> Iterator[Task]:
             yield from following.pop(value, ())
 
 
-def _statistics(log: Log, gone: set[str]) -> Iterator[Task]:
+def _of_snapshots(log: Log, gone: set[str]) -> Iterator[Task]:
+    """Yields the tasks for the statistics and the settlements that hospitals have filed."""
     saved = collections.defaultdict[str, Batches](lambda: Batches(0))
     steps = collections.defaultdict[str, list[int]](list)  # each hospital's batches, in order
     for each in log.facts(Saved):
         steps[each.save.step.id.hospital].append(each.save.step.batch)
     for filed in sorted(log.facts(Filed), key=lambda each: each.part.snapshot):
-        name, snapshot, version = filed.part.party, filed.part.snapshot, filed.version
-        if not filed.part.statistics or name in gone or version is None:
+        name, snapshot, version = filed.part.party, filed.part.snapshot, filed.version or 0
+        if name == TRUNK or name in gone:
             continue
         applied = log.updates_at(snapshot, name) or 0
         for batch in steps[name][saved[name].saved : applied]:
             saved[name].add(batch)
         batches = saved[name].to_measure(log.job.batches_of(name))
-        state, makes = state_of(name, applied), (statistics_in(snapshot, name),)
-        if TRUNK in gone:
-            yield RemoteStatistics(TRUNK, (state,), makes, version, batches)
-        else:
-            yield Statistics(TRUNK, (state, served_at(version)), makes, name, batches)
+        state, served = state_of(name, applied), served_at(version)
+        measured = (statistics_in(snapshot, name),) if filed.part.statistics else ()
+        if measured and TRUNK in gone:
+            yield RemoteStatistics(TRUNK, (state,), measured, version, batches)
+        elif measured:
+            yield Statistics(TRUNK, (state, served), measured, name, batches)
+        if isinstance(filed.part, SettledPart):
+            makes = (settlement_in(snapshot, name),)
+            if TRUNK in gone:
+                yield RemoteSettle(name, (state,), makes, version, batches, filed.part.statistics)
+            else:
+                needs = (state, *measured, served) if batches else (state,)
+                yield Settle(name, needs, makes, batches)
 
 
 def _training(log: Log, gone: set[str], first: int) -> Iterator[Task]:
@@ -263,6 +300,10 @@ class Performer:
             case Statistics():
                 model, (state, served) = self._hospitals[task.hospital], needed
                 return [statistics_of(model, state, task.batches, trunk, served)]
+            case Settle():
+                model, (state, *others) = self._hospitals[task.party], needed
+                *_, statistics, served = b"", b"", *others
+                return [settlement_of(model, state, task.batches, trunk, served, statistics)]
             case Add():
                 total = needed[0] if len(needed) > len(task.weights) else None
                 gradients = needed[-len(task.weights) :]

@@ -17,6 +17,7 @@ from splitledger.protocol.entries import (
     Refused,
     Retired,
     Saved,
+    SettledPart,
     Stopped,
     concerned,
     encode,
@@ -100,6 +101,8 @@ class Telling:
             snapshots = self._state.snapshots[part.snapshot : part.snapshot + 1]
             _require(any(each.awaited for each in snapshots), "a part that no snapshot awaits")
             snapshots[0].parts[self._name], snapshots[0].awaited = part.digest, []
+            if isinstance(part, SettledPart):
+                snapshots[0].settlements[self._name] = part.settlement
 
     def _spend(self, size_bytes: int) -> None:
         self._room_bytes -= size_bytes

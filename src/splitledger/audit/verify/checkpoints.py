@@ -50,4 +50,7 @@ def _unlike_feed(log: Log, name: str, state: HospitalState, secret: bytes) -> st
         is_same_moment = log.updates_at(number, name) == len(saved)
         if own != filed or (is_same_moment and private_digest(secret, state.states[-1]) != own):
             return f"does not match its part of snapshot {number}"
+        kept, settled = state.settlements.get(number), log.state.snapshots[number].settlements
+        if kept and settled.get(name) not in (None, private_digest(secret, kept)):
+            return f"does not match its settlement of snapshot {number}"
     return None

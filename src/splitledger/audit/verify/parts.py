@@ -10,7 +10,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.node import role_of
 from splitledger.learning import optimisers, tensors
 from splitledger.protocol.entries import TRUNK
-from splitledger.storage.files import part_path
+from splitledger.storage.files import part_path, settlement_path
 
 
 def check_snapshots(log: Log, findings: Findings) -> None:
@@ -49,6 +49,13 @@ def check_parts(
             findings.problems.append(f"{what} {wrong}")
         elif party == TRUNK:
             _note_skipped(data, number, findings)
+        if settlement := log.state.snapshots[number].settlements.get(node):
+            path = settlement_path(folder.state(node), number)
+            what = f"{path}, the settlement of snapshot {number} at {node},"
+            if (data := disks.read_file(path)) is None:
+                findings.lack(f"{what} is missing", log.state.finished and not is_running)
+            elif part_digest(folder, node, data) != settlement:
+                findings.problems.append(f"{what} does not have the digest in the log")
 
 
 def _note_skipped(state: bytes, snapshot: int, findings: Findings) -> None:

@@ -17,6 +17,9 @@ from splitledger.learning.network.definition import Setting, SplitNetwork
 if TYPE_CHECKING:
     from torch import Tensor, nn
 
+OFFSETS = "offsets"  # the tensor with one number for each output, which is added to the logits
+EXPORTED_OFFSETS = "splitledger.offsets"  # its name among a model's own tensors
+
 
 def load_model(path: str | os.PathLike[str], build: str | Callable[..., SplitNetwork]) -> nn.Module:
     """Loads a model that `splitledger export --out NAME.safetensors` wrote.
@@ -59,9 +62,11 @@ def restored(
     with KeyedDraws("initial weights", *setting.key):
         network = build(setting, **about["options"])
     start_in_training(network)
+    tensors = dict(tensors)
+    offsets = tensors.pop(EXPORTED_OFFSETS, None)
     if network.model is not None:
         network.model.load_state_dict(tensors)
-        return joined(network)
+        return joined(network, offsets)
     parts = nn.ModuleDict(network.parts)
     if differing := tensors_of(parts).keys() ^ tensors.keys():
         raise ValueError(
@@ -69,7 +74,7 @@ def restored(
             "trained."
         )
     fill(parts, tensors)
-    return joined(network)
+    return joined(network, offsets)
 
 
 def start_in_training(network: SplitNetwork) -> None:
@@ -87,13 +92,15 @@ def layers_of(network: SplitNetwork) -> OrderedDict[str, nn.Module]:
     )
 
 
-def joined(network: SplitNetwork) -> nn.Sequential:
-    """From scans to predictions, with the weights that it has now."""
+def joined(network: SplitNetwork, offsets: Tensor | None = None) -> nn.Sequential:
+    """From scans to predictions, with the weights that it has now, and with any `offsets`."""
     from torch import nn
 
+    from splitledger.learning.offsets import Shifting
     from splitledger.learning.tasks.task import Predicting
 
-    in_order = OrderedDict(**layers_of(network), task=Predicting(network.task))
+    shifting = {} if offsets is None else {OFFSETS: Shifting(offsets)}
+    in_order = OrderedDict(**layers_of(network), **shifting, task=Predicting(network.task))
     return nn.Sequential(in_order).eval().requires_grad_(False)
 
 

@@ -1,0 +1,104 @@
+"""Fits the offsets that are added to a hospital's logits: one for each output of the head.
+
+When the trunk moves on without a hospital, what that hospital's head gives is wrong by about one
+constant for each output. The offsets take those constants out. They minimise
+
+    the sum of the losses(logits + offsets)  +  the sum of (offset² / 2 + price × |offset|)
+
+The square keeps an offset finite if all its labels are alike. An output's *price* is high if chance
+could explain the losses' slope at zero, and low if it could not, as in an adaptive lasso. So a head
+that has not drifted gets offsets of exactly zero for most outputs, even from few labels or from
+noisy ones. The numbers are in journal/settling.md.
+
+The search is Rprop, which uses only the signs of slopes. It therefore needs no scale, and suits a
+user's loss that has corners. `torch.optim` is not used, for the reasons in `optimisers.py`.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import torch
+from torch import Tensor, nn
+
+from splitledger.learning.network.definition import Loss
+from splitledger.learning.tensors import pull_back
+
+STANDARD_ERRORS = 2.0  # a slope within so many of zero is put down to chance entirely
+_FIRST_STRIDE, _LAST_STRIDE = 0.25, 2**-9
+_LONGER, _SHORTER = 1.25, 0.5  # for a stride, while its slope keeps its sign and when that turns
+_MOST_STRIDES = 60
+
+
+class Scored(NamedTuple):
+    """One batch."""
+
+    logits: Tensor
+    labels: Tensor
+
+
+class Shifting(nn.Module):
+    """A layer that adds the offsets to the logits."""
+
+    offsets: Tensor
+
+    def __init__(self, offsets: Tensor) -> None:
+        super().__init__()
+        self.register_buffer("offsets", offsets)
+
+    def forward(self, logits: Tensor) -> Tensor:
+        return shifted(logits, self.offsets)
+
+
+def shifted(logits: Tensor, offsets: Tensor) -> Tensor:
+    """Adds each output's offset, at every pixel if there are any. Each study may have its own."""
+    return logits + offsets.view(*offsets.shape, *[1] * (logits.dim() - 2))
+
+
+def fit_offsets(loss: Loss, batches: Sequence[Scored]) -> Tensor:
+    """Returns the best offsets that the search has met. It begins at zero, so none are worse."""
+    best = offsets = torch.zeros(batches[0].logits.shape[1])
+    least, by_study = _losses(loss, batches, offsets)
+    if len(by_study) < 2:  # so nothing says what chance can do
+        return best
+    prices = _prices(by_study)
+    signs = _uphill(by_study.sum(0), offsets, prices)
+    strides = torch.full_like(offsets, _FIRST_STRIDE)
+    for _ in range(_MOST_STRIDES):
+        if not ((signs != 0) & (strides >= _LAST_STRIDE)).any():
+            break
+        offsets = offsets - signs * strides
+        total, by_study = _losses(loss, batches, offsets)
+        total += float((offsets.square() / 2 + prices * offsets.abs()).sum())
+        if total < least:  # which is false of NaN
+            least, best = total, offsets
+        before, signs = signs, _uphill(by_study.sum(0), offsets, prices)
+        strides = strides * torch.where(before * signs < 0, _SHORTER, _LONGER).where(before != 0, 1)
+    return best
+
+
+def _losses(loss: Loss, batches: Sequence[Scored], offsets: Tensor) -> tuple[float, Tensor]:
+    """Returns the sum of the losses, and each study's slopes with respect to the offsets."""
+    totals, slopes = [], []
+    for logits, labels in batches:
+        own = offsets.repeat(len(logits), 1).requires_grad_()
+        mean = loss(shifted(logits, own), labels.clone())  # a user's loss may write to its labels
+        known = int((~labels.isnan()).sum())  # a batch's loss is a mean over its known labels
+        slope = pull_back([(mean, torch.ones(()))], {"offsets": own})["offsets"]
+        totals.append(known * mean.item() if known else 0.0)
+        slopes.append(known * slope.double() if known else torch.zeros(own.shape).double())
+    return math.fsum(totals) if all(map(math.isfinite, totals)) else math.nan, torch.cat(slopes)
+
+
+def _prices(by_study: Tensor) -> Tensor:
+    """Returns prices that outweigh a slope at zero just if it is within the standard errors."""
+    whole, studies = by_study.sum(0), len(by_study)
+    variance = (by_study - whole / studies).square().sum(0) * studies / (studies - 1)
+    return STANDARD_ERRORS**2 * variance / whole.abs().clamp(min=1e-30)
+
+
+def _uphill(of_losses: Tensor, offsets: Tensor, prices: Tensor) -> Tensor:
+    """Returns the sign of the whole slope for each offset, given the slope of the losses."""
+    slopes = of_losses + offsets + prices * offsets.sign()
+    signs = slopes.sign() * ((offsets != 0) | (slopes.abs() > prices))
+    return signs.float().where(slopes.isfinite(), offsets.sign())  # after an overflow, turn back
