@@ -33,7 +33,8 @@ of `train` and `test` behave unlike one of three parts.
 
 **Merging rows needed a guard.** `file,finding,value` with a row for every finding, present or not, was refused before as a
 repeated file. Merged, it would have made every finding present. It is refused by the column that says both 0 and 1 of
-one finding.
+one finding. That alone missed tables in which the column also said `NA`, or said `pos` and `neg`, or 1 and nothing. So a table
+is also refused if most files have a row for every finding, which needs no list of words.
 
 **Bytes become text through Beautiful Soup's `UnicodeDammit`.** It tries a byte order mark, UTF-8 and Windows-1252 in that
 order, so a file that 0.2.0 read is read alike. `charset-normalizer` chooses by statistics, which gives no such promise.

@@ -145,10 +145,25 @@ def test_rows_of_one_file_that_disagree_are_refused(tmp_path: Path, second: str)
     assert "is both" in problem and "combine its rows into one row" in problem
 
 
-def test_a_row_that_says_that_its_finding_is_absent_is_not_taken_for_presence(tmp_path) -> None:
-    rows = "a/0,Effusion,1\na/0,Mass,0\na/1,Effusion,0\na/1,Mass,0"
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "a/0,Effusion,1\na/0,Mass,0\na/1,Effusion,0\na/1,Mass,0",
+        "a/0,Effusion,1\na/0,Mass,NA\na/1,Effusion,0\na/2,Mass,0",
+        "a/0,Effusion,1\na/0,Mass,-1\na/1,Effusion,-1\na/2,Mass,",
+        "a/0,Effusion,1\na/1,Effusion,0",
+    ],
+)
+def test_a_row_that_says_that_its_finding_is_absent_is_not_taken_for_presence(tmp_path, rows):
     with pytest.raises(BadInputError, match="`value` seems to say whether that is present"):
         listed(tmp_path, f"file,findings,value\n{rows}")
+
+
+@pytest.mark.parametrize(("yes", "no"), [("1", ""), ("pos", "neg"), ("ja", "nein"), ("2", "0")])
+def test_a_row_for_every_finding_is_refused_in_any_words(tmp_path: Path, yes: str, no: str) -> None:
+    rows = f"a/0,Effusion,{yes}\na/0,Mass,{no}\na/1,Effusion,{no}\na/1,Mass,{no}\na/2,Mass,{yes}"
+    with pytest.raises(BadInputError, match="most files have a row for every `finding`"):
+        listed(tmp_path, f"file,finding,befund\n{rows}")
 
 
 def sides_in(home: Path, heading: str, *cells: str, versions: Versions = NEWEST) -> list:

@@ -38,6 +38,7 @@ _USUAL = {
 }
 _HELD_OUT = "held_out", "held-out", "heldout"
 _ALSO_HELD_OUT = "holdout", "hold out", "is held out", "is holdout", "is test", "is valid"
+_PRESENCE = "present", "presence", "value"  # headings beside a column that names one finding
 _PATIENT_FOLDER = re.compile(r"(?:^|/)(patient[_-]?\d+)/", re.IGNORECASE)  # as in CheXpert
 
 
@@ -141,20 +142,35 @@ class Table:
 
     def require_names_mean_presence(self, files: list[list[Row]]) -> None:
         """Refuses rows such as `1.png,mass,0`, where another column says if a finding is there."""
-        if not self._names_column or all(len(rows) == 1 for rows in files):
+        if not (names := self._names_column):
             return
+        fix = "Give each file one row, with a column for each finding."
+        several = [rows for rows in files if len(rows) > 1]
         for column in self._spare():
+            is_of_rows = any(len({row[column] for row in rows}) > 1 for rows in several)
+            is_so_named = self._arithmetic >= 2 and cells.bare(column) in _PRESENCE
+            if not (is_of_rows or is_so_named):  # as a column such as `sex` is neither
+                continue
             said = defaultdict[str, set[float | None]](set)  # by finding
-            for row in (row for rows in files for row in rows if row[column]):
-                said[row[self._names_column]].add(cells.truth(row[column]))
-            is_of_rows = any(len({row[column] for row in rows}) > 1 for rows in files)
-            says_both = any({0, 1} <= each for each in said.values())
-            if is_of_rows and says_both and not any(None in each for each in said.values()):
+            for row in (row for rows in files for row in rows):
+                if (truth := cells.truth(row[column])) is None and cells.is_blank(row[column], 2):
+                    continue
+                said[row[names]].add(truth)
+            says_both = any(1 in each and len(each) > 1 for each in said.values())
+            if says_both and not any(None in each for each in said.values()):
                 raise BadInputError(
-                    f"{self.path}: a file has a row for each of its `{self._names_column}`, and "
-                    f"`{column}` seems to say whether that is present. Give each file one row, "
-                    f"with a column for each finding. Remove `{column}` if it means anything else."
+                    f"{self.path}: a file has a row for each of its `{names}`, and `{column}` "
+                    f"seems to say whether that is present. {fix} Remove `{column}` if it means "
+                    "anything else."
                 )
+        # Such a column may have any words. But then the rows name every finding, present or not.
+        every = {row[names] for rows in files for row in rows}
+        complete = sum({row[names] for row in rows} == every for rows in several)
+        if len(every) > 1 and complete > max(len(files) / 2, 1):
+            raise BadInputError(
+                f"{self.path}: most files have a row for every `{names}`, so they would be trained "
+                f"as having all of those. {fix}"
+            )
 
     def _is_marked(self, cell: str) -> bool | None:
         if (truth := cells.truth(cell)) in (0, 1):
