@@ -24,6 +24,12 @@ lacks. Refusing every unknown name would refuse NIH's table for any job with few
 refusal that the hospital cannot mend. So zeros go only from a number with at most a prefix of letters, and separators
 between digits go only from thousands and from numbers of 8 to 13 digits.
 
+**A placeholder that is on no list must not undo a right header.** With 0, 999999 or `unbekannt` in 15 of 80 rows, 12 of 19
+held-out patients were trained on: each of those headers now had two patients, and was dropped as an anonymiser's. The
+patient whose ID is the header's own no longer counts as a second one. The placeholder then links its patients into one
+group, which leaks nothing. To drop such a cell instead would leak whenever the guess is wrong. If the table has other IDs
+than the headers, an unlisted placeholder is still taken for a patient.
+
 **A job that starts from a run of 0.2.0 draws its patients as that run did.** The first design only tested the old digests
 against the record of trained patients. That was safe, but the new digest of `000017` draws another lot. Nine in ten of the
 drawn patients would then have been trained on already, and a share of 10% would have shrunk to 1%.

@@ -59,6 +59,14 @@ def test_no_patient_is_on_both_sides(tmp_path: Path, second: str) -> None:
     assert trained and held_out and not trained & held_out
 
 
+@pytest.mark.parametrize("placeholder", ["0", "999999", "***", "unbekannt"])
+def test_a_placeholder_in_the_table_does_not_undo_a_right_header(tmp_path, placeholder) -> None:
+    padded = [f"{number + 1:06}" for number in range(40)]
+    job = site(tmp_path, [*padded, *padded[:25], *[placeholder] * 15], headers=padded * 2)
+    trained, held_out = sides_of(open_own(job, NAME))
+    assert trained and held_out and not trained & held_out
+
+
 def test_an_id_that_a_spreadsheet_has_rounded_is_refused(tmp_path: Path) -> None:
     with pytest.raises(BadInputError, match=r"line 3, 001.dcm: .* rounded .* '1.23457E\+11'"):
         open_own(site(tmp_path, ["123456789012", "1.23457E+11"]), NAME)

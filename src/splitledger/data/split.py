@@ -47,7 +47,7 @@ class Relations:
         self._earlier = (
             self._earlier_spellings(past.inherited, digest_of) if arithmetic >= 2 else {}
         )
-        self._marks = _telling(self._ids)
+        self._marks = _telling(self._ids, arithmetic)
         for study in studies:
             self._marks[study.name][:0] = self._content(study)
         self.groups = self._grouped()  # in the order of each group's first study
@@ -199,14 +199,19 @@ def _ids(study: Study, scan: Known, digest_of: Digest) -> list[Mark]:
     return [(place, each) for place, each in (*given, ("header", scan.patient)) if each]
 
 
-def _telling(ids: dict[str, list[Mark]]) -> dict[str, list[Mark]]:
-    """An overruled ID still links a study to those that have no other, unless patients share it."""
+def _telling(ids: dict[str, list[Mark]], arithmetic: int) -> dict[str, list[Mark]]:
+    """An overruled ID still links a study to those that have no other, unless patients share it.
+
+    The patient who has that very ID does not count as sharing it. Otherwise a placeholder in the
+    table, such as 0 or 999999, would part a study from the patient that its header names.
+    """
     patients = defaultdict[Mark, set[bytes]](set)
     for first, *others in filter(None, ids.values()):
         for other in others:
-            patients[other].add(first[1])
+            if arithmetic < 2 or first[1] != other[1]:
+                patients[other].add(first[1])
 
     def marks(first: Mark, *others: Mark) -> list[Mark]:
-        return [("patient", first[1]), first, *(m for m in others if len(patients[m]) == 1)]
+        return [("patient", first[1]), first, *(m for m in others if len(patients[m]) <= 1)]
 
     return {name: marks(*each) if each else [] for name, each in ids.items()}
