@@ -34,6 +34,11 @@ def test_these_are_all_different_patients() -> None:
     assert len({patients.digest_in(2, each) for each in given} - {None}) == len(given)
 
 
+@pytest.mark.parametrize("given", ["***", "*", "+"])
+def test_an_id_needs_a_letter_or_a_digit(given: str) -> None:
+    assert patients.digest_in(2, given) is None
+
+
 def site(home: Path, ids: list[str], headers: list[str] | None = None, first: int = 0) -> Job:
     rows = ["file,patient,mass"]
     for number, patient in enumerate(ids, first):

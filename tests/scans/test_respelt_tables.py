@@ -20,6 +20,7 @@ from splitledger.learning.tasks.regression import Regression
 NAN = np.nan
 NO_VALUE = ["", "N/A", "#N/A", "n.a.", "NULL", "(null)", "<NA>", "\\N", "unknown", "-", "?", "#NV"]
 NO_VALUE += ["#DIV/0!", "Not read", "\uff2e\uff21", "\u2014"]
+NO_VALUE += ["#\u041d/\u0414", "#I/T", "#YOK", "not reviewed", "No report", "NA_character_"]
 
 
 def listed(

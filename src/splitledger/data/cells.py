@@ -16,9 +16,11 @@ _NO_VALUE = frozenset(
     | {"novalue", "unknown", "unk", "notknown", "notavailable", "unavailable", "notapplicable"}
     | {"unread", "notread", "unreported", "notreported", "notrecorded", "notassessed", "notdone"}
     | {"notspecified", "unspecified", "unlabelled", "unlabeled", "pending", "tbd", "tbc"}
+    | {"noreport", "unreviewed", "notreviewed", "notevaluated", "notinterpreted", "nacharacter"}
+    | {"nondiagnostic", "uninterpretable", "unreadable", "todo"}
 )
 # Dashes and dots, MySQL's `\N`, and spreadsheets' errors in any language, such as `#DIV/0!`.
-_SIGN_OF_NO_VALUE = re.compile(r"[-\u2010-\u2015\u2212?._/ ]*|\\n|#.*[!?]|#n/?\w|#+|err:\d+")
+_SIGN_OF_NO_VALUE = re.compile(r"[-\u2010-\u2015\u2212?._/ ]*|\\n|#.*[!?]|#\D*|err:\d+")
 _TRUTHS = {"true": 1.0, "yes": 1.0, "y": 1.0, "t": 1.0, "positive": 1.0, "present": 1.0}
 _TRUTHS |= {"false": 0.0, "no": 0.0, "n": 0.0, "f": 0.0, "negative": 0.0, "absent": 0.0}
 _TRUTHS |= {"uncertain": -1.0, "equivocal": -1.0, "indeterminate": -1.0}

@@ -16,7 +16,7 @@ from splitledger.protocol.steps import digest
 _ORDINARY = re.compile(r"(?:[A-Za-z]+[-_]?)?[0-9]+")  # as most are, which is quick to tell
 _NOBODY = re.compile(
     r"none|nil|noid|nopatient|unknownpatient|anon|anonymous|anonymi[sz]ed|deidentified|redacted"
-    r"|removed|inf|infinity|x{3,}"
+    r"|removed|inf|infinity|x{3,}|"  # or no letter or digit at all, as in `***`
 )
 _SENTINEL = re.compile(r"-(1|9+)(\.0+)?")
 _AS_TEXT = re.compile(r"""^=?["']+|["']+$""")  # as in `'017` and `="017"`, which keep their zeros
