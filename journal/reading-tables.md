@@ -37,6 +37,9 @@ drawn patients would then have been trained on already, and a share of 10% would
 **Validation and test rows are both held out.** A hospital has one held-out set. Leaving the test rows out would make a table
 of `train` and `test` behave unlike one of three parts.
 
+**`is_valid` holds nothing out.** fastai marks its validation rows so, but a hospital may as well mark its sound scans so. It
+would then have trained on the rejects alone.
+
 **Merging rows needed a guard.** `file,finding,value` with a row for every finding, present or not, was refused before as a
 repeated file. Merged, it would have made every finding present. It is refused by the column that says both 0 and 1 of
 one finding. That alone missed tables in which the column also said `NA`, or said `pos` and `neg`, or 1 and nothing. So a table

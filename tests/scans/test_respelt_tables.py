@@ -182,6 +182,15 @@ def test_a_split_that_says_only_train_leaves_the_sides_to_the_share(tmp_path: Pa
     assert sides_in(tmp_path, "split", "train", "train") == [None, None]
 
 
+@pytest.mark.parametrize("third", ["tune", "exclude"])
+def test_a_third_word_does_not_have_the_test_rows_trained_on(tmp_path: Path, third: str) -> None:
+    assert f"`set` cannot be '{third}'" in sides_in(tmp_path, "set", third, "train", "test")[0]
+
+
+def test_a_column_that_says_which_studies_are_sound_holds_none_out(tmp_path: Path) -> None:
+    assert sides_in(tmp_path, "is_valid", "1", "1", "0") == [None] * 3
+
+
 def test_a_split_that_is_unclear_is_refused(tmp_path: Path) -> None:
     assert "`split` cannot be '3'" in sides_in(tmp_path, "split", "train", "3")[0]
     assert "agree" in sides_in(tmp_path, "split,held_out", "train,1", "test,0")[0]

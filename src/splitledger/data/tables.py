@@ -37,7 +37,8 @@ _USUAL = {
     "patient_column": ("patient", "patient id", "patientid", "subject id", "subjectid"),
 }
 _HELD_OUT = "held_out", "held-out", "heldout"
-_ALSO_HELD_OUT = "holdout", "hold out", "is held out", "is holdout", "is test", "is valid"
+_ALSO_HELD_OUT = "holdout", "hold out", "is held out", "is holdout", "is test"
+_MOST_OTHER_WORDS = 3  # in a column of sides, such as `tune` and `exclude`. Notes have many more.
 _PRESENCE = "present", "presence", "value"  # headings beside a column that names one finding
 _PATIENT_FOLDER = re.compile(r"(?:^|/)(patient[_-]?\d+)/", re.IGNORECASE)  # as in CheXpert
 
@@ -215,11 +216,13 @@ class Table:
         """
         named, found = self._sheet.find(["split"]), []
         for column in self._spare():
-            sides = set[bool | None]()
+            sides, others = set[bool | None](), set[str]()
             for _, row in self.rows:
                 sides.add(side := cells.side(row[column]))
                 if side is None and column != named and not cells.is_blank(row[column], 2):
-                    break
+                    others.add(row[column])
+                    if len(others) > _MOST_OTHER_WORDS:
+                        break
             else:
                 if sides >= {True, False} or (column == named and sides - {False}):
                     found.append(column)
