@@ -30,6 +30,10 @@ would give. Twelve bits in a window of sixteen span 0.06, which is as dark as th
 Thirteen bits span 0.125, and pass. "All pixels have one shade" was the first idea, and misses both that case and any
 picture with a border.
 
+A stretch can hide a picture too. A marker of 100 pixels at 65535, on a real radiograph of 12 bits without a window, cut
+the scan's standard deviation from 0.71 to 0.04, and no header was to blame. So an X-ray (CR, DX or MG) must span 0.1 in
+any case. Other files are not held to that, since a slice of noise with one bright spot may be sound.
+
 Of the files that come with pydicom and pydicom-data, 0.2.0 reads 137 without a site's window. Version 1 gives the same
 bits for all of them. Version 2 refuses five: two CT slices without a window, and three 16×16 crops of bone that their
 window shows as white. It mirrors one, and gives the same bits for the other 131.

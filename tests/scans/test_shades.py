@@ -170,6 +170,17 @@ def test_a_picture_that_is_rightly_dark_is_read(tmp_path: Path, stored, tags) ->
     np.testing.assert_allclose(found, stored / 4095, atol=1e-5)
 
 
+@pytest.mark.parametrize("tags", [{}, {"WindowCenter": 32768, "WindowWidth": 65536}])
+def test_an_x_ray_that_a_white_marker_would_darken_is_refused(tmp_path: Path, tags) -> None:
+    stored = DRAWN.astype(np.uint16)
+    stored[:2, :2] = 65535
+    path = write(tmp_path / "a.dcm", stored, Modality="DX", **tags)
+    with pytest.raises(BadInputError, match=r"others from \d+ to 65535.* Set `scans.window`"):
+        shades_of(path)
+    np.testing.assert_allclose(shades_of(path, (0, 4095))[2:], DRAWN[2:] / 4095, atol=1e-5)
+    assert shades_of(path, None, FIRST.arithmetic)[2:].max() < 0.07
+
+
 @pytest.mark.parametrize("name", ["RG3_UNCR", "MR2_UNCR", "693_UNCR", "vlut_04", "mlut_18"])
 def test_a_sound_real_file_is_read_as_it_always_was(name: str) -> None:
     path = Path(get_testdata_file(f"{name}.dcm"))

@@ -17,8 +17,10 @@ _FAT_HU, _SHARE_BELOW_FAT = -100, 0.01
 _PIXELS_LOOKED_AT = 100_000
 
 
-def require_visible(values: NDArray[Any], shown: NDArray[Any], may_be_dark: bool) -> None:
-    """Refuses a file whose own window or table has turned `values` into nearly one shade."""
+def require_visible(
+    values: NDArray[Any], shown: NDArray[Any], may_be_dark: bool = False, is_x_ray: bool = False
+) -> None:
+    """Refuses a file whose header, or an X-ray whose extremes, leave nearly one shade."""
     darkest, brightest = float(values.min()), float(values.max())
     step = values.size // _PIXELS_LOOKED_AT | 1  # odd, so that it keeps to no column
     values, shown = values.ravel()[::step], shown.ravel()[::step]
@@ -26,14 +28,20 @@ def require_visible(values: NDArray[Any], shown: NDArray[Any], may_be_dark: bool
     if (is_between := (darkest < values) & (values < brightest)).any():
         values, shown = values[is_between], shown[is_between]
     (low, high), (dark, bright) = (np.percentile(each, [0.5, 99.5]) for each in (values, shown))
-    if may_be_dark and bright < 0.5:
+    if (may_be_dark and bright < 0.5) or high == low or bright - dark >= _FAINT:
         return
     # The header is to blame only if a plain stretch would show much more.
-    if high > low and bright - dark < min(_FAINT, (high - low) / (brightest - darkest) / 4):
+    if bright - dark < (high - low) / (brightest - darkest) / 4:
         raise BadInputError(
             f"the window or VOI table in its header shows its pixels, which run from {low:g} to "
             f"{high:g}, in nearly one shade. Correct the header, or overrule all headers with "
             '`scans.window`: give the values of black and white, or "stretch".'
+        )
+    if is_x_ray:  # which, unlike a slice, always has the patient in it
+        raise BadInputError(
+            f"most of its pixels run from {low:g} to {high:g}, and a few others from {darkest:g} "
+            f"to {brightest:g}, so the patient would be in nearly one shade. Set `scans.window` to "
+            "the values of black and white, or give the file a window that fits."
         )
 
 

@@ -118,15 +118,18 @@ def _checked(
     if not is_real.any():
         return window
     real, modality = values if is_real.all() else values[is_real], _modality(study)
+    is_x_ray = modality in ("CR", "DX", "MG")
     if by_header is not None:
         # A slice may lie beside the patient, and a scan of a tracer is dark but for a few spots.
         may_be_dark = modality in ("PT", "NM") or (modality in ("CT", "MR") and len(values) == 1)
-        contrast.require_visible(real, by_header[is_real], may_be_dark)
+        contrast.require_visible(real, by_header[is_real], may_be_dark, is_x_ray)
     elif isinstance(window, tuple):
         contrast.require_within(real, window, is_flat=len(values) == 1)
     elif window is None and modality == "CT":
         raise contrast.needs_window("it is a CT scan without a window")
     else:
+        if window is None and is_x_ray:
+            contrast.require_visible(real, windowed(real, None), is_x_ray=True)
         return float(real.min()), float(real.max())
     return window
 
