@@ -88,3 +88,20 @@ Seed 1,000,000,776 failed by a mistake of the simulator's. A member's read that 
 outlasted the fault by more than the 15 s in which training must resume. No earlier seed needed all four members. Where two
 members share a zone, the faults now count as over only when such a read has ended, as they already did for a server's
 slow pass.
+
+| seeds with zones, of every kind | failed |
+|---|---|
+| the first 1,500 | 2, which are the two above |
+| 3,100 new ones, on 0701fc1 | 0 |
+
+Of those 3,100, two members were lost with their zone in 582, and the zones were named during the job in 544. The longest
+gap at a healthy hospital, while all servers of one zone of three stalled, was 3.2 s of simulated time.
+
+## On real processes
+
+One `run` had six servers in three zones, on four busy cores of an AMD EPYC. It isolated zone-0 for 8 s, destroyed zone-1,
+and then slowed the coordinator for 5 s. It saved all 600 steps of the small example network, its longest gap was 3.0 s, and
+`verify` and `replay` passed. We have not measured the speed that is kept without a zone, or what a delay between zones costs.
+
+`tests/stored/test_stored_zones.py` takes an alliance of 0.2.0 whose three servers are in one zone, adds a server in a second,
+and then wipes the first zone with two of the members. Its running job and its first job still verify and replay.
