@@ -53,7 +53,9 @@ A key for the encoding would have left Excel's usual CSV refused by default.
 about one hospital's data, so neither `provision` nor `fit` takes it from the job's author. A hospital's own column
 `held_out` is no such claim: without IDs, nothing can check that column.
 
-**`fit` reads its table by the newest rules,** even around a trunk of 0.2.0, as no stored result depends on that table.
+**`fit` uses the newest arithmetic,** even around a trunk of 0.2.0, as no stored result depends on it. At first only its table
+was read so, on the guess that scans must be read as the trunk had learned them. But the trunk never sees a scan, and `fit`
+trains a new bottom. That guess let wrong shades through, and showed untrained outputs in a model made today.
 
 **Arithmetic 1** keeps its three blanks, its digests, its ignorance of `split`, and its exact file names, since
 `scans.skip_missing_files` has left the others out. What 0.2.0 refused outright is now read under either version.

@@ -195,8 +195,6 @@ def test_studies_without_a_patient_need_the_sites_word(tmp_path: Path, table: st
     with pytest.raises(BadInputError, match=r"no patient ID.*`scans.patient_column`.*one_study"):
         open_own(job, NAME)
     assert "have no patient ID" in open_own(job.with_versions(FIRST), NAME).warnings()[0]
-    with pytest.raises(BadInputError, match="have no patient ID"):  # as in `fit`
-        open_own(job.with_versions(FIRST), NAME, is_new_table=True)
     assert not open_own(site(tmp_path, table, ("Hernia",)), NAME).warnings()
 
 

@@ -15,15 +15,19 @@ from PIL import Image
 import splitledger
 from splitledger.audit.models import evaluate, train_step
 from splitledger.config.job import Job, Privacy
+from splitledger.config.scans import Scans
 from splitledger.config.versions import FIRST
+from splitledger.data.sides import Sides
+from splitledger.errors import BadInputError
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
 from splitledger.learning.studies import Batch, Studies
 from splitledger.learning.trunk import Trunk
 from splitledger.results import export, predict
-from splitledger.results.fit import last_trunk
+from splitledger.results.fit import fit, last_trunk
 from splitledger.results.model import OwnModel
 from tests import clusters
+from tests.scans.test_shades import DRAWN, write
 from tests.tasks.tasked import NAME, build, job_of
 
 FINDINGS, NAN = ("a", "b", "c"), np.nan
@@ -116,6 +120,22 @@ def test_an_old_run_shows_all_and_vouches_for_nothing() -> None:
     assert not empty_cells(old) and b"seen" not in old.own_part
     new, _ = trained(job_of(FINDINGS), ALL * [1, NAN, 1], start=old.own_part)
     assert empty_cells(new) == ["b"]
+
+
+def test_a_model_that_is_fitted_to_an_old_trunk_is_a_new_model(tmp_path: Path) -> None:
+    for number in range(12):
+        write(tmp_path / f"{number}.dcm", np.roll(DRAWN, number + 1), PatientID=str(number))
+    rows = (f"{number}.dcm,{number % 2},,1" for number in range(12))
+    (tmp_path / "labels.csv").write_text("\n".join(["file,a,b,c", *rows]))
+    job, scans = job_of(FINDINGS).with_versions(FIRST), Scans(folder=str(tmp_path))
+    fitting = job, scans, Trunk(job).initial_state(), Sides(), 1, print
+    assert empty_cells(fit(*fitting)[0]) == ["b"]
+    write(tmp_path / "0.dcm")
+    with pytest.raises(BadInputError, match="have no patient ID"):
+        fit(*fitting)
+    write(tmp_path / "0.dcm", PatientID="0", WindowCenter=20000, WindowWidth=256)
+    with pytest.raises(BadInputError, match=r"0\.dcm: .* in nearly one shade"):
+        fit(*fitting)
 
 
 @pytest.mark.parametrize("noise", [None, 0.5])

@@ -160,9 +160,7 @@ def open_hospital(
     return BottomAndHead(counted(job, name, studies), name, secret, studies, start)
 
 
-def open_own(
-    job: Job, name: str, past: Past | None = None, is_new_table: bool = False
-) -> "OwnStudies":
+def open_own(job: Job, name: str, past: Past | None = None) -> "OwnStudies":
     from splitledger.data.own_studies import OwnStudies
     from splitledger.data.sources import Wanted
     from splitledger.learning.network.building import network_of
@@ -177,9 +175,7 @@ def open_own(
         )
     network = network_of(job, len(job.data.findings))
     wanted = Wanted(job.data.findings, network.task, network.input_shape, code_digest(job.network))
-    own = OwnStudies(
-        job, name, job.scans.of(name), wanted._replace(is_new_table=is_new_table), past
-    )
+    own = OwnStudies(job, name, job.scans.of(name), wanted, past)
     has = len(own.training)
     if has != job.counted.get(name, has):
         raise BadInputError(f"{own.origin}: {recount_problem(has, job.counted[name])}")

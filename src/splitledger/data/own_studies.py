@@ -58,9 +58,9 @@ class OwnStudies:
         own, inherited, secret = past or Past()
         self._listed, self._past = listed, Past(own.keyed(secret), inherited.keyed(secret), secret)
         self._takes_nameless = scans.one_study_per_patient
-        if wanted.table_arithmetic >= 2 and (nameless := self.patients_warning()):
+        if wanted.arithmetic >= 2 and (nameless := self.patients_warning()):
             raise BadInputError(nameless)
-        self._relations = split.Relations(listed, self.known, wanted.table_arithmetic, self._past)
+        self._relations = split.Relations(listed, self.known, wanted.arithmetic, self._past)
         self._division = self._relations.divide(scans.held_out_share, self._past)
         self.training, self.held_out = self._division.training, self._division.held_out
         self._check_overlap(is_folder=scans.folder is not None)
@@ -215,7 +215,7 @@ class OwnStudies:
     def _known(self, study: Study, scan: Floats) -> Known:
         whole, patient = digest(scan.tobytes()), study.read_patient()
         pixels = sources.digest_picture(scan[:-1] if self._wanted.has_masks else scan)
-        own = patients.digest_in(self._wanted.table_arithmetic, patient)
+        own = patients.digest_in(self._wanted.arithmetic, patient)
         return Known(whole, pixels, own, study.digest_file(), patients.digest_as_spelt(patient))
 
     def _check_overlap(self, is_folder: bool) -> None:

@@ -46,12 +46,6 @@ class Wanted(NamedTuple):
     shape: Shape
     code: str = ""  # the digest of the network's, which may convert a mask in `Task.label`
     arithmetic: int = NEWEST.arithmetic  # the job's version
-    is_new_table: bool = False  # no run has read it, as in `fit`, though the trunk may be old
-
-    @property
-    def table_arithmetic(self) -> int:
-        """The version by which the labels and the patients are read."""
-        return NEWEST.arithmetic if self.is_new_table else self.arithmetic
 
     @property
     def has_masks(self) -> bool:
@@ -87,8 +81,8 @@ class Listing(NamedTuple):
 
 def list_folder(scans: Scans, wanted: Wanted) -> Listing:
     """In the order of the files' names, so that sorting the rows changes nothing."""
-    table = Table(scans, wanted.findings, wanted.task, wanted.table_arithmetic)
-    folder = ScanFolder(Path(str(scans.folder)), wanted.table_arithmetic)
+    table = Table(scans, wanted.findings, wanted.task, wanted.arithmetic)
+    folder = ScanFolder(Path(str(scans.folder)), wanted.arithmetic)
     files: dict[str, tuple[Path | None, list[Row]]] = {}
     lines: dict[str, int] = {}  # of each file's last row
     studies, problems, skipped = [], list[tuple[int, str]](), 0
@@ -183,7 +177,7 @@ def _stamp(paths: list[Path], asked: object, arithmetic: int) -> bytes:
 def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
     origin = f"`scans.dataset` ({scans.dataset})"
     require_no_identifier(origin, wanted.findings, scans.patient_column or "patient")
-    studies, problems, names = [], [], Names(wanted.findings, scans, wanted.table_arithmetic)
+    studies, problems, names = [], [], Names(wanted.findings, scans, wanted.arithmetic)
     for kind, is_held_out, dataset in datasets(scans, hospital, origin):
         for index in range(len(dataset)):
             name, decode = f"{kind} {index}", functools.partial(_decoded, dataset, index, wanted)
@@ -195,7 +189,7 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
                         "it differs each time that it is read. Move the random transforms to the "
                         "network's `augment`, where they can be replayed."
                     )
-                patient = _patient_of(item, scans.patient_column, wanted.table_arithmetic)
+                patient = _patient_of(item, scans.patient_column, wanted.arithmetic)
                 study = Study(name, labels, is_held_out, decode, None, patient)
                 given = _with_four_axes(item, "image", wanted.shape)
                 if wanted.arithmetic >= 2:

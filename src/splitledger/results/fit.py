@@ -24,6 +24,7 @@ from splitledger.audit.snapshots import load_part
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Data, Job, Privacy
 from splitledger.config.scans import Scans
+from splitledger.config.versions import NEWEST
 from splitledger.data.opening import findings_of, open_own
 from splitledger.data.sides import Past, Sides
 from splitledger.errors import BadInputError, FatalError
@@ -103,16 +104,11 @@ def fit(
         scans=scans,
         privacy=Privacy(common_start=job.privacy.common_start),
         training=replace(training, round_steps=1, staleness_steps=None),
-        versions=job.versions,  # so that it reads scans as the trunk has learned them
+        versions=NEWEST,  # even for an old trunk, which never sees a scan or a label
     )
     unused = (f"hospital-{number}" for number in itertools.count(len(job.studies)))
     name = next(name for name in unused if name not in job.planned)  # which was not in the run
-    own = open_own(
-        replace(alone, studies={name: _ANY_STUDIES}),
-        name,
-        Past(inherited=trained),
-        is_new_table=True,
-    )
+    own = open_own(replace(alone, studies={name: _ANY_STUDIES}), name, Past(inherited=trained))
     for warning in own.warnings():
         log.warning("Warning: %s", warning)
     studies = own.studies()
@@ -136,7 +132,6 @@ def fit(
             raise FatalError(f"In step {step}, {error}. Check the scans' scale.") from None
         tell(f"step {step + 1:,} of {steps:,}")
     origin = {"fitted_to_trunk": digest(trunk_part).hex()}
-    site.settles = True  # even for a trunk of the first release, since this model is a new one
     state, statistics = as_in_a_snapshot(site, state, trunk, served)
     model = OwnModel(alone, secret, studies.findings, network, state, origin)
     scores = evaluate(site, state, trunk, served, statistics)
