@@ -26,6 +26,7 @@ numerics.pin()  # before torch is imported
 from splitledger.audit.baseline import THREADS, mock_secret
 from splitledger.audit.models import evaluate, train_step
 from splitledger.config.job import Job, load_job
+from splitledger.config.versions import FIRST
 from splitledger.data.opening import open_hospital
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.scores import summarise
@@ -170,6 +171,8 @@ class Simulation:
         weighted = [(each.weight, each.gradient) for each in steps]
         last = steps_before + len(steps) - 1
         progress = last / self.total_steps
+        if self.job.versions.rules > FIRST.rules:
+            progress = min(progress, statistics.fmean(each.own_progress for each in steps))
         self.rounds += 1
         facts = RoundFacts(
             number=self.rounds,

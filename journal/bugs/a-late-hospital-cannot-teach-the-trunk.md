@@ -1,6 +1,4 @@
-# A hospital that trains after the others hardly learns a finding that it alone labels
-
-This bug is **open**.
+# A hospital that trained after the others hardly learnt a finding that it alone labelled
 
 **How it showed.** One of four hospitals labelled a second finding, in made-up scans. Its AUROC for that finding was 0.81
 to 0.83 over three seeds if all trained together, and 0.47 to 0.55 if it began when the others had finished. The reported
@@ -10,21 +8,15 @@ scores are true of the model, and a finding that all hospitals label did not suf
 before the trunk [slowed down as hospitals finish](batchnorm-trunk-drifts-to-a-late-hospital.md), that AUROC was 0.54 to
 0.60. That fix made it worse: in a job four times as long, with a plainer finding, the mean fell from 0.69 to 0.54.
 
-**Fix.** None. The trunk must move for the late hospital, and must stand still for the heads that have finished. For
-those heads to follow, their hospitals must wait for the late one or train a batch twice. Or else they must keep an older
-trunk. Each of those breaks a promise, and no way of moving the trunk that we tried left their logits alone in every network.
-We kept the slower trunk, because without it
-one late hospital spoils the predictions of all the others, whatever they label.
+**Fix.** In a new run, the trunk's schedule goes back for hospitals that are behind the job, and the trunk
+[keeps at least a fifth of its rate](../late-hospitals.md). Settling keeps the finished hospitals' probabilities right. A late
+hospital still learns less than one that trains with the others, which is [a limit](../../docs/explanation/learning.md#a-late-hospital).
 
-A further run with `[start]` is the way out. On real processes, with the test's model, two more epochs raised the AUROC
-from 0.53 to 0.92. In one process, they raised it to over 0.99 on three seeds.
+**Test.** `tests/learning/test_late_findings.py::test_a_hospital_learns_a_finding_that_it_alone_labels`.
 
-**Test.** `tests/learning/test_late_findings.py::test_a_hospital_learns_a_finding_that_it_alone_labels`, whose last case
-is expected to fail.
+**Cost.** The other hospitals lose up to 0.005 AUROC on average when one is late.
 
-**Cost.** None.
-
-**Tried and failed.** The test's finding is plainer. Its AUROC is over 0.99 if all train together, and 0.57 to 0.68 if the
+**Tried and failed,** before hospitals settled. The test's finding is plainer. Its AUROC is over 0.99 if all train together, and 0.57 to 0.68 if the
 hospital is late. A range is of three seeds. The harm to the others is measured with the README's model, and with a late
 hospital whose patients differ. There, the others' loss is about 0.27, and their error in a regression is about 4.
 

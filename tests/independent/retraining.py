@@ -59,6 +59,10 @@ class Retraining:
         self._last_reader = {step.save.version: n for n, step in enumerate(reading.saved)}
         self._pending: list[tuple[int, float, str, bytes]] = []  # as `_round` names them
         self._usual_norms: dict[str, float] = {}
+        self._batches = {
+            name: job.epochs * math.ceil(studies / job.batch_size)
+            for name, studies in evidence.studies.items()
+        }
         self._train()
 
     def _train(self) -> None:
@@ -138,7 +142,9 @@ class Retraining:
                 sums[name] = sums.get(name, np.float32(0)) + values
         total = safetensors.numpy.save(sums)
         staleness = sum(min(late, bound) for late, *_ in pending) / len(pending)
-        shares = last.progress, last.unfinished
+        steps = self._reading.saved[closing.steps - len(pending) : closing.steps]
+        own = (each.batch / self._batches[each.hospital] for each in steps)
+        shares = min(last.progress, statistics.fmean(own)), last.unfinished
         facts = RoundFacts(closing.version, len(pending), math.fsum(weights), staleness, *shares)
         self._trunk_state = self._trunk.advance(self._trunk_state, total, facts)
         served = self._trunk.served(self._trunk_state)

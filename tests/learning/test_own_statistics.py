@@ -228,7 +228,9 @@ def losses_of(
             own[n] = sites[n].apply(own[n], gradient, first / total)
             terms.append((1.0, of_trunk))
         unfinished = sum(of[n] for n in {n for n, _ in steps[first + len(terms) - 1 :]}) / total
-        facts = RoundFacts(number, len(terms), len(terms), 0.0, first / total, unfinished)
+        own_progress = np.mean([batch / of[n] for n, batch in steps[first : first + size]])
+        progress = min(first / total, float(own_progress))
+        facts = RoundFacts(number, len(terms), len(terms), 0.0, progress, unfinished)
         shared = trunk.advance(shared, trunk.add(None, terms), facts)
         at_own_end |= {n: loss(n) for n, batch in steps[first : first + size] if batch == of[n] - 1}
     return [at_own_end[n] for n in range(3)], [loss(n) for n in range(3)]

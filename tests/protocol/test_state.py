@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from splitledger.config.job import Job
+from splitledger.config.versions import FIRST
 from splitledger.protocol.entries import (
     TRUNK,
     Begin,
@@ -16,11 +17,11 @@ from splitledger.protocol.entries import (
     Retire,
     Saved,
     Seal,
+    Stop,
     encode,
 )
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.rights import may_propose
-from splitledger.protocol.rounds import round_facts
 from splitledger.protocol.state import State
 from tests.protocol.scripts import DIGEST, A, B, close, kinds, land, prepare, save, sealed, step
 
@@ -185,4 +186,36 @@ def test_a_round_knows_what_share_of_the_job_belongs_to_unfinished_hospitals(sta
     of_a, of_b = (state.accounts[name].batches.total for name in (A, B))
     steps = land(state, *(save(step(n)) for n in range(of_a)), save(step(0, hospital=B)))
     assert [each.unfinished for each in steps] == [*[1] * of_a, of_b / (of_a + of_b)]
-    assert round_facts(1, steps, bound=8).unfinished == of_b / (of_a + of_b)
+    assert state.round_facts(1, steps).unfinished == of_b / (of_a + of_b)
+
+
+def late_round(state: State) -> list[Saved]:
+    """Saves all the steps of A, and then the first two of B. Returns those two."""
+    land(state, *(save(step(n)) for n in range(state.accounts[A].batches.total)))
+    return land(state, *(save(step(n, hospital=B)) for n in range(2)))[:2]
+
+
+def test_a_rounds_progress_is_that_of_its_own_hospitals_if_they_are_behind(state: State) -> None:
+    of_b, steps = state.accounts[B].batches.total, late_round(state)
+    assert state.round_facts(1, steps).progress == pytest.approx(0.5 / of_b)
+
+
+def test_a_rounds_progress_is_that_of_the_job_if_its_hospitals_are_ahead(state: State) -> None:
+    total, steps = state.steps_left, land(state, *(save(step(n)) for n in range(4)))
+    assert state.round_facts(1, steps[-1:]).progress == 3 / total
+
+
+def test_under_the_first_rules_a_rounds_progress_is_that_of_the_job(state: State) -> None:
+    state.rules, total = FIRST.rules, state.steps_left
+    steps = late_round(state)
+    assert state.round_facts(1, steps).progress == (state.saved - 1) / total
+
+
+def test_a_stop_leaves_the_facts_of_a_round_that_is_being_computed() -> None:
+    state = State.initial(Job(studies=(3200, 3200)), "run")
+    land(state, Begin("job", "numerics"), Join(A, 1, DIGEST, ()), Join(B, 1, DIGEST, ()))
+    land(state, *(save(step(n, hospital=B), private_version=n) for n in range(8)))
+    steps = land(state, *(save(step(n)) for n in range(2)))
+    before = state.round_facts(1, steps)
+    land(state, Stop())
+    assert state.accounts[A].batches.total < 100 and state.round_facts(1, steps) == before

@@ -8,6 +8,7 @@ import math
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from statistics import fmean
 
 from splitledger.config.job import Job
 from splitledger.protocol.entries import (
@@ -442,7 +443,10 @@ class Replay:
             subtotals[first] = self.trunk.add(subtotals.get(first), [term])
         self._world.seen["round of several subtotals"] += len(subtotals) > 1
         total = self.trunk.add(None, [(1.0, subtotal) for subtotal in subtotals.values()])
-        facts = round_facts(closing.version, steps, self.job.staleness_steps)
+        trained = [each.save.step for each in steps]
+        own = fmean(each.batch / self.job.steps_of(each.id.hospital) for each in trained)
+        progress = min(steps[-1].progress, own)
+        facts = round_facts(closing.version, steps, self.job.staleness_steps, progress)
         state = self.trunk.advance(before, total, facts)
         self._require(
             (closing.sum_digest, closing.served_digest)

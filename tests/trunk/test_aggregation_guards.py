@@ -17,7 +17,7 @@ from splitledger.protocol.budget import Budget
 from splitledger.protocol.entries import TRUNK, Mark, Part, Round, Saved
 from splitledger.protocol.messages import AddUp, Content, Recompute, Version
 from splitledger.protocol.ports import DeclinedError
-from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, round_facts
+from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.aggregation.rounds import Rounds
 from splitledger.trunk.aggregation.snapshots import Snapshots
@@ -59,7 +59,7 @@ def another_closes(server: Lone, before: bytes, served_digest: bytes | None = No
     """A round of one step, whose blobs trunk-1 holds. Returns the state that it makes."""
     version = server.state.version + 1
     server.reads(save(step(version - 1), private_version=version - 1))
-    facts = round_facts(version, server.state.unapplied, server.state.staleness_steps)
+    facts = server.state.round_facts(version, server.state.unapplied)
     after = MODEL.advance(before, TOTAL, facts)
     served_digest = served_digest or digest(MODEL.served(after))
     checkpoint = None if version % CHECKPOINT_ROUNDS else digest(after)

@@ -9,6 +9,7 @@ import math
 from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN
 from splitledger.config.training import Optimiser
+from splitledger.config.versions import FIRST
 from splitledger.learning.network.definition import Schedule
 from splitledger.learning.optimisers import Rule
 from splitledger.protocol.models import RoundFacts
@@ -23,6 +24,7 @@ _USUAL_HOSPITAL_STEPS = 2500
 _OFFSET_STEPS = 12_000  # in which a head's usual learning rate can move a logit far enough
 
 _LOOK_AHEAD = 0.75  # the last round's change does not go on undiminished
+_LATE_SHARE = 0.2  # of the trunk's rate, for the last hospital: see journal/late-hospitals.md
 
 
 def trunk_rule(job: Job, facts: RoundFacts, own: Schedule | None = None) -> Rule:
@@ -33,8 +35,7 @@ def trunk_rule(job: Job, facts: RoundFacts, own: Schedule | None = None) -> Rule
     learning_rate = _chosen(training.trunk_learning_rate, usual_learning_rate)
     done = facts.progress + facts.steps / job.total_steps
     share = _schedule(job, own, facts.progress, warmth=done / 0.02, left=(1 - facts.progress) / 0.8)
-    # The head of a hospital that has finished cannot follow the trunk, and its logits would drift.
-    share *= facts.unfinished * facts.unfinished
+    share *= _slowing(job, facts.unfinished)
     learning_rate *= share
     if training.optimiser != "sgd":
         # These take a step of the same length whatever the gradient's norm. So that a round of few
@@ -115,6 +116,17 @@ def centring(job: Job) -> float:
 def rounds_ahead(job: Job, facts: RoundFacts) -> float:
     """Most of the rounds that will pass before a step that reads the new version is applied."""
     return _LOOK_AHEAD * facts.mean_staleness / facts.steps if job.training.look_ahead else 0.0
+
+
+def _slowing(job: Job, unfinished: float) -> float:
+    """Returns the factor for the trunk's rate while that share of the job's hospitals train on.
+
+    The bottom and the head of a hospital that has finished cannot follow the trunk, so the trunk
+    slows down. It does not stop, or a late hospital could teach it nothing.
+    """
+    if job.versions.arithmetic == FIRST.arithmetic:
+        return unfinished * unfinished
+    return unfinished + _LATE_SHARE * (1 - unfinished)
 
 
 def _damping(job: Job) -> float:

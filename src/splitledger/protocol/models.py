@@ -69,8 +69,10 @@ class RoundFacts(msgspec.Struct, frozen=True):
     steps: int
     weight: float  # the total of its steps' weights
     mean_staleness: float  # in steps, each counted as no more than the job's bound
-    progress: float  # the share of the job that was saved before its last step
-    unfinished: float = 1.0  # and the share that then belonged to hospitals with steps left
+    # The share of the job that was saved before its last step. From the second rules on, it is at
+    # most the mean share of their own batches that its steps' hospitals have behind them.
+    progress: float
+    unfinished: float = 1.0  # the share of the job that belongs to hospitals with steps left
 
 
 class Measure(msgspec.Struct, frozen=True):

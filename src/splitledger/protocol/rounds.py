@@ -82,13 +82,13 @@ def weigh_by_norm(
     return norm_weight(norm, bound), usual
 
 
-def round_facts(version: int, steps: list[Saved], bound: int) -> RoundFacts:
+def round_facts(version: int, steps: list[Saved], bound: int, progress: float) -> RoundFacts:
     return RoundFacts(
         number=version,
         steps=len(steps),
         weight=math.fsum(step.weight for step in steps),
         mean_staleness=sum(min(step.staleness, bound) for step in steps) / len(steps),
-        progress=steps[-1].progress,
+        progress=progress,
         unfinished=steps[-1].unfinished,
     )
 

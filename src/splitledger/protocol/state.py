@@ -75,6 +75,7 @@ from splitledger.protocol.entries import (
     decode_entry,
 )
 from splitledger.protocol.epochs import all_withhold, judge, to_be_told
+from splitledger.protocol.models import RoundFacts
 from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.rounds import round_facts, step_weight, weigh_by_norm
 from splitledger.protocol.signatures import Signed, is_signed_by, vouches_for
@@ -340,7 +341,20 @@ class State(msgspec.Struct):
         for snapshot in self.snapshots:
             if snapshot.steps == entry.steps:
                 snapshot.version = entry.version
-        return [Closed(entry, round_facts(entry.version, steps, self.staleness_steps))]
+        return [Closed(entry, self.round_facts(entry.version, steps))]
+
+    def round_facts(self, version: int, steps: list[Saved]) -> RoundFacts:
+        """Returns what the update rule knows of a round. No later entry changes the answer."""
+        progress = steps[-1].progress
+        if self.rules > FIRST.rules:  # the schedule goes back for hospitals that are behind the job
+            progress = min(progress, math.fsum(map(self._own_progress, steps)) / len(steps))
+        return round_facts(version, steps, self.staleness_steps, progress)
+
+    def _own_progress(self, saved: Saved) -> float:
+        """Returns the share of its hospital's batches that come before the step's batch."""
+        step = saved.save.step
+        # A stop cuts `Batches.total` short, and may be logged while the round is being computed.
+        return step.batch / self._steps_for(self.accounts[step.id.hospital].studies)
 
     @property
     def version(self) -> int:

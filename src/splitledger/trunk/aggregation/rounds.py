@@ -20,7 +20,7 @@ from splitledger.config.timing import ROUND_S, SLOW_S
 from splitledger.protocol.entries import Round, Saved
 from splitledger.protocol.messages import Version
 from splitledger.protocol.points import reach
-from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, round_facts, round_span
+from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, round_span
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.aggregation.versions import Versions
@@ -144,7 +144,7 @@ class Rounds:
     async def _close(self, version: int, steps: list[Saved], total: bytes, before: bytes) -> bytes:
         """Returns the state that it proposed, once the log has a round of this number."""
         reach("trunk.round-summed")
-        facts = round_facts(version, steps, self._state.staleness_steps)
+        facts = self._state.round_facts(version, steps)
         sum_blob = Blob("sum", str(version), digest(total))
         async with asyncio.TaskGroup() as group:
             group.create_task(self._replicas.keep_for_good(sum_blob, total))
