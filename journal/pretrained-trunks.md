@@ -35,3 +35,37 @@ The starting values cost no memory, because every process that makes versions ho
 
 With the learning rates unchanged, and after only 80 rounds, the share of the start that is left in the trained matrices was
 0.995 for DINOv2 and 0.999 for the ResNet. Under the first rule it was 0.75 for DINOv2.
+
+## Learning rates
+
+**The decision.** With Muon, a pretrained matrix moves by a share of its own size. The shares of all trained matrices add up to 0.06,
+and none is above 0.03. New matrices beside frozen pretrained ones, as in LoRA, get three times the usual rate.
+
+`python -m benchmarks.finetuning pneumoniamnist.npz dino`, and so on, fine-tunes on 1,280 X-rays at four hospitals, in 160 steps with a
+median staleness of 16. The table gives the hospitals' mean AUROC on the test split, for seed 1 and, where two figures stand, seed 2.
+The pooled rates were not searched. The target was to come within 0.015 of pooled training.
+
+| Network, and what is trained | Pooled, AdamW | As in 0.2.0 | New | Gap |
+|---|---|---|---|---|
+| ResNet-18 without its last stage, all | 0.967, 0.967 (0.001) | 0.956, 0.956 | 0.965, 0.961 | 0.005 |
+| The same, only its last block | 0.955 (0.001) | 0.856 | 0.957 | none |
+| Four blocks of DINOv2-small, all | 0.947, 0.947 (0.00005) | 0.880, 0.886 | 0.929, 0.937 | 0.014 |
+| The same, LoRA | 0.941 (0.001) | 0.917 | 0.927, 0.926 | 0.014 |
+
+The transformer's gaps are at the limit, and on the validation split with another seed they were 0.015, and 0.032 for LoRA. So we do
+not count the target as met for transformers. Longer jobs and whole networks were not measured. The new runs were also settled.
+
+**We expected pretrained weights to want a lower rate.** DINOv2 did, but the ResNet wanted a higher one. The root mean square of a
+matrix's singular values is 0.2 to 0.8 in DINOv2, and 3 to 11 in this ResNet, and Muon's step has the same size for both. A share of the
+size removed most of the difference. The best share then fell with the number of trained matrices, about as its inverse.
+
+| Validation AUROC, seed 0 | Matrices | The usual rates | Share 0.002 | 0.005 | 0.012 | 0.03 | Pooled |
+|---|---|---|---|---|---|---|---|
+| DINOv2 | 28 | 0.957 | **0.982** | 0.976 | 0.941 | | 0.989 |
+| ResNet | 15 | 0.987 | 0.988 | **0.995** | 0.995 | | 0.995 |
+| The ResNet's last block | 2 | 0.927 | 0.939 | 0.963 | 0.977 | **0.982** | 0.981 |
+
+LoRA scored 0.905, 0.951 and 0.975 at a third of the usual rate, that rate and three times it. At six times, with less decay, it scored 0.934.
+
+**Not kept.** Five times the head's rate cost the transformer 0.01 or more. A fifth of the head's rate gained it about 0.005, and did nothing for the ResNet.
+But that would also slow a large new head, such as a decoder, which we did not measure.
