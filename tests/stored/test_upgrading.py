@@ -103,7 +103,8 @@ def next_patch_release(folder: Path) -> tuple[list[str], str]:
 def test_every_node_is_upgraded_in_turn_while_the_others_train(tmp_path: Path) -> None:
     projects.write_project(home := tmp_path / "project")
     program, release = next_patch_release(tmp_path / "next")
-    away: dict[str, tuple[float, float]] = {}
+    turns: dict[str, tuple[float, float]] = {}
+    down_s: dict[str, float] = {}  # a moment at which each node was not running
 
     def is_back(name: str) -> bool:
         """Asks what the runbook has the operator wait for."""
@@ -122,20 +123,22 @@ def test_every_node_is_upgraded_in_turn_while_the_others_train(tmp_path: Path) -
         for name in NODES:
             stopped_s = time.time()
             alliance.stop(name, how=signal.SIGTERM)
+            down_s[name] = time.time()
             alliance.serve(name, program=program)
             wait_until(lambda name=name: is_back(name))
             for site in SITES:
                 alliance.until_more_saved(site)
-            away[name] = stopped_s, time.time()
+            turns[name] = stopped_s, time.time()
         ended_s = time.time()
         asker.run("stop", "alliance")
         alliance.until("first", "finished")
 
-        gaps_s = dict.fromkeys(NODES, 0.0)  # the longest at another hospital, in each node's turn
-        for site, (name, (since_s, until_s)) in itertools.product(SITES, away.items()):
+        gaps_s = dict.fromkeys(NODES, 0.0)  # the longest in each node's turn
+        for site, (name, (since_s, until_s)) in itertools.product(SITES, turns.items()):
             times = [line["time"] for line in alliance.saved_at(site)]
-            for before_s, after_s in itertools.pairwise(times) if site != name else ():
-                if before_s < until_s and after_s > since_s:
+            for before_s, after_s in itertools.pairwise(times):
+                is_own_restart = before_s < down_s[site] < after_s
+                if before_s < until_s and after_s > since_s and not is_own_restart:
                     gaps_s[name] = max(gaps_s[name], round(after_s - before_s, 2))
         told = [line for site in SITES for line in alliance.saved_at(site)]
         print(f"{len(told)} steps, {ended_s - began_s:.0f} s of upgrades:", json.dumps(gaps_s))
