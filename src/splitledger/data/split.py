@@ -25,6 +25,7 @@ from splitledger.protocol.steps import digest
 Digest = Callable[[str], bytes | None]  # of a patient's ID
 
 _IN_WORDS = {"pixels": "pixels", "file": "file"}  # every other mark is a patient's
+_MAY_BE_NOBODY = {patients.digest_of(each) for each in ("0", *("9" * n for n in range(2, 13)))}
 
 
 class Division(NamedTuple):
@@ -202,13 +203,13 @@ def _ids(study: Study, scan: Known, digest_of: Digest) -> list[Mark]:
 def _telling(ids: dict[str, list[Mark]], arithmetic: int) -> dict[str, list[Mark]]:
     """An overruled ID still links a study to those that have no other, unless patients share it.
 
-    The patient who has that very ID does not count as sharing it. Otherwise a placeholder in the
-    table, such as 0 or 999999, would part a study from the patient that its header names.
+    The patient who has that very ID does not count as sharing it, nor does a number that may mean
+    nobody. Otherwise a placeholder in the table would part a study from its header's patient.
     """
     patients = defaultdict[Mark, set[bytes]](set)
     for first, *others in filter(None, ids.values()):
         for other in others:
-            if arithmetic < 2 or first[1] != other[1]:
+            if arithmetic < 2 or not (first[1] == other[1] or first[1] in _MAY_BE_NOBODY):
                 patients[other].add(first[1])
 
     def marks(first: Mark, *others: Mark) -> list[Mark]:
