@@ -16,7 +16,7 @@ import numpy as np
 
 from benchmarks.staleness import Simulation, Site, Timing
 from splitledger.config.job import load_job
-from splitledger.learning.adding import split
+from splitledger.learning.layout import split
 from splitledger.protocol.rounds import norm_bound, norm_weight, usual_norm
 
 
@@ -50,7 +50,7 @@ class Poisoned(Simulation):
             self.hostile.model = Poisoner(self.hostile.model, scale)
 
     def weigh(self, site: Site, gradient: bytes) -> float:
-        norm = float(np.linalg.norm(split(gradient)[1]))
+        norm = float(np.linalg.norm(np.frombuffer(split(gradient)[1], np.float32)))
         bound = norm_bound(sorted(self.usual.values()), len(self.sites) - len(self.usual))
         self.usual[id(site)] = usual_norm(self.usual.get(id(site)), min(norm, bound))
         by_rule = {"none": 1, "fixed": min(1, 100 / norm), "median": norm_weight(norm, bound)}

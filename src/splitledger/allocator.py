@@ -33,6 +33,15 @@ def keep_heap_small() -> None:
     os.environ.setdefault("THP_MEM_ALLOC_ENABLE", "1")  # huge pages for PyTorch's large tensors
 
 
+def give_back_freed_memory() -> None:
+    """Returns to the kernel all that this process has freed, as at the end of a node's start."""
+    process = ctypes.CDLL(None)
+    if release := getattr(process, "MallocExtension_ReleaseFreeMemory", None):  # of tcmalloc
+        release()
+    elif trim := getattr(process, "malloc_trim", None):
+        trim(0)
+
+
 def preloading_tcmalloc() -> dict[str, str]:
     """What to add to a node's environment. Nothing, if the user has set `LD_PRELOAD`."""
     library = _tcmalloc()

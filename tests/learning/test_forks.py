@@ -42,7 +42,7 @@ def floats(size_bytes: int, seed: int) -> memoryview:
 def side_by_side(trunk: TrunkModel, count: int) -> list[tuple[bytes, bytes, bytes, float]]:
     """On two versions by turns. All go forward, then backward, and only then is any result read."""
     first = trunk.served(trunk.initial_state())
-    versions = first, first[:-4] + np.float32(0.5).tobytes()
+    versions = first, trunk.shared(bytes(first[:-4]) + np.float32(0.5).tobytes())
     passes = [
         trunk.forward(versions[seed % 3 % 2], floats(2 * trunk.cut.activation_bytes, seed))
         for seed in range(count)

@@ -20,7 +20,7 @@ from splitledger.config.network import CutFormat, NetworkChoice
 from splitledger.config.training import Training
 from splitledger.errors import BadInputError
 from splitledger.learning import tensors
-from splitledger.learning.adding import MISSING, Adding
+from splitledger.learning.adding import MISSING, add_up
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.check import check_last_batch, check_network
@@ -273,8 +273,7 @@ def test_a_rounds_gradient_is_missing_only_if_that_of_every_step_is() -> None:
         return 0.5, tensors.encode({name: torch.full([2], each) for name, each in values.items()})
 
     first, second = step(a=MISSING, b=MISSING, c=0.0), step(a=MISSING, b=0.0, c=MISSING)
-    add = Adding().add
-    for total in add(None, [first, second]), add(add(None, [first]), [second]):
+    for total in add_up(None, [first, second]), add_up(add_up(None, [first]), [second]):
         missing = [name for name, each in tensors.decode(total).items() if tensors.is_missing(each)]
         assert missing == ["a"]
 

@@ -66,11 +66,9 @@ SCOPES = {
     "trunk/aggregation/sums.py": Scope(SERVER, only=("total", "_add_up", "_read", "_fetch")),
     "trunk/aggregation/versions.py": Scope(
         SERVER,
-        only=(
-            *("_until_offered", "_checkable", "served_at", "_make_served", "_unless_pruned"),
-            *("state_at", "_remake"),
-        ),
+        only=("_until_offered", "_checkable", "served_at", "_make_served", "_unless_pruned"),
     ),
+    "trunk/aggregation/states.py": Scope(SERVER, only=("_make", "_nearest", "_remake")),
     "trunk/log/archive.py": Scope(SERVER),
     "trunk/log/feeds.py": Scope(SERVER),
     "trunk/log/reader.py": Scope(SERVER),

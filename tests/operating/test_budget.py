@@ -10,7 +10,8 @@ from splitledger.cluster.launcher import launch
 from splitledger.config.job import MEMBERS, Job
 from splitledger.errors import BadInputError
 from splitledger.protocol.budget import ROUND_COPIES, bytes_for_passes
-from splitledger.trunk.forks import FORK_BYTES, ROUNDS_FORK_BYTES, beside_a_pass
+from splitledger.protocol.models import TrunkSizes
+from splitledger.trunk.forks import FORK_BYTES, beside_a_pass, beside_the_rounds
 from splitledger.trunk.process import check_budget
 from tests.clusters import splitledger, write_job
 
@@ -38,12 +39,20 @@ def test_a_job_of_small_sites_needs_room_for_a_later_site_s_full_batch(tmp_path:
 
 def test_a_budget_of_one_pass_is_told_what_would_hold_two(caplog: pytest.LogCaptureFixture) -> None:
     path, pass_bytes, weights_bytes = Path("job.toml"), 1400 << 20, 16 << 20
-    check_budget(Job(studies=(4, 4), trunk_memory_mib=3000), path, pass_bytes, weights_bytes)
+    check_budget(
+        Job(studies=(4, 4), trunk_memory_mib=3000), path, TrunkSizes(pass_bytes, weights_bytes, 0)
+    )
     [advised_mib] = map(int, re.findall(r"only one step.*Raise it to (\d+)", caplog.text))
-    for_passes = bytes_for_passes(advised_mib << 20, pass_bytes, weights_bytes, ROUNDS_FORK_BYTES)
+    for_passes = bytes_for_passes(
+        advised_mib << 20, pass_bytes, weights_bytes, beside_the_rounds(0)
+    )
     assert for_passes >= 2 * (pass_bytes + FORK_BYTES)
     caplog.clear()
-    check_budget(Job(studies=(4, 4), trunk_memory_mib=advised_mib), path, pass_bytes, weights_bytes)
+    check_budget(
+        Job(studies=(4, 4), trunk_memory_mib=advised_mib),
+        path,
+        TrunkSizes(pass_bytes, weights_bytes, 0),
+    )
     assert not caplog.text
 
 
@@ -53,7 +62,7 @@ def test_a_lone_server_must_hold_two_steps_of_several_hospitals(weights_mib: int
 
     def check(budget_mib: int, *studies: int) -> None:
         job = Job(studies=studies, trunk_servers=1, trunk_memory_mib=budget_mib)
-        check_budget(job, Path("job.toml"), pass_bytes, weights_bytes)
+        check_budget(job, Path("job.toml"), TrunkSizes(pass_bytes, weights_bytes, 0))
 
     check(2500, 4)
     with pytest.raises(BadInputError, match=r"job.toml: `trunk_memory_mib`.*only trunk") as refusal:
@@ -80,12 +89,14 @@ def test_a_budget_covers_the_rounds_of_a_large_trunk_or_is_refused(weights_mib: 
     weights_bytes = weights_mib << 20
     pass_bytes = 4 * weights_bytes + (40 << 20)
     whole_bytes = pass_bytes + beside_a_pass(weights_bytes)
-    rounds_bytes = ROUNDS_FORK_BYTES + ROUND_COPIES * weights_bytes
+    rounds_bytes = beside_the_rounds(0) + ROUND_COPIES * weights_bytes
 
     def check(budget_mib: int) -> None:
         job, budget_bytes = Job(studies=(4, 4), trunk_memory_mib=budget_mib), budget_mib << 20
-        check_budget(job, Path("job.toml"), pass_bytes, weights_bytes)
-        for_passes = bytes_for_passes(budget_bytes, whole_bytes, weights_bytes, ROUNDS_FORK_BYTES)
+        check_budget(job, Path("job.toml"), TrunkSizes(pass_bytes, weights_bytes, 0))
+        for_passes = bytes_for_passes(
+            budget_bytes, whole_bytes, weights_bytes, beside_the_rounds(0)
+        )
         assert for_passes + rounds_bytes <= 1.25 * budget_bytes
 
     for budget_mib in 512, *range(32, 100 * weights_mib, weights_mib):

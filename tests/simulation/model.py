@@ -19,6 +19,7 @@ SETTLED_BATCHES = 5  # more than go forward at once
 
 
 def mix(*parts: object) -> bytes:
+    parts = tuple(bytes(part) if isinstance(part, memoryview) else part for part in parts)
     return hashlib.blake2s(repr(parts).encode(), digest_size=12).digest()
 
 
@@ -142,6 +143,7 @@ class TrunkHashPass:
 
 class TrunkHashes:
     cut = CUT
+    served_bytes = len(mix())
 
     def __init__(self, overflows: Overflows) -> None:
         self._overflows = overflows
@@ -158,6 +160,12 @@ class TrunkHashes:
 
     def served(self, state: bytes) -> bytes:
         return mix("served", state)
+
+    def whole(self, state: bytes) -> bytes:
+        return state
+
+    def shared(self, served: Buffer) -> bytes:
+        return bytes(served)
 
     def forward(self, served: bytes, activations: Buffer) -> TrunkHashPass:
         return TrunkHashPass(served, activations, self._overflows)

@@ -32,6 +32,7 @@ BOUNDED_SEEDS = range(30_000_000, 40_000_000)  # whose ledger is soon trimmed on
 REPAIR_SEEDS = range(70_000_000, 80_000_000)  # which lose a host whenever the job is called whole
 STATISTICS_SEEDS = range(130_000_000, 140_000_000)  # whose trunk has running statistics
 CLOSED_SEEDS = range(140_000_000, 150_000_000)  # whose faults go on after the job is closed
+STANDBY_SEEDS = range(190_000_000, 200_000_000)  # whose standby applies every round. Half prune.
 FAILED_SEEDS = CLOSED_SEEDS[3::4]  # before it has finished
 ZONED = 1_000_000_000  # a seed that is this much higher is of the same kind, and has zones
 STALL_COST_S = {"hospital": 2.0, "trunk": 5.0}
@@ -83,6 +84,11 @@ def simulate(whole_seed: int, tracing: bool = False) -> Result:
         shape = shape.bounding_the_ledger(world.chance)
     if whole_seed >= ZONED:
         shape = shape.in_zones(world.chance, may_be_late=seed not in REPAIR_SEEDS)
+    if seed in STANDBY_SEEDS:
+        shape = shape.mirrored(world.chance) if seed % 2 else shape
+        as_if_large = "states.STANDBY_BYTES", "versions._WORTH_A_THREAD_BYTES"
+        always = {f"trunk.aggregation.{name}": 1 for name in as_if_large}
+        shape = dataclasses.replace(shape, constants={**shape.constants, **always})
     world.note("shape", shape)
     alliance = Alliance(world, shape, has_its_ledger=seed % 30 != AGAINST_THE_LEDGER)
     Watchdog(alliance)

@@ -39,7 +39,7 @@ _CONSTANTS: dict[tuple[str, ...], list[float]] = {
     ("protocol.scheduler.FULL",): [1.0, 1.5],
     ("trunk.aggregation.sums._BATCH_BYTES",): [1, 24 << 20],
     ("trunk.aggregation.versions.FAN_OUT",): [1, 4],
-    ("trunk.aggregation.versions._STATES_KEPT",): [1, 4],
+    ("trunk.aggregation.states._SMALL_STATES_KEPT",): [1, 4],
     ("trunk.membership.peers.ABSENT_S",): [3.0, 6.0],
     ("trunk.replicas.repair.SCRUB_S",): [5.0, 3600.0],
     ("trunk.log.feeds._NEWS_ITEMS",): [2, 64],

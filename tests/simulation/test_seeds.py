@@ -18,6 +18,7 @@ from tests.simulation.run import (
     LARGE_SEEDS,
     MIRRORED_SEEDS,
     REPAIR_SEEDS,
+    STANDBY_SEEDS,
     STATISTICS_SEEDS,
     TWIN_SEEDS,
     ZONED,
@@ -118,6 +119,12 @@ def test_seeds_whose_trunk_has_running_statistics_keep_the_promises() -> None:
     once_failed = 130_000_358, 133_500_153
     results = list(map(simulate, [*STATISTICS_SEEDS[:40], *once_failed]))
     assert {result.seed: result.failure for result in results if result.failure} == {}
+
+
+def test_seeds_whose_standby_applies_every_round_keep_the_promises() -> None:
+    results = list(map(simulate, STANDBY_SEEDS[:40]))
+    assert {result.seed: result.failure for result in results if result.failure} == {}
+    assert any("coordinator elected" in result.seen for result in results)
 
 
 def test_seeds_whose_ledger_does_not_wait_for_a_third_machine_keep_the_promises() -> None:

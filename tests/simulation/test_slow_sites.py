@@ -34,8 +34,10 @@ def all_but_the_first(by_s: float, from_s: float = 0.0) -> Delay:
 
 
 @contextlib.contextmanager
-def slowed(monkeypatch, job: Job, passes: int, stage: str, delay_s: Delay) -> Iterator[Alliance]:
-    alliance = Alliance(World(seed=0), Shape(job, 4, 0.01, 0.002, 0.03, 0, 0, "hospital", {}))
+def slowed(
+    monkeypatch, job: Job, passes: int, stage: str, delay_s: Delay, seed: int = 0
+) -> Iterator[Alliance]:
+    alliance = Alliance(World(seed), Shape(job, 4, 0.01, 0.002, 0.03, 0, 0, "hospital", {}))
     receive_payload, send, run = End.receive_payload, End.send, FakeWorkers.run
 
     async def delay(site: str, at: str) -> None:
@@ -167,7 +169,7 @@ def test_a_site_that_was_late_once_does_not_queue_behind_the_slow_ones(monkeypat
 
 @pytest.mark.parametrize(("servers", "passes"), [(1, 2), (2, 1), (2, 2)])
 def test_a_site_that_is_quick_and_slow_in_turn_keeps_nobody_for_a_lease(
-    monkeypatch, servers: int, passes: int
+    monkeypatch, servers: int, passes: int, seed: int = 0
 ) -> None:
     """Beside its quick passes the others are slow, so its slow passes share their half."""
     job, turns_s = Job(studies=(STUDIES,) * 3, trunk_servers=servers), itertools.cycle([30, 0])
@@ -175,9 +177,16 @@ def test_a_site_that_is_quick_and_slow_in_turn_keeps_nobody_for_a_lease(
     def delay_s(site: str, at_s: float) -> float:
         return next(turns_s) if site == "hospital-2" and at_s >= 15 else 1.5
 
-    with slowed(monkeypatch, job, passes, "upload", delay_s) as alliance:
+    with slowed(monkeypatch, job, passes, "upload", delay_s, seed) as alliance:
         for honest in job.hospitals[:2]:
             assert longest_gap_s(alliance, honest, from_s=15, until_s=135) < job.usual_lease_s
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow pass may hold for a lease")
+def test_such_a_site_keeps_nobody_for_a_lease_with_any_seed(monkeypatch) -> None:
+    for seed in range(1, 40):
+        with monkeypatch.context() as own:
+            test_a_site_that_is_quick_and_slow_in_turn_keeps_nobody_for_a_lease(own, 2, 1, seed)
 
 
 def test_a_small_site_is_not_passed_over_where_each_server_holds_one_step(monkeypatch) -> None:

@@ -8,6 +8,7 @@ import asyncio
 import collections
 import contextlib
 import functools
+import inspect
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from typing import Any
 from unittest import mock
@@ -172,10 +173,12 @@ async def lets_others_run(work: Awaitable[None]) -> bool:
     return other.called
 
 
-def alone(test: Callable[[Lone], Awaitable[None]]) -> Callable[[], None]:
-    def run() -> None:
+def alone(test: Callable[..., Awaitable[None]]) -> Callable[..., None]:
+    """The test is given a `Lone`, and then its own parameters."""
+
+    def run(**parameters: object) -> None:
         async def story() -> None:
-            await test(Lone(process))
+            await test(Lone(process), **parameters)
 
         world = World(0)
         process = Process(world, T0)
@@ -184,4 +187,5 @@ def alone(test: Callable[[Lone], Awaitable[None]]) -> Callable[[], None]:
         process.unwind()
         task.result()
 
+    run.__signature__ = inspect.Signature([*inspect.signature(test).parameters.values()][1:])
     return run

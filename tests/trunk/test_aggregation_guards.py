@@ -21,6 +21,7 @@ from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.aggregation.rounds import Rounds
 from splitledger.trunk.aggregation.snapshots import Snapshots
+from splitledger.trunk.aggregation.states import STANDBY_BYTES, States
 from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.aggregation.versions import Served, Versions
 from splitledger.trunk.passes.admission import Admission
@@ -45,13 +46,21 @@ def sums_of(server: Lone) -> Sums:
     return Sums(MODEL, 1 << 30, *parts, mock.Mock(run=run), Waits())
 
 
+def states_of(server: Lone) -> States:
+    return States(T0, MODEL, server.archive, server.replicas, mock.Mock(run=run), Waits())
+
+
 def versions_of(server: Lone) -> Versions:
-    parts = server.archive, server.peers, server.replicas, server.network
+    parts = server.archive, server.peers, server.replicas, states_of(server), server.network
     return Versions(MODEL, *parts, mock.Mock(run=run), Waits())
 
 
+def offer(versions: Versions, version: int, weights: bytes) -> None:
+    versions.offer(Version(version), weights, digest(weights))
+
+
 def snapshots_of(server: Lone) -> Snapshots:
-    state_at = versions_of(server).state_at
+    state_at = states_of(server).at
     return Snapshots(server.archive, server.reader, server.replicas, state_at, server.parts)
 
 
@@ -113,13 +122,14 @@ async def test_no_sum_is_made_without_a_gradient_that_cannot_be_found(server: Lo
 
 
 async def closing(server: Lone, steps: int, round_steps: int = 1) -> mock.Mock:
-    """Returns the coordinator's `Versions`, to show what it was given."""
+    """Returns the coordinator's `Versions`, with its `states`, to show what they were given."""
     server.ledger.entries += encoded(*(save(step(at), private_version=at) for at in range(steps)))
     await server.follows_the_ledger()
     versions = mock.Mock(wraps=versions_of(server), weights_bytes=1)
+    versions.states = states = mock.Mock(wraps=states_of(server))
     sums = mock.Mock(total=mock.AsyncMock(return_value=TOTAL))
     parts = server.archive, server.reader, server.peers, server.replicas
-    server.closing = asyncio.create_task(Rounds(round_steps, *parts, versions, sums).run())
+    server.closing = asyncio.create_task(Rounds(round_steps, *parts, versions, states, sums).run())
     return versions
 
 
@@ -144,7 +154,7 @@ async def test_a_round_is_proposed_only_once_its_sum_and_checkpoint_are_on_two_d
     entry = server.state.newest
     assert server.archive.closed(1).round.state_blob is None
     assert len(server.holders(entry.sum_blob)) == len(server.holders(entry.state_blob)) == 3
-    versions.state_at.assert_called_once_with(0)  # each round was built on the one before
+    versions.states.latest.assert_called_once_with(0)  # each round was built on the one before
 
 
 @alone
@@ -157,15 +167,16 @@ async def test_a_round_is_offered_proposed_until_it_lands_and_remembered(server:
         await asyncio.sleep(3)
     assert reached == ["trunk.round-summed", "trunk.round-recorded", "trunk.round-proposed"]
     after = MODEL.advance(INITIAL, TOTAL, server.archive.closed(1).facts)
-    versions.offer.assert_called_once_with(Version(1, (T1, T2, T3, T4)), MODEL.served(after))
-    versions.remember.assert_called_once_with(1, after)
+    said, served = Version(1, (T1, T2, T3, T4)), MODEL.served(after)
+    versions.offer.assert_called_once_with(said, served, digest(served))
+    versions.states.keep_as_latest.assert_called_once_with(1, after)
 
 
 @alone
 async def test_a_new_coordinator_is_not_blamed_for_a_round_that_was_overdue(server: Lone) -> None:
     server.reads(*OPENING, save(step(0)))
     parts = server.archive, server.reader, server.peers, server.replicas
-    rounds = Rounds(1, *parts, versions_of(server), sums_of(server))
+    rounds = Rounds(1, *parts, versions_of(server), states_of(server), sums_of(server))
     await started(rounds.watch(), 1000)
     assert not rounds.keeps_up
     await started(rounds.run())
@@ -193,7 +204,7 @@ async def test_a_state_whose_round_has_lost_is_neither_remembered_nor_built_on(
     versions = await closing(server, 2)
     server.reader.propose = mock.AsyncMock(side_effect=lose)
     await asyncio.sleep(0.5)
-    assert server.state.version == 1 and not versions.remember.called
+    assert server.state.version == 1 and not versions.states.keep_as_latest.called
     assert [call.args[0].version for call in server.reader.propose.await_args_list] == [1]
 
 
@@ -206,17 +217,17 @@ async def test_only_the_newest_offer_that_the_log_vouches_for_is_served(server: 
     versions = versions_of(server)
     first = MODEL.served(state := another_closes(server, INITIAL))
     second = MODEL.served(state := another_closes(server, state))
-    versions.offer(Version(1), first)
-    versions.offer(Version(2), second)
+    offer(versions, 1, first)
+    offer(versions, 2, second)
     versions.newest = await versions._until_offered()
     assert versions.newest == Served(2, 2, second)
     third = MODEL.served(another_closes(server, state))
     taking = await started(versions._until_offered())
     for version, weights in (2, second), (3, b"other weights"), (4, third):
-        versions.offer(Version(version), weights)
+        offer(versions, version, weights)
         await asyncio.sleep(0.1)
         assert not taking.done()
-    versions.offer(Version(3), third)
+    offer(versions, 3, third)
     assert await taking == Served(3, 3, third)
 
 
@@ -244,11 +255,11 @@ async def test_a_state_is_made_from_the_nearest_before_it_and_from_no_sum_before
     for _ in range(CHECKPOINT_ROUNDS + 3):
         states.append(another_closes(server, states[-1]))
     for version, then_lost in (2, [1, 2]), (1, []), (3, range(3, CHECKPOINT_ROUNDS + 1)):
-        assert await versions.state_at(version) == states[version]
+        assert await versions._states.at(version) == states[version]
         for lost in then_lost:
             del blobs[server.archive.closed(lost).round.sum_blob]
     for version in CHECKPOINT_ROUNDS + 1, CHECKPOINT_ROUNDS, CHECKPOINT_ROUNDS + 3:
-        assert await versions.state_at(version) == states[version]
+        assert await versions._states.at(version) == states[version]
         blobs.pop(server.archive.closed(CHECKPOINT_ROUNDS).round.state_blob, None)
 
 
@@ -258,7 +269,7 @@ async def test_hospitals_that_score_in_turn_have_their_versions_made_once(server
     states, versions = [INITIAL], versions_of(server)
     for _ in range(CHECKPOINT_ROUNDS - 1):
         states.append(another_closes(server, states[-1]))
-    with mock.patch.object(versions, "_remake", wraps=versions._remake) as remake:
+    with mock.patch.object(versions._states, "_remake", wraps=versions._states._remake) as remake:
         for hospital, version in [("early", 3), ("late", 14)] * 10 + [("early", 15)]:
             served = await versions.to_score_on(hospital, version)
             assert served == Served(version, version, MODEL.served(states[version]))
@@ -272,9 +283,9 @@ async def test_a_version_that_was_lately_served_is_scored_on_as_it_is(server: Lo
     await started(versions.run(lambda: None))
     for version in range(1, 5):
         states.append(another_closes(server, states[-1]))
-        versions.offer(Version(version), MODEL.served(states[-1]))
+        offer(versions, version, MODEL.served(states[-1]))
         await asyncio.sleep(0.1)
-    with mock.patch.object(versions, "_remake", side_effect=AssertionError):
+    with mock.patch.object(versions._states, "_remake", side_effect=AssertionError):
         assert await versions.to_score_on("any", 2) == Served(2, 2, MODEL.served(states[2]))
 
 
@@ -284,6 +295,68 @@ async def test_a_server_that_computes_another_version_than_the_log_has_stops(ser
     another_closes(server, INITIAL, served_digest=DIGEST)
     with pytest.raises(FatalError, match="computes version 1 of the trunk differently"):
         await versions_of(server).served_at(1)
+
+
+# The standby.
+
+
+@alone
+async def test_a_successor_is_not_blamed_while_it_makes_earlier_rounds_again(server: Lone) -> None:
+    async def slowly(function, *args):
+        await asyncio.sleep(2)
+        return function(*args)
+
+    server.reads(*OPENING)
+    state = INITIAL
+    for _ in range(CHECKPOINT_ROUNDS - 1):
+        state = another_closes(server, state)
+    server.reads(save(step(15), private_version=15))
+    states = dataclasses.replace(states_of(server), _workers=mock.Mock(run=slowly))
+    parts = server.archive, server.reader, server.peers, server.replicas
+    sums = mock.Mock(total=lambda _: asyncio.Event().wait())
+    rounds = Rounds(1, *parts, versions_of(server), states, sums)
+    await started(rounds.watch())
+    await started(rounds.run())
+    while not states.at_hand(CHECKPOINT_ROUNDS - 1):
+        assert rounds.keeps_up
+        await asyncio.sleep(0.1)
+    await asyncio.sleep(10)  # in which it only waits for the sum of its own round
+    assert not rounds.keeps_up
+
+
+@pytest.mark.parametrize(
+    ("is_next", "weights_bytes", "versions_at_hand"),
+    [(True, STANDBY_BYTES, 5), (True, STANDBY_BYTES // 2, 4), (True, 1, 0), (False, 1 << 40, 0)],
+)
+@alone
+async def test_the_next_in_line_keeps_up_as_far_as_a_failover_needs(
+    server: Lone, is_next, weights_bytes, versions_at_hand
+) -> None:
+    server.reads(*OPENING)
+    made, states = [INITIAL], states_of(server)
+    await started(states.stand_by(lambda: is_next, weights_bytes))
+    for _ in range(5):
+        made.append(another_closes(server, made[-1]))
+        await asyncio.sleep(1)
+    assert states._latest == (
+        {versions_at_hand: made[versions_at_hand]} if versions_at_hand else {}
+    )
+
+
+@pytest.mark.parametrize("trouble", ["a sum is away", "a round is wrong"])
+@alone
+async def test_a_standby_outlives_a_round_that_it_cannot_make(server: Lone, trouble) -> None:
+    server.reads(*OPENING)
+    states = states_of(server)
+    state = another_closes(server, INITIAL, DIGEST if "wrong" in trouble else None)
+    if "away" in trouble:
+        server.others[T1].blobs.clear()
+    standing_by = await started(states.stand_by(lambda: True, STANDBY_BYTES), 5)
+    assert not standing_by.done() and not states.at_hand(1)
+    for _ in range(CHECKPOINT_ROUNDS):
+        state = another_closes(server, state)
+    await asyncio.sleep(5)
+    assert states.at_hand(CHECKPOINT_ROUNDS + 1) == state
 
 
 # Snapshots.
@@ -317,12 +390,12 @@ async def test_a_part_is_proposed_only_once_its_trunk_is_on_two_disks(
 async def test_a_part_that_another_server_has_filed_holds_up_no_later_one(server: Lone) -> None:
     """Its history may then be pruned, and this server would wait for those sums for ever."""
 
-    async def state_at(_: Versions, version: int) -> bytes:
+    async def state_at(_: States, version: int) -> bytes:
         return INITIAL if server.state.snapshots[0].trunk_blob else await asyncio.Future()
 
     server.ledger.entries += encoded(Mark(0))
     await server.follows_the_ledger()
-    with mock.patch.object(Versions, "state_at", state_at):
+    with mock.patch.object(States, "at", state_at):
         await started(snapshots_of(server).keep_filing(), 3)
         await server.reader.propose(Part(0, TRUNK, 0, digest(INITIAL)))
         await server.reader.propose(Mark(1))
@@ -451,7 +524,7 @@ async def test_a_sum_that_cannot_be_had_keeps_no_other_old_version_waiting(serve
     versions, blobs = versions_of(server), server.others[T1].blobs
     del blobs[away := server.archive.closed(2).round.sum_blob]
     stuck = await started(every([versions.prepare(2, True), versions.served_at(2)]), 0.1)
-    versions._states.clear()  # as the versions of other hospitals would
+    versions._states._older.clear()  # as the versions of other hospitals would
     assert (await started(every([versions.prepare(1, True), versions.served_at(1)]), 1)).done()
     with pytest.raises(DeclinedError, match="not-ready"):
         await stuck

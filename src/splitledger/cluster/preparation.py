@@ -131,12 +131,11 @@ def _check_job(job: Job, job_file: Path) -> None:
     find_etcd()
     check_data(job)
     # Last, as these wait for PyTorch to load.
-    from splitledger.learning.trunk import Trunk
+    from splitledger.learning.trunk import sizes_of
     from splitledger.operations.estimates import check_history
     from splitledger.trunk.process import check_budget
 
-    trunk = Trunk(job)
-    check_budget(job, job_file, trunk.held_bytes(job.batch_size), trunk.weights_bytes)
+    check_budget(job, job_file, sizes_of(job))
     check_history(job, job_file)
     _check_round_trips(job, job_file)
     _check_links(job, job_file)

@@ -62,7 +62,8 @@ def update(
     number = updates_in(state) + 1
     state[_UPDATES] = torch.tensor([number])
     for part in parts:
-        own = {n: None if is_missing(gradients[n]) else gradients[n] for n in part.trained}
+        given = filter(gradients.__contains__, part.trained)  # which may be one owner's share
+        own = {name: None if is_missing(gradients[name]) else gradients[name] for name in given}
         rule = rules[part.name]
         if part.name not in factories:
             for name, gradient in own.items():

@@ -7,9 +7,11 @@ from typing import Any
 import numpy as np
 import safetensors.numpy
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 
 from splitledger.learning.adding import MISSING, marks_missing
+from splitledger.learning.layout import header_of, views
 from splitledger.protocol.models import Buffer, NonFiniteError
 
 Tensors = dict[str, Tensor]
@@ -17,19 +19,30 @@ Tensors = dict[str, Tensor]
 
 def encode(tensors: Tensors) -> bytes:
     arrays = {name: tensor.detach().contiguous().numpy() for name, tensor in tensors.items()}
-    return safetensors.numpy.save(arrays)
+    header, order = header_of(arrays)
+    return b"".join([header, *(arrays[name].data for name in order)])
 
 
-def decode(encoded: bytes) -> Tensors:
+def decode(encoded: Buffer) -> Tensors:
     """The caller owns the tensors, and may change them in place."""
     # Copied to torch's own memory because a kernel may choose its path by the address's alignment.
     return {name: tensor.clone() for name, tensor in decode_unaligned(encoded).items()}
 
 
-def decode_unaligned(encoded: bytes) -> Tensors:
+def decode_unaligned(encoded: Buffer) -> Tensors:
     """A copy less, for tensors that meet only one plain operation on each value."""
-    arrays = safetensors.numpy.load(encoded)
+    arrays = safetensors.numpy.load(bytes(encoded))
     return {name: torch.from_numpy(arrays[name]) for name in sorted(arrays)}
+
+
+def in_place(table: memoryview) -> Tensors:
+    """Returns the tensors of a trusted table, of which only the unaligned ones are copies."""
+    return {name: _aligned(array) for name, array in views(table).items()}
+
+
+def _aligned(array: NDArray[Any]) -> Tensor:
+    is_usable = array.flags.writeable and array.ctypes.data % 64 == 0
+    return torch.from_numpy(array) if is_usable else torch.tensor(array)
 
 
 def to_wire(tensor: Tensor) -> memoryview:
@@ -45,9 +58,7 @@ def from_wire(buffer: Buffer, study_shape: tuple[int, ...]) -> Tensor:
 
 def flat_tensor(buffer: Buffer, kind: torch.dtype) -> Tensor:
     """A writable, aligned buffer is used in place and never written."""
-    array = np.frombuffer(buffer, np.uint8)
-    in_place = array.flags.writeable and array.ctypes.data % 64 == 0
-    return (torch.from_numpy(array) if in_place else torch.tensor(array)).view(kind)
+    return _aligned(np.frombuffer(buffer, np.uint8)).view(kind)
 
 
 def require_finite(what: str, tensors: Iterable[Tensor]) -> float:

@@ -1,7 +1,8 @@
 """The terms on which this machine would train a job: the job, the network's code and the numerics.
 
 The log's first entry records those of the run, and a node whose own differ does not take part. The
-numerics are compared by a *fingerprint*: a digest of one step and one round on made-up studies.
+numerics are compared by a *fingerprint*: a digest of one step on made-up studies, and of what the
+optimisers make of it.
 
 A trunk with other numerics than the hospitals' has a fingerprint of its own, which only servers and
 a replay must match. Two processors can agree for many steps and then part, so no sample is proof.
@@ -10,6 +11,7 @@ longer, and on a full batch, as kernels and their division among threads are cho
 """
 
 import functools
+from collections.abc import Iterator
 from importlib.metadata import version
 
 import numpy as np
@@ -18,16 +20,18 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from splitledger.config.job import Data, Job
-from splitledger.learning import draws
+from splitledger.config.versions import FIRST
+from splitledger.learning import draws, optimisers
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import BuiltNetwork, blamed, network_of
 from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.studies import Batch, Indices, Studies
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import Begin
-from splitledger.protocol.models import RoundFacts
+from splitledger.protocol.models import Buffer, RoundFacts
 
 _STUDIES = 4
+_PROBE_SHAPES = (96, 1152), (320, 130)  # one wide and one tall, which is not made of whole vectors
 _TRUNK_ROUNDS, _ROUND_STEPS = 4, 4
 _INSTRUCTIONS = ("avx", "amx", "fma")  # how the names of those that compute begin
 
@@ -40,8 +44,8 @@ def own_terms(job: Job, trunk_digest: bytes = b"") -> Begin:
 
 def fingerprint(job: Job) -> str:
     release = version("torch").partition("+")[0]
-    bits = blake3(_train_once(job)).hexdigest(8)
-    return f"torch-{release}/avx2/1-thread/channels-last/{bits}"
+    bits = functools.reduce(blake3.update, _train_once(job), blake3())
+    return f"torch-{release}/avx2/1-thread/channels-last/{bits.hexdigest(8)}"
 
 
 def trunk_fingerprint(job: Job, trunk: Trunk) -> str:
@@ -83,8 +87,8 @@ def _train_trunk(job: Job, trunk: Trunk) -> str:
     return bits.update(state).hexdigest(8)
 
 
-def _train_once(like: Job) -> bytes:
-    """Returns every gradient and state that came out."""
+def _train_once(like: Job) -> Iterator[Buffer]:
+    """Yields every gradient and state that came out."""
     data = Data(findings=like.data.findings)
     job = Job(studies=(_STUDIES,), network=like.network, data=data, versions=like.versions)
     built = network_of(job)
@@ -100,9 +104,19 @@ def _train_once(like: Job) -> bytes:
     private_gradient = outer.finish(activation_gradient)
 
     facts = RoundFacts(number=1, steps=1, weight=0.7, mean_staleness=3.0, progress=0.5)
-    shared = trunk.advance(shared, trunk.add(None, [(facts.weight, trunk_gradient)]), facts)
     private = hospital.apply(private, private_gradient, facts.progress)
-    return b"".join([activation_gradient, trunk_gradient, private_gradient, shared, private])
+    yield from (activation_gradient, trunk_gradient, private_gradient)
+    if job.versions.arithmetic == FIRST.arithmetic or "trunk" in built.optimisers:
+        yield trunk.advance(shared, trunk.add(None, [(facts.weight, trunk_gradient)]), facts)
+    else:  # a round of Muon on a large trunk would hold up every node's start
+        yield from (shared, *map(_probe_muon, _PROBE_SHAPES))
+    yield private
+
+
+def _probe_muon(shape: tuple[int, int]) -> bytes:
+    """Returns what Muon makes of a made-up gradient. The hospital's update has tried the rest."""
+    gradient = torch.from_numpy(draws.uniform(shape, "probe matrix") - 0.5)
+    return optimisers.orthogonalise(gradient).numpy().tobytes()
 
 
 def _noise(network: BuiltNetwork, indices: Indices) -> Batch:

@@ -16,6 +16,10 @@ Weight decay pulls a matrix that was drawn at random towards zero, so that the d
 pulls one that was pretrained, or comes from an earlier run, towards its starting values instead.
 Every party that makes versions has those *anchors* already, so they are no part of the state.
 
+Frozen weights never change, and every party that computes the trunk has them from its initial
+state. So a round leaves them out of the state that it makes, and they are neither sent nor stored
+again. Only a snapshot's part is `whole`, so that it can be used without the run.
+
 Every version is finite, whatever the hospitals send. `advance` is the only place that makes one,
 and it *skips* a round whose result is not finite: the weights and the optimiser stay as they were.
 That depends on nothing but the round's inputs, so every server and every replay skips the same.
@@ -24,7 +28,7 @@ That depends on nothing but the round's inputs, so every server and every replay
 import contextlib
 import functools
 import logging
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import torch
 from blake3 import blake3
@@ -32,9 +36,10 @@ from blake3 import blake3
 from splitledger.config.job import Job
 from splitledger.config.versions import FIRST
 from splitledger.errors import BadInputError
-from splitledger.learning import hyperparameters, optimisers
-from splitledger.learning.adding import KEPT, Adding, ahead
+from splitledger.learning import hyperparameters, optimisers, owners
+from splitledger.learning.adding import KEPT, add_up, served_of
 from splitledger.learning.fine_tuning import FineTuning
+from splitledger.learning.layout import Allocate, header_of, pack, private_memory, views
 from splitledger.learning.measuring import add_batch
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.tensors import (
@@ -42,13 +47,20 @@ from splitledger.learning.tensors import (
     decode,
     decode_unaligned,
     encode,
-    first_non_finite,
     from_wire,
+    in_place,
     is_missing,
     require_finite,
     to_wire,
 )
-from splitledger.protocol.models import Buffer, ModelError, NonFiniteError, RoundFacts, TrunkPass
+from splitledger.protocol.models import (
+    Buffer,
+    ModelError,
+    NonFiniteError,
+    RoundFacts,
+    TrunkPass,
+    TrunkSizes,
+)
 
 log = logging.getLogger(__name__)
 
@@ -66,7 +78,7 @@ def _users_code() -> Iterator[None]:
         raise ModelError(f"{type(error).__name__}: {str(error)[:200]}") from error
 
 
-class Trunk(Adding):
+class Trunk:
     """Implements `TrunkModel`. Any number of threads may share it."""
 
     def __init__(self, job: Job, start: bytes | None = None, in_bfloat16: bool = False) -> None:
@@ -78,13 +90,13 @@ class Trunk(Adding):
         self._start = start
         self._job = job
         self._network = network_of(job)
-        self._last_read: tuple[bytes, Tensors] = (b"", {})
+        self._last_read: tuple[Buffer, Tensors] = (b"", {})
         self._centring = 0 if self._network.optimisers else hyperparameters.centring(job)
         self._frozen = self._network.trunk.frozen_statistics()
         self._anchored = self._matrices_to_anchor()
         self._fine_tuning = FineTuning(job, self._network, self._network.trunk)
         self.cut = self._network.cut
-        self.weights_bytes = self._network.trunk.weights_bytes
+        self._left_out = _left_out_of_versions(job)
 
     def held_bytes(self, studies: int) -> int:
         return self._network.held_bytes(studies)
@@ -104,12 +116,12 @@ class Trunk(Adding):
         return optimisers.first_state(self._network.trunk.initial, start)
 
     @_users_code()
-    def forward(self, served: bytes, activations: Buffer) -> TrunkPass:
+    def forward(self, served: Buffer, activations: Buffer) -> TrunkPass:
         with self._precision():
             return _Pass(self._network, self._weights(served), activations, self._centring)
 
     @_users_code()
-    def measure(self, served: bytes, activations: Buffer, so_far: bytes) -> bytes:
+    def measure(self, served: Buffer, activations: Buffer, so_far: bytes) -> bytes:
         network, received = self._network, self._network.wire.unpack(activations)
         weights, means = self._weights(served), decode(so_far) if so_far else {}
         with self._precision(), torch.no_grad():
@@ -118,7 +130,7 @@ class Trunk(Adding):
         return encode(means)
 
     @_users_code()
-    def infer(self, served: bytes, activations: Buffer, statistics: bytes = b"") -> bytes:
+    def infer(self, served: Buffer, activations: Buffer, statistics: bytes = b"") -> bytes:
         received = self._network.wire.unpack(activations)
         weights = self._weights(served) | (decode(statistics) if statistics else {})
         with self._precision():
@@ -126,25 +138,72 @@ class Trunk(Adding):
         require_finite("the activations or the trunk's features are", [features])
         return bytes(to_wire(features))
 
+    def served(self, state: Buffer) -> bytes:
+        return bytes(served_of(state))
+
+    @property
+    def served_bytes(self) -> int:
+        weights = self._network.trunk.initial
+        kept = {name: weights[name].numpy() for name in weights.keys() - self._left_out}
+        return len(header_of(kept)[0]) + sum(each.nbytes for each in kept.values())
+
+    @functools.cached_property
+    def frozen_weights(self) -> Tensors:
+        """Those that versions leave out, exactly as version 0 serves them."""
+        first = views(served_of(self.initial_state())) if self._left_out else {}
+        return {name: torch.tensor(first[name]) for name in self._left_out}
+
+    def whole(self, state: Buffer) -> bytes:
+        return encode(self.frozen_weights | decode(state)) if self._left_out else bytes(state)
+
+    def shared(self, served: Buffer) -> bytes:
+        return bytes(served)
+
+    def add(self, total: Buffer | None, gradients: Sequence[tuple[float, Buffer]]) -> bytes:
+        return bytes(add_up(total, gradients))
+
+    def advance(self, state: Buffer, total: Buffer, facts: RoundFacts) -> bytes:
+        return bytes(self.next_state(state, total, facts, private_memory))
+
     @_users_code()
-    def advance(self, state: bytes, total: bytes, facts: RoundFacts) -> bytes:
-        tensors = decode(state)
-        self._update(tensors, decode_unaligned(total), facts)
-        if name := first_non_finite(tensors) or first_non_finite(_ahead(tensors)):
-            log.warning("skips round %d, which would make `%s` not finite", facts.number, name)
-            optimisers.skip(tensors := decode(state))
+    def next_state(
+        self, state: Buffer, total: Buffer, facts: RoundFacts, allocate: Allocate
+    ) -> Buffer:
+        """As `advance`, into memory that `allocate` gives."""
+        rule = hyperparameters.trunk_rule(self._job, facts, self._network.schedule)
+        update = functools.partial(
+            self._update, facts, self._fine_tuning.rules(rule), self._anchors
+        )
+        if self._left_out and not self._left_out.isdisjoint(arrays := views(state)):
+            state = pack({name: arrays[name] for name in arrays.keys() - self._left_out}, allocate)
+        try:
+            return owners.updated(state, total, update, self._owners, allocate)
+        except NonFiniteError as error:
+            log.warning("skips round %d, which would make `%s` not finite", facts.number, error)
+        optimisers.skip(tensors := decode(state))
         return encode(tensors)
 
-    def _update(self, tensors: Tensors, sums: Tensors, facts: RoundFacts) -> None:
+    @functools.cached_property
+    def _owners(self) -> int | None:
+        if "trunk" in self._network.optimisers:
+            return None
+        sizes = [self._network.trunk.initial[name].nbytes for name in self._network.trunk.trained]
+        return owners.owners_for(sizes, self._job.numerics.threads_a_pass)
+
+    def _update(
+        self,
+        facts: RoundFacts,
+        rules: dict[str, optimisers.Rule],
+        anchors: Tensors,
+        tensors: Tensors,
+        sums: Tensors,
+    ) -> None:
+        """Updates one owner's share of the state, in place."""
         trunk = self._network.trunk
-        before = {name: tensors[name].clone() for name in trunk.trained}
-        gradients = {name: sums[name] / self._job.round_steps for name in trunk.trained}
-        rule = hyperparameters.trunk_rule(self._job, facts, self._network.schedule)
-        rules = self._fine_tuning.rules(rule)
-        optimisers.update(
-            tensors, gradients, [trunk], rules, self._network.optimisers, self._anchors
-        )
-        for name in trunk.momenta.keys() - self._frozen:
+        before = {name: tensors[name].clone() for name in sums}
+        gradients = {name: total.div_(self._job.round_steps) for name, total in sums.items()}
+        optimisers.update(tensors, gradients, [trunk], rules, self._network.optimisers, anchors)
+        for name in (trunk.momenta.keys() - self._frozen) & tensors.keys():
             optimisers.kept(tensors, _STALE, name)
         rounds = hyperparameters.rounds_ahead(self._job, facts)
         for name, old in before.items():
@@ -164,18 +223,29 @@ class Trunk(Adding):
         first = decode(self.initial_state()) if is_own_copy else self._network.trunk.initial
         return {name: first[name] for name in self._anchored}
 
-    def _weights(self, served: bytes) -> Tensors:
-        """Decoded once a version, and shared by its passes, which only read them."""
+    def _weights(self, served: Buffer) -> Tensors:
+        """Shared memory is read where it lies. Bytes are decoded once for all their passes."""
+        if isinstance(served, memoryview):
+            return self.frozen_weights | in_place(served)
         encoded, weights = self._last_read
         if encoded is not served:
-            weights = decode(served)
+            weights = self.frozen_weights | decode(served)
             self._last_read = (served, weights)
         return weights
 
 
-def _ahead(state: Tensors) -> Tensors:
-    served = ahead({name: each.numpy() for name, each in state.items()})
-    return {name: torch.from_numpy(each) for name, each in served.items()}
+def sizes_of(job: Job) -> TrunkSizes:
+    network = network_of(job)
+    frozen_bytes = sum(network.trunk.initial[name].nbytes for name in _left_out_of_versions(job))
+    weights_bytes = network.trunk.weights_bytes - frozen_bytes
+    return TrunkSizes(network.held_bytes(job.batch_size), weights_bytes, frozen_bytes)
+
+
+def _left_out_of_versions(job: Job) -> frozenset[str]:
+    if job.versions.arithmetic == FIRST.arithmetic:
+        return frozenset()
+    trunk = network_of(job).trunk
+    return frozenset(trunk.initial.keys() - {*trunk.trained, *trunk.momenta})
 
 
 def _key(network: BuiltNetwork, received: torch.Tensor) -> bytes:

@@ -25,10 +25,11 @@ from splitledger.learning.network.parts import Part
 from splitledger.learning.numerics import slowness_of
 from splitledger.learning.stopwatch import time_trunk
 from splitledger.learning.terms import own_terms
+from splitledger.learning.trunk import sizes_of
 from splitledger.protocol.budget import bytes_for_passes
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, history_bytes, rounds_within
 from splitledger.trunk.aggregation.versions import LATELY_KEPT, SCORERS_KEPT
-from splitledger.trunk.forks import beside_a_pass
+from splitledger.trunk.forks import beside_a_pass, beside_the_rounds
 from splitledger.trunk.replicas.placement import REPLICAS
 
 MEMBER_DISK_BYTES = 128 << 20  # which etcd reserves at once
@@ -49,9 +50,9 @@ class Estimate:
     _job: Job
 
     def __post_init__(self) -> None:
-        self._network = network = network_of(self._job)
-        self._weights_bytes = network.trunk.weights_bytes
-        self._state_bytes = self._state_bytes_of(network.trunk)
+        self._network, sizes = network_of(self._job), sizes_of(self._job)
+        self._weights_bytes, self._frozen_bytes = sizes.weights_bytes, sizes.frozen_bytes
+        self._state_bytes = self._state_bytes_of(self._network.trunk) - sizes.frozen_bytes
         self._open_steps = self._job.in_flight * len(self._job.hospitals)
 
     @property
@@ -71,7 +72,8 @@ class Estimate:
         replicated = history_bytes(rounds, *sizes) + gradients * self._weights_bytes
         log_bytes = job.total_steps * _LOG_STEP_BYTES + _JOURNAL_BYTES
         share = min(1, REPLICAS / job.trunk_servers)
-        return round(share * replicated) + self._state_bytes + log_bytes  # and the final snapshot
+        snapshot_bytes = self._state_bytes + 2 * self._frozen_bytes  # which is also a replica
+        return round(share * replicated) + snapshot_bytes + log_bytes
 
     @property
     def server_memory_bytes(self) -> int:
@@ -81,6 +83,7 @@ class Estimate:
         busiest = math.ceil(_UNEVEN * self._open_steps / job.trunk_servers)
         passes = min(limit_bytes // pass_bytes, busiest, self._open_steps)
         rounds_bytes = _ROUND_STATES * self._state_bytes + _ROUND_SUMS * self._weights_bytes
+        rounds_bytes += beside_the_rounds(self._frozen_bytes) - beside_the_rounds(0)
         if job.epochs > 1:
             scorers = min(SCORERS_KEPT, math.ceil(len(job.hospitals) / job.trunk_servers))
             rounds_bytes += (LATELY_KEPT + scorers) * self._weights_bytes
@@ -115,9 +118,10 @@ class Estimate:
         return sum(map(self._state_bytes_of, (self._network.bottom, self._network.head)))
 
     def _state_bytes_of(self, part: Part) -> int:
-        """Its weights, what the optimiser keeps for each, and in the trunk their lead."""
+        """Its weights, and for the trained ones the optimiser's tensors and the trunk's lead."""
         keeps_two = self._job.training.optimiser == "adam" or part.name in self._network.optimisers
-        return (2 + keeps_two + (part.name == "trunk")) * part.weights_bytes
+        trained_bytes = sum(part.initial[name].nbytes for name in part.trained)
+        return part.weights_bytes + (1 + keeps_two + (part.name == "trunk")) * trained_bytes
 
     def least_time(self, cores: int) -> datetime.timedelta:
         """With every node on this machine. It times a pass, and leaves out all but arithmetic."""

@@ -269,13 +269,12 @@ class _Machine:
     def _network(self) -> str:
         from splitledger.crashes import check_in_child
         from splitledger.learning.network.building import network_of
+        from splitledger.learning.trunk import sizes_of
         from splitledger.trunk.process import check_budget
 
         check_in_child(self._job, self._findings, self._config.name)
         if role_of(self._config.name) == "trunk":
-            network = network_of(self._job)
-            sizes = network.held_bytes(self._job.batch_size), network.trunk.weights_bytes
-            check_budget(self._job, Path(self._config.job), *sizes)
+            check_budget(self._job, Path(self._config.job), sizes_of(self._job))
         cut_format = network_of(self._job, self._findings).cut_format
         return f"{self._job.network.build}, whose activations travel as {cut_format}"
 

@@ -156,7 +156,8 @@ def tried(job: Job, path: Path) -> Job:
     if job.network.build == STAND_IN:
         return job
     from splitledger.crashes import in_child
-    from splitledger.learning.network.building import listing_files, network_of
+    from splitledger.learning.network.building import listing_files
+    from splitledger.learning.trunk import sizes_of
     from splitledger.results.export import export_warning
     from splitledger.trunk.process import check_budget
 
@@ -169,8 +170,7 @@ def tried(job: Job, path: Path) -> Job:
             error,
         )
         return job
-    network = network_of(job)
-    check_budget(job, path, network.held_bytes(job.batch_size), network.trunk.weights_bytes)
+    check_budget(job, path, sizes_of(job))
     if job.network.files:
         log.warning(
             "The network reads %s, which will be copied with the code.",

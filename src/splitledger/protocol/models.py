@@ -9,6 +9,7 @@ Every call may block for as long as it computes, and calls may come from several
 
 import math
 import statistics
+from collections.abc import Sequence
 from typing import Protocol
 
 import msgspec
@@ -60,6 +61,12 @@ class Cut(msgspec.Struct, frozen=True):
             studies.append(rest[:size_bytes])
             rest = rest[size_bytes:]
         return studies
+
+
+class TrunkSizes(msgspec.Struct, frozen=True):
+    pass_bytes: int  # what the pass of a full batch holds
+    weights_bytes: int  # of the weights that are in every version
+    frozen_bytes: int  # of those that versions leave out, because no round changes them
 
 
 class RoundFacts(msgspec.Struct, frozen=True):
@@ -197,20 +204,33 @@ class TrunkModel(Protocol):
     def room(self, size_bytes: int) -> memoryview | None:
         """Where it would best find one pass's activations, if it cares. This does not block."""
 
-    def initial_state(self) -> bytes: ...
+    @property
+    def served_bytes(self) -> int:
+        """The size of the weights that are served, in every version that a round has made."""
 
-    def served(self, state: bytes) -> bytes: ...
+    def initial_state(self) -> Buffer: ...
 
-    def forward(self, served: bytes, activations: Buffer) -> TrunkPass: ...
+    def served(self, state: Buffer) -> Buffer: ...
 
-    def measure(self, served: bytes, activations: Buffer, so_far: bytes) -> bytes:
+    def whole(self, state: Buffer) -> Buffer:
+        """The state as a snapshot keeps it: with the frozen weights, which rounds leave out."""
+
+    def shared(self, served: Buffer) -> Buffer:
+        """The same bytes, in memory from which all passes can read them without a copy."""
+
+    def forward(self, served: Buffer, activations: Buffer) -> TrunkPass: ...
+
+    def measure(self, served: Buffer, activations: Buffer, so_far: bytes) -> bytes:
         """The running statistics of the batches `so_far`, if there are any, and of this one."""
 
-    def infer(self, served: bytes, activations: Buffer, statistics: bytes = b"") -> bytes:
+    def infer(self, served: Buffer, activations: Buffer, statistics: bytes = b"") -> bytes:
         """The features for scoring: without dropout, and by a hospital's running statistics."""
 
-    def add(self, total: bytes | None, gradients: list[tuple[float, bytes]]) -> bytes:
-        """Adds weighted gradients to `total` one by one, so that grouping changes no bit."""
+    def add(self, total: Buffer | None, gradients: Sequence[tuple[float, Buffer]]) -> Buffer:
+        """Adds weighted gradients to `total` one by one, so that grouping changes no bit.
 
-    def advance(self, state: bytes, total: bytes, facts: RoundFacts) -> bytes:
+        A `total` that an earlier call has returned may be used up.
+        """
+
+    def advance(self, state: Buffer, total: Buffer, facts: RoundFacts) -> Buffer:
         """The state after a round whose gradients sum to `total`."""

@@ -189,7 +189,7 @@ class Parts(Protocol):
 
     async def read(self, snapshot: int) -> bytes | None: ...
 
-    async def write(self, snapshot: int, data: bytes) -> None:
+    async def write(self, snapshot: int, data: Buffer) -> None:
         """Durable on return, and all or nothing. It waits out a full or failing disk."""
 
 

@@ -25,7 +25,8 @@ def history_bytes(rounds: int, weights_bytes: int, state_bytes: int) -> int:
 
 def rounds_within(size_bytes: int, weights_bytes: int, state_bytes: int) -> int:
     """How many rounds' history fits."""
-    return int((size_bytes - state_bytes) / (weights_bytes + state_bytes / CHECKPOINT_ROUNDS))
+    round_bytes = max(1, weights_bytes + state_bytes / CHECKPOINT_ROUNDS)  # all may be frozen
+    return int((size_bytes - state_bytes) / round_bytes)
 
 
 def step_weight(staleness: int, bound: int) -> float:

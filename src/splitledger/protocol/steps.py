@@ -85,8 +85,11 @@ def microseconds(duration_s: float) -> Number:
     return min(round(1e6 * duration_s), MOST_NUMBER)
 
 
+DIGEST_BYTES = 16
+
+
 def digest(data: Buffer) -> bytes:
-    return blake3(data).digest(16)
+    return blake3(data).digest(DIGEST_BYTES)
 
 
 def private_digest(secret: bytes, data: Buffer) -> bytes:

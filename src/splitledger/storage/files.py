@@ -172,6 +172,6 @@ class PartFiles:
         except OSError:
             return None
 
-    async def write(self, snapshot: int, data: bytes) -> None:
+    async def write(self, snapshot: int, data: Buffer) -> None:
         path = self._path_of(self._state, snapshot)
         await insist(lambda: asyncio.to_thread(write_durably, path, data), self._waits)

@@ -6,6 +6,7 @@ all its forks share its PyTorch. A fork obeys one order after another, until its
 """
 
 import contextlib
+import errno
 import gc
 import logging
 import mmap
@@ -19,7 +20,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 
 import msgspec
 
-from splitledger.allocator import keep_heap_small
+from splitledger.allocator import give_back_freed_memory, keep_heap_small
 from splitledger.config.job import Job
 from splitledger.config.numerics import PORTABLE
 from splitledger.errors import BadInputError, FatalError, is_passing
@@ -34,12 +35,16 @@ from splitledger.protocol.models import (
     NonFiniteError,
     RoundFacts,
     TrunkPass,
+    TrunkSizes,
 )
+from splitledger.trunk import shared_memory
 
 if TYPE_CHECKING:
     from splitledger.learning.trunk import Trunk
 
 log = logging.getLogger(__name__)
+
+_MOST_BLOBS = 2  # with one message
 
 
 class Setup(msgspec.Struct):
@@ -53,8 +58,8 @@ class Built(msgspec.Struct, tag=True):
     """Says that the fork server has built the trunk. The trunk's initial state follows."""
 
     cut: Cut
-    pass_bytes: int
-    weights_bytes: int
+    sizes: TrunkSizes
+    served_bytes: int
     terms: Begin | None  # if its numerics are the hospitals'
 
 
@@ -80,16 +85,32 @@ class Answer(msgspec.Struct, tag=True):
 
 
 def send(connection: socket.socket, message: msgspec.Struct, *blobs: Buffer) -> None:
-    """The blobs follow as they are, so that no thread copies them while it holds Python's lock."""
-    head = msgspec.msgpack.encode((message, [memoryview(blob).nbytes for blob in blobs]))
-    for part in filter(None, (len(head).to_bytes(8) + head, *blobs)):
+    """Sends a blob in shared memory as its descriptor, and any other as it is, without a copy."""
+    files = [shared_memory.file_of(blob) for blob in blobs]
+    sizes = [(len(blob), file is not None) for blob, file in zip(blobs, files, strict=True)]
+    head = msgspec.msgpack.encode((message, sizes))
+    head = len(head).to_bytes(8) + head
+    shared = [file for file in files if file is not None]
+    sent_bytes = socket.send_fds(connection, [head], shared) if shared else 0
+    inline = (blob for blob, file in zip(blobs, files, strict=True) if file is None)
+    for part in filter(None, (head[sent_bytes:], *inline)):
         connection.sendall(part)
 
 
-def receive(connection: socket.socket, kind: Any) -> tuple[Any, list[bytes]]:
-    head = _read(connection, int.from_bytes(_read(connection, 8)))
-    message, sizes = msgspec.msgpack.decode(head, type=tuple[kind, list[int]])
-    return message, [_read(connection, size) for size in sizes]
+def receive(connection: socket.socket, kind: Any) -> tuple[Any, list[Buffer]]:
+    begun, files, flags, _ = socket.recv_fds(connection, 8, _MOST_BLOBS)
+    try:
+        if flags & socket.MSG_CTRUNC:
+            raise OSError(errno.EMFILE, "no descriptor is free for shared memory")
+        head = _read(connection, int.from_bytes(begun + _read(connection, 8 - len(begun))))
+        message, sizes = msgspec.msgpack.decode(head, type=tuple[kind, list[tuple[int, bool]]])
+        return message, [
+            shared_memory.attach(files.pop(0), size) if is_shared else _read(connection, size)
+            for size, is_shared in sizes
+        ]
+    finally:
+        for file in files:
+            os.close(file)
 
 
 def _read(connection: socket.socket, size: int) -> bytes:
@@ -115,10 +136,11 @@ def _serve_forks(server: socket.socket) -> None:
     for node, form in setup.log_as:
         start_logging(node, form)
     try:
-        trunk, built = _build(setup.job, start or None)
-        send(server, built, trunk.initial_state())
+        trunk, built = _build(setup.job, bytes(start) or None)
+        send(server, built, shared_memory.shared(trunk.initial_state()))
     except Exception as error:
         return _tell(server, error)
+    give_back_freed_memory()  # the checks have taken several times the trunk's size
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # so that the kernel reaps the forks
     while True:
         work, files, _, _ = socket.recv_fds(server, 16, 2)
@@ -144,7 +166,7 @@ def _build(job: Job, start: bytes | None) -> tuple["Trunk", Built]:
     gc.disable()  # a fifth of the time that PyTorch takes to import is spent looking for garbage
     from splitledger.crashes import check_in_child
     from splitledger.learning.terms import own_terms
-    from splitledger.learning.trunk import Trunk
+    from splitledger.learning.trunk import Trunk, sizes_of
 
     gc.freeze()
     gc.enable()
@@ -153,8 +175,9 @@ def _build(job: Job, start: bytes | None) -> tuple["Trunk", Built]:
     check_in_child(job, node=TRUNK)
     trunk = Trunk(job, start, in_bfloat16=job.numerics.trunk == "bfloat16")
     terms = own_terms(job) if job.numerics == PORTABLE else None
+    _ = trunk.frozen_weights  # which all forks then share
     gc.freeze()  # or a fork's collector would write to, and so copy, every page that it shares
-    return trunk, Built(trunk.cut, trunk.held_bytes(job.batch_size), trunk.weights_bytes, terms)
+    return trunk, Built(trunk.cut, sizes_of(job), trunk.served_bytes, terms)
 
 
 class _Computer:
@@ -164,7 +187,6 @@ class _Computer:
         self._job, self._trunk = job, trunk
         self._socket = socket.socket(fileno=socket_file)
         self._shared = memoryview(mmap.mmap(shared_file, 0))
-        self._served = b""
         self._pass: TrunkPass | None = None
 
     def serve(self, work: str) -> NoReturn:
@@ -174,13 +196,17 @@ class _Computer:
         os.nice(PASS_NICENESS if work == "passes" else 0)
         numerics.share_passes(self._job.numerics.threads_a_pass)
         while True:
-            order, blobs = receive(self._socket, Order)
-            try:
-                send(self._socket, *self._obey(order, *blobs))
-            except (ModelError, NonFiniteError, BadInputError) as error:
-                _tell(self._socket, error)
+            self._answer()
 
-    def _obey(self, order: Order, *blobs: bytes) -> tuple[Answer, bytes]:
+    def _answer(self) -> None:
+        """The blobs are this function's locals, so an idle fork keeps no old version alive."""
+        order, blobs = receive(self._socket, Order)
+        try:
+            send(self._socket, *self._obey(order, *blobs))
+        except (ModelError, NonFiniteError, BadInputError) as error:
+            _tell(self._socket, error)
+
+    def _obey(self, order: Order, *blobs: Buffer) -> tuple[Answer, Buffer]:
         held, self._pass = self._pass, None
         if order.verb == "backward" and held:
             packed, gradient = held.backward(blobs[0])
@@ -188,17 +214,22 @@ class _Computer:
             return Answer(len(packed), held.gradient_norm), gradient
         del held  # a pass that was refused on its way
         if order.facts:
-            return Answer(), self._trunk.advance(blobs[0], blobs[1], order.facts)
+            state, total = blobs
+            return Answer(), self._trunk.next_state(
+                state, total, order.facts, shared_memory.allocate
+            )
+        if order.verb == "whole":
+            return Answer(), self._trunk.whole(blobs[0])
         if order.verb == "fingerprint":
             from splitledger.learning.terms import trunk_fingerprint
 
             return Answer(), trunk_fingerprint(self._job, self._trunk).encode()
-        self._served, activations = blobs[0] or self._served, self._shared[: order.size_bytes]
+        served, activations = blobs[0], self._shared[: order.size_bytes]
         if order.verb == "infer":
-            return Answer(), self._trunk.infer(self._served, activations, blobs[1])
+            return Answer(), self._trunk.infer(served, activations, bytes(blobs[1]))
         if order.verb == "measure":
-            return Answer(), self._trunk.measure(self._served, activations, blobs[1])
-        self._pass = self._trunk.forward(self._served, activations)
+            return Answer(), self._trunk.measure(served, activations, bytes(blobs[1]))
+        self._pass = self._trunk.forward(served, activations)
         return Answer(), self._pass.features
 
 

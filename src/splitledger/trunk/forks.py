@@ -3,7 +3,8 @@
 Each pass has a *fork* to itself, from the upload until its gradient is sent. So no pass waits
 for another's interpreter, and a crash or a lack of memory costs that one step. The activations, and
 then their gradient, lie in memory that the fork shares with the server. A fork that has finished
-waits for the next pass. Rounds have forks of their own.
+waits for the next pass. Rounds have forks of their own. Each version of the trunk lies once in
+memory, however many forks read it (`shared_memory.py`).
 
 All forks come from the fork server (`fork_server.py`), a program that has the trunk's numerics and
 has built the network. A call here only passes the work on, and blocks until it is done.
@@ -23,7 +24,7 @@ import subprocess
 import sys
 import threading
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NoReturn
 
@@ -34,7 +35,7 @@ from splitledger.config.job import Job
 from splitledger.config.numerics import PORTABLE
 from splitledger.config.timing import LOOK_S
 from splitledger.errors import BadInputError, FatalError
-from splitledger.learning.adding import Adding
+from splitledger.learning.adding import add_up, served_of
 from splitledger.monitoring.logs import started_as
 from splitledger.process import dying_with_us, given_up
 from splitledger.protocol.entries import Begin
@@ -45,24 +46,32 @@ from splitledger.protocol.models import (
     NonFiniteError,
     RoundFacts,
     TrunkPass,
+    TrunkSizes,
 )
 from splitledger.protocol.steps import digest
+from splitledger.trunk import shared_memory
 from splitledger.trunk.fork_server import Answer, Built, Forked, Order, Setup, receive, send
 
 log = logging.getLogger(__name__)
 
 FORK_BYTES = 12 << 20  # that a fork takes, whatever it computes
-ROUNDS_FORK_BYTES = 48 << 20  # that the fork for rounds takes, with its sockets' buffers
+_ROUNDS_FORK_BYTES = 48 << 20  # that the fork for rounds takes, with its sockets' buffers
+_FROZEN_COPIES = 6  # for passes, in the initial state, in version 0, and three for a snapshot
 _LOOKS_OF_GRACE = 4  # for which a fork may go on with work that nobody wants any more
 _ERRORS = {each.__name__: each for each in (ModelError, NonFiniteError, BadInputError, FatalError)}
 
 
 def beside_a_pass(weights_bytes: int) -> int:
-    """Its fork, and the server's own copies of the weights that it reads and of its gradient."""
-    return max(FORK_BYTES, 3 * weights_bytes)
+    """Its fork, the version that it keeps alive, and the server's own copy of its gradient."""
+    return max(FORK_BYTES, 2 * weights_bytes)
 
 
-class ForkedTrunk(Adding):
+def beside_the_rounds(frozen_bytes: int) -> int:
+    """What a server takes for rounds, apart from its copies of the weights that they change."""
+    return _ROUNDS_FORK_BYTES + _FROZEN_COPIES * frozen_bytes
+
+
+class ForkedTrunk:
     """Implements `TrunkModel` with the job's numerics. Its first use waits for the fork server."""
 
     def __init__(self, job: Job, start: bytes | None = None) -> None:
@@ -88,13 +97,12 @@ class ForkedTrunk(Adding):
         return self._built[0].cut
 
     @property
-    def pass_bytes(self) -> int:
-        """What the pass of a full batch holds, without its fork."""
-        return self._built[0].pass_bytes
+    def sizes(self) -> TrunkSizes:
+        return self._built[0].sizes
 
     @property
-    def weights_bytes(self) -> int:
-        return self._built[0].weights_bytes
+    def served_bytes(self) -> int:
+        return self._built[0].served_bytes
 
     def terms(self) -> Begin:
         """Those on which this machine would serve: see `learning/terms.py`."""
@@ -105,7 +113,7 @@ class ForkedTrunk(Adding):
         # The log records the hospitals' fingerprint too, and that needs their kernels.
         with contextlib.closing(ForkedTrunk(replace(self._job, numerics=PORTABLE))) as portable:
             with contextlib.closing(self._fork("rounds")) as fork:
-                fingerprint = fork.ask(Order("fingerprint"))[1].decode()
+                fingerprint = bytes(fork.ask(Order("fingerprint"))[1]).decode()
             own = {"job": self._job.identity(), "trunk": digest(self.initial_state())}
             return replace(portable.terms(), trunk_numerics=fingerprint, **own)
 
@@ -114,32 +122,47 @@ class ForkedTrunk(Adding):
 
         The fork itself counts too, unless the budget would then have no room for a single pass.
         """
-        whole_bytes = self.pass_bytes + beside_a_pass(self.weights_bytes)
-        return max(self.pass_bytes, min(whole_bytes, self._job.trunk_memory_mib << 20))
+        whole_bytes = self.sizes.pass_bytes + beside_a_pass(self.sizes.weights_bytes)
+        return max(self.sizes.pass_bytes, min(whole_bytes, self._job.trunk_memory_mib << 20))
 
     def room(self, size_bytes: int) -> memoryview | None:
         with contextlib.suppress(ModelError):  # which `forward` will meet again
             return self._share(size_bytes).data
         return None
 
-    def initial_state(self) -> bytes:
+    def initial_state(self) -> Buffer:
         return self._built[1]
 
-    def forward(self, served: bytes, activations: Buffer) -> TrunkPass:
+    def served(self, state: Buffer) -> Buffer:
+        return served_of(state, shared_memory.allocate)
+
+    def shared(self, served: Buffer) -> Buffer:
+        return shared_memory.shared(served)
+
+    def add(self, total: Buffer | None, gradients: Sequence[tuple[float, Buffer]]) -> Buffer:
+        return add_up(total, gradients)
+
+    def forward(self, served: Buffer, activations: Buffer) -> TrunkPass:
         return _ForkedPass(self._in_shared(activations), served)
 
-    def measure(self, served: bytes, activations: Buffer, so_far: bytes) -> bytes:
+    def measure(self, served: Buffer, activations: Buffer, so_far: bytes) -> bytes:
         shared = self._in_shared(activations)
         return shared.fork.read("measure", served, len(shared), so_far)
 
-    def infer(self, served: bytes, activations: Buffer, statistics: bytes = b"") -> bytes:
+    def infer(self, served: Buffer, activations: Buffer, statistics: bytes = b"") -> bytes:
         shared = self._in_shared(activations)
         return shared.fork.read("infer", served, len(shared), statistics)
 
-    def advance(self, state: bytes, total: bytes, facts: RoundFacts) -> bytes:
+    def advance(self, state: Buffer, total: Buffer, facts: RoundFacts) -> Buffer:
+        return self._for_rounds(Order("advance", facts=facts), state, total)
+
+    def whole(self, state: Buffer) -> Buffer:
+        return self._for_rounds(Order("whole"), state) if self.sizes.frozen_bytes else state
+
+    def _for_rounds(self, order: Order, *blobs: Buffer) -> Buffer:
         fork = self._take("rounds")
         try:
-            return fork.ask(Order("advance", facts=facts), state, total)[1]
+            return fork.ask(order, *blobs)[1]
         finally:
             self._idle["rounds"].append(fork)
 
@@ -166,7 +189,7 @@ class ForkedTrunk(Adding):
                 unwanted[event].kill()
 
     @functools.cached_property
-    def _built(self) -> tuple[Built, bytes]:
+    def _built(self) -> tuple[Built, Buffer]:
         try:
             built, [state] = receive(self._fork_server, Built | Answer)
         except ConnectionError:
@@ -233,7 +256,7 @@ class _Fork:
             file.truncate(shared_bytes)
             self.memory = memoryview(mmap.mmap(file.fileno(), shared_bytes))
             socket.send_fds(fork_server, [work.encode()], [theirs.fileno(), file.fileno()])
-        self._served, self._pid, self._asked = b"", 0, asked
+        self._pid, self._asked = 0, asked
 
     def kill(self) -> None:
         """Whoever waits for its answer is let go, even if the kernel cannot end it yet."""
@@ -249,12 +272,11 @@ class _Fork:
         (poll := select.poll()).register(self._socket, select.POLLHUP)
         return bool(poll.poll(0))
 
-    def read(self, verb: str, served: bytes, size_bytes: int, *more: bytes) -> bytes:
-        """The result for what is in its shared memory. It is sent only weights that are new."""
-        weights, self._served = b"" if served is self._served else served, served
-        return self.ask(Order(verb, size_bytes), weights, *more)[1]
+    def read(self, verb: str, served: Buffer, size_bytes: int, *more: bytes) -> bytes:
+        """Returns the result for the activations that are in its shared memory."""
+        return bytes(self.ask(Order(verb, size_bytes), served, *more)[1])
 
-    def ask(self, order: Order, *blobs: Buffer) -> tuple[Answer, bytes]:
+    def ask(self, order: Order, *blobs: Buffer) -> tuple[Answer, Buffer]:
         try:
             if event := given_up.get():
                 self._asked[self] = event
@@ -278,14 +300,14 @@ class _Shared(np.ndarray[tuple[int], np.dtype[np.uint8]]):
 
 
 class _ForkedPass:
-    def __init__(self, shared: _Shared, served: bytes) -> None:
+    def __init__(self, shared: _Shared, served: Buffer) -> None:
         self._shared, self.gradient_norm = shared, 0.0
         self.features = shared.fork.read("forward", served, len(shared))
 
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
         answer, gradient = self._shared.fork.ask(Order("backward"), feature_gradient)
         self.gradient_norm = answer.gradient_norm
-        return self._shared.data[: answer.size_bytes], gradient
+        return self._shared.data[: answer.size_bytes], bytes(gradient)
 
 
 def _stopped_in_family(parent: int) -> Iterator[int]:
@@ -298,8 +320,8 @@ def _stopped_in_family(parent: int) -> Iterator[int]:
                 yield pid
 
 
-def _error_in(answer: Answer, words: bytes) -> Exception:
-    error = _ERRORS[answer.error](words.decode())
+def _error_in(answer: Answer, words: Buffer) -> Exception:
+    error = _ERRORS[answer.error](bytes(words).decode())
     error.__context__ = MemoryError() if answer.is_passing else None  # which a node outlasts
     return error
 

@@ -30,6 +30,7 @@ from splitledger.protocol.budget import Budget
 from splitledger.protocol.entries import Begin
 from splitledger.protocol.generations import FIRST_GENERATION, Generation
 from splitledger.protocol.messages import Message
+from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import (
     Blobs,
     Channel,
@@ -250,7 +251,7 @@ class Keeper:
             case _:
                 raise DeclinedError("not-ready")
 
-    async def _compute_state(self, version: int) -> bytes:
+    async def _compute_state(self, version: int) -> Buffer:
         """It never returns, so a snapshot's trunk has to be fetched."""
         return await asyncio.Future()
 

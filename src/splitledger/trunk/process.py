@@ -22,7 +22,7 @@ from splitledger.ledger.client import EtcdLedger
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
 from splitledger.protocol.budget import budget_for, holds_a_pass, left_by_rounds
 from splitledger.protocol.machines import FEWEST_ZONES, Machines
-from splitledger.protocol.models import ModelError
+from splitledger.protocol.models import ModelError, TrunkSizes
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
 from splitledger.storage.log_end import LogEnd
@@ -32,7 +32,7 @@ from splitledger.storage.stored_note import StoredNote
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.routes import is_inbox
 from splitledger.transport.upkeep import keep_up, watch
-from splitledger.trunk.forks import ROUNDS_FORK_BYTES, ForkedTrunk, beside_a_pass
+from splitledger.trunk.forks import ForkedTrunk, beside_a_pass, beside_the_rounds
 from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
 from splitledger.trunk.log.salvage import start_again_for, take_back_if_due
 from splitledger.trunk.server import TrunkServer
@@ -42,15 +42,19 @@ log = logging.getLogger(__name__)
 K = TypeVar("K", bound=Keeper)
 Work = Coroutine[Any, Any, None]
 
+# Three may wait for the optimiser: for the latest state, and for two old ones. Two add and hash.
+_ROUNDS_THREADS = 5
 
-def check_budget(job: Job, path: Path, pass_bytes: int, weights_bytes: int) -> None:
-    """`pass_bytes` is for a full batch, however small the sites are: a larger one may be admitted.
+
+def check_budget(job: Job, path: Path, sizes: TrunkSizes) -> None:
+    """A pass counts as a full batch, however small the sites are: a larger one may be admitted.
 
     No site may hold more than half of the budget, but it may always hold one pass. With less than
     two passes, slow sites get half of the servers, so a job of several sites then needs two.
     """
+    pass_bytes, weights_bytes = sizes.pass_bytes, sizes.weights_bytes
     whole_bytes = pass_bytes + beside_a_pass(weights_bytes)
-    rounds = weights_bytes, ROUNDS_FORK_BYTES
+    rounds = weights_bytes, beside_the_rounds(sizes.frozen_bytes)
     advised_mib = math.ceil(budget_for(2 * whole_bytes, *rounds) / 2**20)
     setting = f"{path}: `trunk_memory_mib` is {job.trunk_memory_mib}"
     fix = f"Raise it to {advised_mib} or more, which is enough for two steps."
@@ -59,7 +63,7 @@ def check_budget(job: Job, path: Path, pass_bytes: int, weights_bytes: int) -> N
     if not holds_a_pass(budget_bytes, min(whole_bytes, budget_bytes), *rounds):
         raise BadInputError(
             f"{setting}, too small for one step beside the updates of a trunk that has "
-            f"{weights_bytes / 2**20:,.1f} MiB of weights. {fix}"
+            f"{(weights_bytes + sizes.frozen_bytes) / 2**20:,.1f} MiB of weights. {fix}"
         )
     if len(job.hospitals) == 1 or left_by_rounds(budget_bytes, *rounds) >= 2 * whole_bytes:
         return
@@ -87,7 +91,7 @@ async def run_server(config: NodeConfig, closing: Closing | None = None) -> None
             hosts=Machines.at(config.servers).hosts,
             fewest_machines=1 if config.trial else FEWEST_ZONES,
         )
-        check_budget(job, Path(config.job), model.pass_bytes, model.weights_bytes)
+        check_budget(job, Path(config.job), model.sizes)
         credits = config.credits or 2 * job.numerics.passes_at_once(config.threads)
         make = functools.partial(TrunkServer, config.name, config.run, job, terms, model, credits)
 
@@ -95,7 +99,8 @@ async def run_server(config: NodeConfig, closing: Closing | None = None) -> None
             work = server.run_closed(closing) if closing else server.run()
             return race(work, model.keep_ending_the_stopped())
 
-        await _live(config, job, make, run, is_open=not closing)
+        rounds_bytes = beside_the_rounds(model.sizes.frozen_bytes)
+        await _live(config, job, make, run, not closing, rounds_bytes)
 
     try:
         if config.policy:
@@ -116,13 +121,14 @@ async def _live(
     make: Callable[[ServerPorts], K],
     run: Callable[[K], Work],
     is_open: bool,
+    rounds_bytes: int = 0,
 ) -> None:
     """Makes a server for each generation of the ledger, and runs it."""
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     members = [member.client for member in config.members.values()]
     random.shuffle(members)  # so that the servers spread over them
     passes = ThreadWorkers(job.numerics.passes_at_once(config.threads), "passes", PASS_NICENESS)
-    rounds, gauge = ThreadWorkers(2, "rounds"), Gauge(state)
+    rounds, gauge = ThreadWorkers(_ROUNDS_THREADS, "rounds"), Gauge(state)
     log.info("starting in run %s, on %s", config.run, config.listen)
 
     owner = server_of(config.run)
@@ -147,7 +153,7 @@ async def _live(
                 waits,
                 generation,
                 gauge.read,
-                ROUNDS_FORK_BYTES,
+                rounds_bytes,
                 can_be_dialled=lambda: not network.trust.certificate_obstacle,
                 is_under_serve=is_inbox(config.listen or ""),
                 zones=config.zones,

@@ -26,7 +26,7 @@ from splitledger.protocol.entries import (
     encode,
 )
 from splitledger.protocol.messages import Done, Message, Propose
-from splitledger.protocol.models import TrunkModel
+from splitledger.protocol.models import Buffer, TrunkModel
 from splitledger.protocol.ports import (
     Channel,
     DeclinedError,
@@ -36,6 +36,7 @@ from splitledger.protocol.scheduler import Means, offer
 from splitledger.protocol.screening import could_count
 from splitledger.trunk.aggregation.pruning import Pruning
 from splitledger.trunk.aggregation.rounds import Rounds
+from splitledger.trunk.aggregation.states import States
 from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.aggregation.versions import Versions
 from splitledger.trunk.coordination.attachment import Attachment
@@ -85,14 +86,17 @@ class TrunkServer(Keeper):
         self._stranding = Stranding(state, peers, lambda: reader.ready, waits)
 
         # Rounds.
+        self._states = states = States(name, model, archive, replicas, workers, waits)
         self._versions = versions = Versions(
-            model, archive, peers, replicas, network, workers, waits, job.epochs > 1
+            model, archive, peers, replicas, states, network, workers, waits, job.epochs > 1
         )
         weights_bytes = versions.weights_bytes
         self._sums = sums = Sums(
             model, weights_bytes, peers, replicas, blobs, network, workers, waits
         )
-        self._rounds = Rounds(job.round_steps, archive, reader, peers, replicas, versions, sums)
+        self._rounds = Rounds(
+            job.round_steps, archive, reader, peers, replicas, versions, states, sums
+        )
         self._reserve = Reserve(peers, versions, ports.disk, waits)
         self._pruning = Pruning(job.disks.history_mib, state, reader, versions, waits)
 
@@ -146,6 +150,7 @@ class TrunkServer(Keeper):
                 self._versions.run(renewed=self._attachment.report_credits),
                 self._admission.run(),
                 self._rounds.watch(),
+                self._states.stand_by(self._election.is_next, self._versions.weights_bytes),
                 self._snapshots.keep_holding(),
                 self._repair.run(),
                 self._census.run(),
@@ -310,5 +315,5 @@ class TrunkServer(Keeper):
     def _load(self) -> float:
         return len(self._attachment.steps) / min(self._credits, self._most_passes + 1)
 
-    async def _compute_state(self, version: int) -> bytes:
-        return await self._versions.state_at(version)
+    async def _compute_state(self, version: int) -> Buffer:
+        return await self._states.part(version)

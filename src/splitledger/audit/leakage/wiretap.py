@@ -200,4 +200,4 @@ def _versions(
         for closed in rounds[reached:version]:
             state = trunk.advance(state, stored(closed.round.sum_blob), closed.facts)
         reached = version
-        yield version, trunk.served(state)
+        yield version, bytes(trunk.served(state))

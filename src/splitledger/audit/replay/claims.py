@@ -21,6 +21,7 @@ from splitledger.audit.replay.tasks import (
     state_of,
     statistics_in,
     sum_through,
+    trunk_part_at,
 )
 from splitledger.audit.sources.source import Source
 from splitledger.config.folder import RunFolder
@@ -156,7 +157,8 @@ def part_of(log: Log, snapshot: int, party: str) -> str:
     """Names the weights that belong in a part. No task makes those of a snapshot never marked."""
     is_marked = snapshot < len(log.state.snapshots)
     updates = log.updates_at(snapshot, party) if is_marked else None
-    return state_of(party, -1 if updates is None else updates)
+    updates = -1 if updates is None else updates
+    return trunk_part_at(updates) if party == TRUNK else state_of(party, updates)
 
 
 def false_ones(claims: Iterable[Claim], digests: dict[str, bytes]) -> list[str]:

@@ -33,7 +33,13 @@ from splitledger.protocol.entries import (
     Tagged,
     encode,
 )
-from splitledger.protocol.models import HospitalModel, NonFiniteError, RoundFacts, TrunkModel
+from splitledger.protocol.models import (
+    Buffer,
+    HospitalModel,
+    NonFiniteError,
+    RoundFacts,
+    TrunkModel,
+)
 from splitledger.protocol.rounds import by_first_of_shard
 from splitledger.protocol.steps import Blob, digest, private_digest
 
@@ -48,6 +54,11 @@ def state_of(party: str, updates: int) -> str:
 def served_at(version: int) -> str:
     """Names the weights that passes read at this version of the trunk."""
     return f"served/{version}"
+
+
+def trunk_part_at(version: int) -> str:
+    """Names the trunk's part of the snapshots of this version."""
+    return f"part/{version}"
 
 
 def sum_through(index: int) -> str:
@@ -116,6 +127,10 @@ class Advance(_Task, frozen=True):
     facts: RoundFacts
 
 
+class MakeWhole(_Task, frozen=True):
+    """Makes the trunk's part of a snapshot from its state."""
+
+
 class Statistics(_Task, frozen=True):
     """Measures the trunk's running statistics on some batches of a hospital."""
 
@@ -144,7 +159,7 @@ class RemoteSettle(_Task, frozen=True):
     statistics: bytes | None  # the digest in the log, which `RemoteStatistics` checks
 
 
-_Computing = Start | Pass | Update | Add | Advance | Statistics | Settle
+_Computing = Start | Pass | Update | Add | Advance | MakeWhole | Statistics | Settle
 # No worker does these, as the connections are not theirs.
 Fetching = Recall | RemotePass | RemoteStatistics | RemoteSettle
 Task = _Computing | Fetching
@@ -166,6 +181,9 @@ def plan(log: Log, gone: set[str], first: int = 0) -> Iterator[Task]:
     following = collections.defaultdict(list)  # by the last value that they need
     for each in _of_snapshots(log, gone):
         following[each.needs[-1]].append(each)
+    for version in {each.version for each in log.state.snapshots if each.version is not None}:
+        state = state_of(TRUNK, version)  # which no task makes if the trunk is gone
+        following[state].append(MakeWhole(TRUNK, (state,), (trunk_part_at(version),)))
     for task in _training(log, gone, first):
         yield task
         for value in task.makes:
@@ -276,13 +294,13 @@ class Performer:
         made = [b""] * len(task.makes)
         if all(needed):
             with contextlib.suppress(NonFiniteError):
-                made = self._make(task, needed)
+                made = [bytes(value) for value in self._make(task, needed)]
         digests = [digest(value) for value in made]
         if task.party != TRUNK:  # the first value stays in the hospital, so its digest is keyed
             digests[0] = private_digest(self._secrets[task.party], made[0])
         return digests, made
 
-    def _make(self, task: _Computing, needed: list[bytes]) -> list[bytes]:
+    def _make(self, task: _Computing, needed: list[bytes]) -> list[Buffer]:
         match task:
             case Start() if task.party != TRUNK:
                 return [self._hospitals[task.party].initial_state()]
@@ -308,6 +326,8 @@ class Performer:
                 total = needed[0] if len(needed) > len(task.weights) else None
                 gradients = needed[-len(task.weights) :]
                 return [trunk.add(total, list(zip(task.weights, gradients, strict=True)))]
+            case MakeWhole():
+                return [trunk.whole(needed[0])]
             case Advance():
                 state = trunk.advance(needed[0], needed[1], task.facts)
                 return [state, trunk.served(state)]

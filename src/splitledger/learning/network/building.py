@@ -42,7 +42,6 @@ from splitledger.learning.wire import wire_of
 
 _MADE_UP_FINDINGS = 2
 _TRIAL_STUDIES = 2  # BatchNorm may need more than one
-_WEIGHT_COPIES = 4  # a pass's version and its gradient, as tensors and as bytes
 
 
 def build_network(
@@ -186,7 +185,9 @@ class BuiltNetwork:
         # The activations and their gradient are both alive in the last layer's backward pass.
         study_bytes = 2 * 4 * math.prod(self.activation_shape) + self._inner_bytes
         study_bytes += self.wire.copied_bytes
-        return studies * study_bytes + _WEIGHT_COPIES * self.trunk.weights_bytes
+        # A pass may copy each weight, and has a trained one's gradient as a tensor and as bytes.
+        trained_bytes = sum(self.trunk.initial[name].nbytes for name in self.trunk.trained)
+        return studies * study_bytes + self.trunk.weights_bytes + 2 * trained_bytes
 
     def bottom_of(self, job: Job, secret: bytes) -> Part:
         return self.bottom if job.privacy.common_start else self.secret_bottom(secret)

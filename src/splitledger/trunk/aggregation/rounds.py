@@ -19,11 +19,14 @@ from splitledger.concurrency import Signal, now_s, race, stop
 from splitledger.config.timing import ROUND_S, SLOW_S
 from splitledger.protocol.entries import Round, Saved
 from splitledger.protocol.messages import Version
+from splitledger.protocol.models import Buffer
 from splitledger.protocol.points import reach
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, round_span
-from splitledger.protocol.steps import Blob, digest
+from splitledger.protocol.steps import Blob
+from splitledger.trunk.aggregation.states import States
 from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.aggregation.versions import Versions
+from splitledger.trunk.hashing import digest_by_chunks
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers
@@ -34,7 +37,7 @@ SUMS_AT_ONCE = 3
 
 class _Summing(NamedTuple):
     steps: list[Saved]
-    total: asyncio.Task[bytes]
+    total: asyncio.Task[Buffer]
 
 
 @dataclass
@@ -45,6 +48,7 @@ class Rounds:
     _peers: Peers
     _replicas: Replicas
     _versions: Versions
+    _states: States
     _sums: Sums
 
     def __post_init__(self) -> None:
@@ -68,11 +72,15 @@ class Rounds:
 
     @property
     def keeps_up(self) -> bool:
-        """Each coordinator in turn gets as long as all before it had, in case the round is slow."""
+        """Each coordinator in turn gets as long as all before it had, in case the round is slow.
+
+        A new one may first have earlier rounds to compute again. Each of those counts as progress,
+        or its successor would only begin them anew.
+        """
         if (due_s := self._due_since_s) is None:
             return True
         patience_s = max(self._least_patience_s, 2 * self._took_s, self._elected_s - due_s)
-        return now_s() - max(due_s, self._elected_s) < patience_s
+        return now_s() - max(due_s, self._elected_s, self._states.caught_up_s) < patience_s
 
     async def run(self) -> None:
         self._elected_s = now_s()
@@ -130,33 +138,34 @@ class Rounds:
 
     async def _close_from(self, first: int, summing: collections.deque[_Summing]) -> None:
         """Returns once the log has taken another server's round in place of its own."""
-        trunk = await self._versions.state_at(first - 1)
+        trunk = await self._states.latest(first - 1)
         for version in itertools.count(first):
             await self._moved.until(lambda: summing)
-            total = await summing[0].total
+            await summing[0].total
             self._is_computing = True
-            trunk = await self._close(version, summing.popleft().steps, total, trunk)
+            trunk = await self._close(version, summing.popleft(), trunk)
             if self._state.newest != self._proposed:
                 break
             self._built_on = self._proposed
-            self._versions.remember(version, trunk)
+            self._states.keep_as_latest(version, trunk)
 
-    async def _close(self, version: int, steps: list[Saved], total: bytes, before: bytes) -> bytes:
+    async def _close(self, version: int, summed: _Summing, before: Buffer) -> Buffer:
         """Returns the state that it proposed, once the log has a round of this number."""
         reach("trunk.round-summed")
+        steps, total = summed.steps, summed.total.result()
         facts = self._state.round_facts(version, steps)
-        sum_blob = Blob("sum", str(version), digest(total))
+        sum_blob = Blob("sum", str(version), await digest_by_chunks(total))
         async with asyncio.TaskGroup() as group:
             group.create_task(self._replicas.keep_for_good(sum_blob, total))
-            trunk, served = await self._versions.advance(before, total, facts)
-            self._versions.offer(Version(version, tuple(self._others())), served)
-            checkpoint = digest(trunk) if version % CHECKPOINT_ROUNDS == 0 else None
+            trunk, served, served_digest = await self._states.advance(before, total, facts)
+            self._versions.offer(Version(version, tuple(self._others())), served, served_digest)
+            checkpoint = None if version % CHECKPOINT_ROUNDS else await digest_by_chunks(trunk)
             if checkpoint:
                 await self._replicas.keep_for_good(Blob("state", str(version), checkpoint), trunk)
         reach("trunk.round-recorded")
         through = steps[-1].index + 1
         self._proposed = Round(
-            version, through, self._peers.name, sum_blob.digest, digest(served), checkpoint
+            version, through, self._peers.name, sum_blob.digest, served_digest, checkpoint
         )
         self._is_computing = False
         self._moved.notify()

@@ -7,10 +7,12 @@ from typing import Any
 from splitledger.concurrency import Signal, race
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import TRUNK, Part
+from splitledger.protocol.models import Buffer
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Parts
 from splitledger.protocol.snapshots import Snapshot
-from splitledger.protocol.steps import Blob, digest
+from splitledger.protocol.steps import Blob
+from splitledger.trunk.hashing import digest_by_chunks
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.replicas.placement import Replicas
@@ -21,7 +23,7 @@ class Snapshots:
     _log: LogView
     _reader: LogReader
     _replicas: Replicas
-    _compute_state: Callable[[int], Coroutine[Any, Any, bytes]]  # of a version
+    _compute_state: Callable[[int], Coroutine[Any, Any, Buffer]]  # of a version
     _parts: Parts
 
     def __post_init__(self) -> None:
@@ -47,7 +49,9 @@ class Snapshots:
                 break
 
     async def _has(self, number: int, snapshot: Snapshot) -> bool:
-        return digest(await self._parts.read(number) or b"") == snapshot.parts[TRUNK]
+        return (
+            await digest_by_chunks(await self._parts.read(number) or b"") == snapshot.parts[TRUNK]
+        )
 
     async def keep_filing(self) -> None:
         """On the coordinator."""
@@ -71,12 +75,11 @@ class Snapshots:
     async def _file(self, number: int, snapshot: Snapshot) -> None:
         assert snapshot.version is not None
         trunk = await self._compute_state(snapshot.version)
-        await self._replicas.keep_for_good(
-            Blob("state", str(snapshot.version), digest(trunk)), trunk
-        )
+        blob = Blob("state", str(snapshot.version), await digest_by_chunks(trunk))
+        await self._replicas.keep_for_good(blob, trunk)
         reach("trunk.part-recorded")
         while not snapshot.trunk_blob:
-            await self._reader.propose(Part(number, TRUNK, 0, digest(trunk)))
+            await self._reader.propose(Part(number, TRUNK, 0, blob.digest))
 
     async def _hold(self, number: int, snapshot: Snapshot) -> None:
         blob = snapshot.trunk_blob
@@ -86,7 +89,7 @@ class Snapshots:
         trunk = await self._replicas.fetch(blob) or await race(
             self._compute_state(snapshot.version), self._replicas.until_fetched(blob)
         )
-        if digest(trunk) != blob.digest:
+        if await digest_by_chunks(trunk) != blob.digest:
             raise FatalError(
                 f"This server computes the trunk of snapshot {number} differently from the server "
                 "that stored the snapshot. Check this machine's memory, processor and PyTorch "

@@ -1,9 +1,9 @@
 """The versions of the trunk: the newest, which steps are run on, and any older one on demand.
 
 The coordinator computes each version, and its weights spread from there down a tree while the
-ledger is still taking the round. A server that they miss fetches them, or else computes them from a
-checkpoint and the rounds' sums. In any case they are served only once they match the digest in the
-log, so all servers serve the same bits.
+ledger is still taking the round. A server that they miss fetches them, or else computes them
+(`states.py`). In any case they are served only once they match the digest in the log, so all
+servers serve the same bits.
 
 An old version takes many copies of the weights to make, so hospitals take turns at that. A pass is
 given its own copy only once it has been granted memory, which counts that copy. If its version
@@ -13,37 +13,28 @@ has to be made again by then, the other passes wait for their turns without thei
 import asyncio
 import collections
 import contextlib
-import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from typing import NamedTuple, TypeVar
 
 from splitledger.concurrency import Signal, Waits, now_s, race
 from splitledger.config.timing import REMAKE_S, REPAIR_S
-from splitledger.errors import FatalError
 from splitledger.protocol.messages import Done, FetchVersion, Version
-from splitledger.protocol.models import ModelError, RoundFacts, TrunkModel
+from splitledger.protocol.models import Buffer, TrunkModel
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network, Workers
-from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob, digest
+from splitledger.trunk.aggregation.states import AwayError, Fetch, States
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.placement import Replicas, holder_of, patience_s
 
-log = logging.getLogger(__name__)
-
 FAN_OUT = 4
 SCORERS_KEPT = 8
 LATELY_KEPT = 5  # versions before the newest. A step has seldom read an older one when it is saved.
-_STATES_KEPT = 4
 _OFFERS_KEPT = 2
+_WORTH_A_THREAD_BYTES = 2 << 20  # less is copied and hashed in about a millisecond
 
 T = TypeVar("T")
-_Fetch = Callable[[Blob], Awaitable[bytes]]
-
-
-class _AwayError(Exception):
-    """No server that can be reached has a blob."""
 
 
 class Served(NamedTuple):
@@ -51,7 +42,14 @@ class Served(NamedTuple):
 
     version: int
     steps: int  # how many saved steps it contains
-    weights: bytes
+    weights: Buffer
+
+
+class _Offer(NamedTuple):
+    """Weights that the log has yet to vouch for."""
+
+    weights: Buffer
+    digest: bytes
 
 
 @dataclass
@@ -60,6 +58,7 @@ class Versions:
     _log: LogView
     _peers: Peers
     _replicas: Replicas
+    _states: States
     _network: Network
     _workers: Workers
     _waits: Waits
@@ -67,15 +66,12 @@ class Versions:
 
     def __post_init__(self) -> None:
         self._state = self._log.state
-        self._initial = self._model.initial_state()
-        self.newest = Served(0, 0, self._model.served(self._initial))
-        self.weights_bytes = len(self.newest.weights)
-        self.state_bytes = len(self._initial)  # which grows, as the optimiser begins to keep things
+        self.newest = Served(0, 0, self._model.served(self._states.initial))
+        self.weights_bytes = self._model.served_bytes
         self._patience_s = patience_s(FAN_OUT * self.weights_bytes)  # for one level of the tree
-        self._offers: dict[int, bytes] = {}  # weights that the log has yet to vouch for
-        self._to_spread: dict[str, tuple[Version, bytes]] = {}  # the latest, for each child
+        self._offers: dict[int, _Offer] = {}
+        self._to_spread: dict[str, tuple[Version, Buffer]] = {}  # the latest, for each child
         self._offered = Signal()
-        self._states: dict[int, bytes] = {}  # of a few versions, the latest used last
         self._lately = collections.deque[Served](maxlen=LATELY_KEPT * self._has_epochs)
         self._scored_on: dict[str, Served] = {}  # by a few hospitals, likewise
         # A pass that holds memory does not queue behind those that have yet to ask for any.
@@ -83,14 +79,33 @@ class Versions:
         self._longest_turn_s = REMAKE_S
         self._remakes, self._remade = 0, Signal()  # for passes that hold memory
 
+    @property
+    def state_bytes(self) -> int:
+        return self._states.state_bytes
+
     # The newest version.
 
     async def run(self, renewed: Callable[[], None]) -> None:
         await race(self._keep_up(renewed), self._spread())
 
-    def offer(self, said: Version, weights: bytes) -> None:
-        self._offers.pop(said.version, None)
-        self._offers = dict([*self._offers.items(), (said.version, weights)][-_OFFERS_KEPT:])
+    def offer(self, said: Version, weights: Buffer, of_weights: bytes) -> None:
+        """Takes weights that this server has computed, with their digest, and spreads them."""
+        self._pass_on(said, weights)
+        self._hold(said.version, _Offer(weights, of_weights))
+
+    async def _take(self, version: int, weights: Buffer) -> None:
+        def examine() -> _Offer:
+            return _Offer(self._model.shared(weights), digest(weights))
+
+        is_small = len(weights) < _WORTH_A_THREAD_BYTES
+        self._hold(version, examine() if is_small else await self._workers.run(examine))
+
+    def _hold(self, version: int, offer: _Offer) -> None:
+        self._offers.pop(version, None)
+        self._offers = dict([*self._offers.items(), (version, offer)][-_OFFERS_KEPT:])
+        self._offered.notify()
+
+    def _pass_on(self, said: Version, weights: Buffer) -> None:
         onwards = self._peers.best_first(said.onwards)
         for place, child in enumerate(onwards[:FAN_OUT]):
             below = tuple(onwards[FAN_OUT + place :: FAN_OUT])
@@ -101,14 +116,16 @@ class Versions:
         if isinstance(message, FetchVersion):
             await channel.send(Version(self.newest.version), self.newest.weights)
         else:
-            self.offer(message, bytes(await channel.receive_payload(self.weights_bytes)))
+            weights = await channel.receive_payload(self.weights_bytes)
+            self._pass_on(message, weights)  # unchecked, as every server checks them for itself
+            await self._take(message.version, weights)
             await channel.send(Done())
 
     async def _spread(self) -> None:
         """A child that is slow skips versions, and holds up no other."""
         sending: set[str] = set()
 
-        async def send(child: str, said: Version, weights: bytes) -> None:
+        async def send(child: str, said: Version, weights: Buffer) -> None:
             try:
                 async with self._network.dial(child) as channel:
                     await channel.send(said, weights)
@@ -138,9 +155,9 @@ class Versions:
     async def _until_offered(self) -> Served:
         while await self._offered.until(self._checkable):
             entry = self._log.closed(self._checkable()).round
-            if digest(weights := self._offers.pop(entry.version)) == entry.served_digest:
+            if (offer := self._offers.pop(entry.version)).digest == entry.served_digest:
                 break
-        return Served(entry.version, entry.steps, weights)
+        return Served(entry.version, entry.steps, offer.weights)
 
     def _checkable(self) -> int:
         """The newest offer that is of use and whose round is in the log, or else 0."""
@@ -157,8 +174,8 @@ class Versions:
                     async with self._network.dial(source) as channel:
                         await channel.send(FetchVersion())
                         said = await channel.receive(Version)
-                        weights = bytes(await channel.receive_payload(self.weights_bytes))
-                    self.offer(Version(said.version), weights)
+                        weights = await channel.receive_payload(self.weights_bytes)
+                    await self._take(said.version, weights)
                     await self._log.until(lambda: self._state.version >= said.version)
                     self._offered.notify()
                     await asyncio.sleep(self._patience_s / 10)  # for it to be taken, if it is good
@@ -166,17 +183,10 @@ class Versions:
 
     # Any version, from a checkpoint and the sums since.
 
-    def remember(self, version: int, state: bytes) -> None:
-        self._states.pop(version, None)
-        self._states[version] = state
-        self.state_bytes = max(self.state_bytes, len(state))
-        if len(self._states) > _STATES_KEPT:
-            del self._states[next(iter(self._states))]
-
     async def prepare(self, version: int, is_to_score_on: bool) -> None:
         """Does the slow part of `served_at` or `to_score_on`, and keeps nothing for the caller."""
         is_old = self._is_old(version, is_to_score_on)
-        if is_old and (version not in self._states or version < self._state.pruned):
+        if is_old and (not self._states.at_hand(version) or version < self._state.pruned):
             await self._in_turn(self._preparing, self._unless_pruned, version)
 
     def would_queue(self, version: int, is_to_score_on: bool) -> bool:
@@ -209,24 +219,24 @@ class Versions:
         return next((each for each in at_hand if each.version == version), None)
 
     async def _in_turn(
-        self, lock: asyncio.Lock, make: Callable[[int, _Fetch], Awaitable[T]], version: int
+        self, lock: asyncio.Lock, make: Callable[[int, Fetch], Awaitable[T]], version: int
     ) -> T:
         """A blob whose holders are away is awaited between turns, and so keeps nobody else out."""
         awaited, until_s = "", now_s() + REMAKE_S
 
-        async def fetch(blob: Blob) -> bytes:
+        async def fetch(blob: Blob) -> Buffer:
             nonlocal awaited
             if data := await self._replicas.fetch(blob):
                 return data
             awaited = holder_of(blob)
-            raise _AwayError
+            raise AwayError
 
         with self._waits.on(lambda: awaited):
             while now_s() < until_s:
-                is_a_remake = lock is self._serving and version not in self._states
+                is_a_remake = lock is self._serving and not self._states.at_hand(version)
                 self._remakes += is_a_remake
                 try:
-                    with contextlib.suppress(_AwayError):
+                    with contextlib.suppress(AwayError):
                         async with self._turn(lock):
                             return await make(version, fetch)
                 finally:
@@ -246,69 +256,25 @@ class Versions:
                 self._longest_turn_s *= 2  # in case it is only slow
                 raise DeclinedError("not-ready") from None
 
-    async def _make_served(self, version: int, fetch: _Fetch) -> Served:
+    async def _make_served(self, version: int, fetch: Fetch) -> Served:
         state = await self._unless_pruned(version, fetch)
         weights = await self._workers.run(self._model.served, state)
         return Served(version, self._log.closed(version).round.steps if version else 0, weights)
 
-    async def _unless_pruned(self, version: int, fetch: _Fetch) -> bytes:
+    async def _unless_pruned(self, version: int, fetch: Fetch) -> Buffer:
         if version < self._state.pruned:
             return await self._of_a_snapshot(version, fetch)
-        return await race(self.state_at(version, fetch), self._until_pruned(version, fetch))
+        return await race(self._states.at(version, fetch), self._until_pruned(version, fetch))
 
-    async def _until_pruned(self, version: int, fetch: _Fetch) -> bytes:
+    async def _until_pruned(self, version: int, fetch: Fetch) -> Buffer:
         await self._log.until(lambda: version < self._state.pruned)
         return await self._of_a_snapshot(version, fetch)
 
-    async def _of_a_snapshot(self, version: int, fetch: _Fetch) -> bytes:
+    async def _of_a_snapshot(self, version: int, fetch: Fetch) -> Buffer:
         """These are the only versions that outlast pruning."""
         for snapshot in self._state.snapshots:
             if snapshot.version == version and (blob := snapshot.trunk_blob):
-                state = self._states.get(version) or await fetch(blob)
-                self.remember(version, state)
+                state = self._states.at_hand(version) or await fetch(blob)
+                self._states.remember(version, state)
                 return state
         raise DeclinedError("pruned")
-
-    async def state_at(self, version: int, fetch: _Fetch | None = None) -> bytes:
-        checkpoint, fetch = checkpoint_of(version), fetch or self._replicas.until_fetched
-        start = max((each for each in self._states if checkpoint <= each <= version), default=None)
-        if start is not None:
-            state = self._states[start]
-        elif checkpoint:
-            blob = self._log.closed(checkpoint).round.state_blob
-            assert blob is not None
-            start, state = checkpoint, await fetch(blob)
-        else:
-            start, state = 0, self._initial
-        self.remember(start, state)
-        for number in range(start + 1, version + 1):
-            state = await self._remake(number, state, fetch)
-            self.remember(number, state)
-        return state
-
-    async def advance(self, before: bytes, total: bytes, facts: RoundFacts) -> tuple[bytes, bytes]:
-        """The next state, and what of it is served. A round cannot be refused, so this insists."""
-
-        def compute() -> tuple[bytes, bytes]:
-            state = self._model.advance(before, total, facts)
-            return state, self._model.served(state)
-
-        with self._waits.on(f"the trunk's optimiser to complete round {facts.number}"):
-            while True:
-                try:
-                    return await self._workers.run(compute)
-                except ModelError as error:
-                    log.warning("the trunk fails in round %d (%s)", facts.number, error)
-                await asyncio.sleep(Waits.NOTICE_S)
-
-    async def _remake(self, version: int, before: bytes, fetch: _Fetch) -> bytes:
-        closed = self._log.closed(version)
-        total = await fetch(closed.round.sum_blob)
-        state, served = await self.advance(before, total, closed.facts)
-        if digest(served) != closed.round.served_digest:
-            raise FatalError(
-                f"This server computes version {version} of the trunk differently from "
-                f"{closed.round.server}. Check this machine's memory, processor and PyTorch "
-                "version."
-            )
-        return state

@@ -53,6 +53,11 @@ class Election:
     def answer(self) -> PreVoted:
         return PreVoted(agrees=self._attachment.doubts)
 
+    def is_next(self) -> bool:
+        """Whether this server would be the first to stand, if the coordinator were lost now."""
+        may_stand = self._reader.ready and self._state.coordinator != self._peers.name
+        return may_stand and not self._candidates_ahead()
+
     def _candidates_ahead(self) -> int:
         peers, coordinator = self._peers, self._state.coordinator
         candidates = peers.best_first(

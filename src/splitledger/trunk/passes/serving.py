@@ -172,8 +172,8 @@ class Passes:
         served = self._versions.newest  # chosen as late as can be, to be the least stale
         trunk_pass = await self._forward(granted, served, activations)
         del activations  # so that going backward frees them
-        activation_gradient, gradient = await self._backward(granted, studies, trunk_pass)
-        blob = Blob.gradient(step.id, digest(gradient))
+        activation_gradient, gradient, named = await self._backward(granted, studies, trunk_pass)
+        blob = Blob.gradient(step.id, named)
         said = ActivationGradient(served.version, blob.digest)
         _, shard = await both(
             granted.send_last(said, activation_gradient),
@@ -242,8 +242,8 @@ class Passes:
         activations = await self._receive_activations(granted, studies)
         trunk_pass = await self._forward(granted, served, activations)
         del activations
-        activation_gradient, gradient = await self._backward(granted, studies, trunk_pass)
-        said = ActivationGradient(served.version, digest(gradient), trunk_pass.gradient_norm)
+        activation_gradient, _, named = await self._backward(granted, studies, trunk_pass)
+        said = ActivationGradient(served.version, named, trunk_pass.gradient_norm)
         await granted.send_last(said, activation_gradient)
 
     async def _measure(
@@ -288,12 +288,18 @@ class Passes:
 
     async def _backward(
         self, granted: Granted, studies: int, trunk_pass: TrunkPass
-    ) -> tuple[memoryview, bytes]:
+    ) -> tuple[memoryview, bytes, bytes]:
+        """Returns the activations' gradient, and the trunk's with its digest."""
+
+        def backward(feature_gradient: Buffer) -> tuple[memoryview, bytes, bytes]:
+            activation_gradient, gradient = trunk_pass.backward(feature_gradient)
+            return activation_gradient, gradient, digest(gradient)
+
         size_bytes = studies * self._model.cut.feature_bytes
         with granted.hospitals_turn():
             await granted.channel.receive(FeatureGradient)
             feature_gradient = await granted.channel.receive_payload(size_bytes)
-        gradients = await self._compute(trunk_pass.backward, feature_gradient)
+        gradients = await self._compute(backward, feature_gradient)
         reach("trunk.backwarded")
         return gradients
 

@@ -43,7 +43,7 @@ class Statistics:
             filed = (snapshot.statistics_of(hospital) for snapshot in self._state.snapshots)
             if not (blob := next((each for each in filed if each and each.digest == named), None)):
                 raise DeclinedError("not-found")
-            statistics = await self._replicas.until_fetched(blob)
+            statistics = bytes(await self._replicas.until_fetched(blob))
         self.remember(hospital, statistics)
         return statistics
 

@@ -21,7 +21,8 @@ from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Content, Done, Fetch, Inventory, Store
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network
-from splitledger.protocol.steps import Blob, digest
+from splitledger.protocol.steps import Blob
+from splitledger.trunk.hashing import digest_by_chunks
 from splitledger.trunk.membership.peers import Peers
 
 REPLICAS = 3
@@ -70,14 +71,14 @@ class Replicas:
     def __post_init__(self) -> None:
         self.placing: list[Blob] = []  # one may be on a disk that is then lost, and on no other yet
 
-    async def keep_gradient(self, blob: Blob, data: bytes, serial: bytes = b"") -> tuple[str, ...]:
+    async def keep_gradient(self, blob: Blob, data: Buffer, serial: bytes = b"") -> tuple[str, ...]:
         """Returns its shard: as a rule `first_of_shard`, this server and the next in the ring."""
         peers = self._peers
         first = first_of_shard(peers.name, peers.ready, peers.coordinator, peers.machines)
         keepers = sorted(peers.keepers(peers.name), key=lambda server: server != first)
         return await self._keep(blob, data, keepers, (), serial)
 
-    async def keep_for_good(self, blob: Blob, data: bytes) -> None:
+    async def keep_for_good(self, blob: Blob, data: Buffer) -> None:
         """Stores a version's sum or state where `repair.py` will look for it."""
         with self._waits.on("another trunk server to store a replica"):
             while True:
@@ -107,7 +108,7 @@ class Replicas:
             await self._keep(blob, data, keepers, [each for each in holders if each in keepers])
         return bool(data)
 
-    async def fetch(self, blob: Blob, shard: Iterable[str] = ()) -> bytes | None:
+    async def fetch(self, blob: Blob, shard: Iterable[str] = ()) -> Buffer | None:
         """None if no server that can be reached has it whole.
 
         A server whose disk hangs is not silent. So when an answer is late, the next is asked too.
@@ -115,7 +116,7 @@ class Replicas:
         peers = self._peers
         likely = shard if blob.kind == "gradient" else peers.ring(int(blob.label))
         unasked = filter(peers.is_live, peers.best_first([peers.name, *likely, *peers.ring(0)]))
-        reads: set[asyncio.Task[bytes | None]] = set()
+        reads: set[asyncio.Task[Buffer | None]] = set()
         try:
             while (server := next(unasked, None)) or reads:
                 if server:
@@ -130,7 +131,7 @@ class Replicas:
             await stop(*reads)
         return None
 
-    async def until_fetched(self, blob: Blob) -> bytes:
+    async def until_fetched(self, blob: Blob) -> Buffer:
         """A version's sum or state, however long it takes for a server that holds it to answer."""
         with self._waits.on(holder_of(blob)):
             while not (data := await self.fetch(blob)):
@@ -165,7 +166,7 @@ class Replicas:
     async def _keep(
         self,
         blob: Blob,
-        data: bytes,
+        data: Buffer,
         ring: list[str],
         already: Sequence[str] = (),
         serial: bytes = b"",
@@ -242,7 +243,7 @@ class Replicas:
         is_proven = any(each in holders for each in beside)
         return any(map(peers.is_suspected, [server] if is_proven else [server, *beside]))
 
-    async def _fetch_from(self, server: str, blob: Blob) -> bytes | None:
+    async def _fetch_from(self, server: str, blob: Blob) -> Buffer | None:
         if server == self._peers.name:
             return await self._blobs.read(blob)
         try:
@@ -252,9 +253,9 @@ class Replicas:
                 payload = await channel.receive_payload()
         except LinkError:
             return None
-        return bytes(payload) if digest(payload) == blob.digest else None
+        return payload if await digest_by_chunks(payload) == blob.digest else None
 
-    async def _store_on(self, server: str, request: Store, data: bytes) -> bool:
+    async def _store_on(self, server: str, request: Store, data: Buffer) -> bool:
         if server == self._peers.name:
             return await self._store_here(request.blob, data)
         try:

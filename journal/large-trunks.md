@@ -1,0 +1,80 @@
+# Large trunks: owners, a standby, and one copy of each version
+
+**The problem.** All of the trunk's path took it for granted that the trunk is small enough to pass around as `bytes`.
+With ResNet-50 (94 MB) on 90df1a5, a killed coordinator stopped every hospital for 581 s, through five elections. Its
+successor had up to 15 rounds to compute again, that did not count as progress, and so it was deposed and the next one
+began anew. Healthy coordinators were deposed too, because copying and hashing held Python's lock for up to 1.95 s. A
+ViT-B/16 with 1.2 MB of LoRA sent 341 MB to every server in every round. Every node ran a round of Muon when it started.
+
+**The decision,** so far. Each piece is in one path, for small and large trunks alike.
+
+| piece | where | what it does |
+|---|---|---|
+| owners | `learning/owners.py` | Threads of the rounds' fork each update one weight at a time. |
+| a standby | `trunk/aggregation/states.py` | The next in line applies the rounds, once it is 32 MiB of sums behind. |
+| progress | `Rounds.keeps_up` | A round that a new coordinator computes again counts as progress. |
+| shared memory | `trunk/shared_memory.py` | States and versions go between a server and its forks as descriptors. |
+| tables in place | `learning/layout.py` | NumPy reads and writes safetensors without the library's copies, and without Python's lock. |
+| frozen weights | `learning/trunk.py` | Under arithmetic 2, only the initial state and snapshots hold them. |
+| the fingerprint | `learning/terms.py` | Under arithmetic 2, it tries Muon on two small matrices, and not on the trunk. |
+
+Only the last two change any stored bytes. The stored runs of 0.2.0 replay with the same bits through the others.
+
+## Measurements
+
+These are single runs on 32 cores of a virtual Zen 5 at a load of 30 to 50, with the real weights, 32 pixels and batches of
+4. The figures of 90df1a5 are from another such run.
+
+| | 90df1a5 | with these changes |
+|---|---|---|
+| ResNet-50: the gap when the coordinator is killed, and the elections | 581 s, five | 12.4 s, one |
+| ResNet-50: a round with the Muon of 0.2.0 | 24 s | 5.7 s, with five owners |
+| ResNet-50: the event loop's longest stall | 1.43 s | 0.14 s |
+| ViT-B/16 with LoRA: sent to a server in a round | 341 MB | 1.2 MB |
+| ViT-B/16 with LoRA: a budget that is accepted | 24.3 GiB | 4 GiB |
+
+## Options
+
+**Threads, and not processes, as owners.** A prototype had 16 owner processes. But nearly all of a round is matrix
+products, in which PyTorch lets go of Python's lock. Threads need no protocol, and `replay` and `baseline` get them too.
+The number of owners is the trunk's size over twice its largest weight. More could not be much quicker, as the largest weight
+sets the least time, and each owner needs about six times its weight's size in memory.
+
+**A new state for each round, and not an update in place.** In place would save one copy of the state, which is 3 times
+the weights with Muon. But a round whose result is not finite must be undone, a fork may die in mid-round, and a
+checkpoint is sent while the next round runs. Each of those needs the old state. In place was only reasoned through. It
+is the next thing to try for the target on memory: undo a skipped round by computing again from the checkpoint.
+
+**Gradients still go through the fork's socket.** We expected shared memory to win there too. It does not, because fresh
+shared pages are dear. These are medians of six, in CPU ms on a virtual Zen 5:
+
+| | 1 MiB | 94 MiB |
+|---|---|---|
+| filling a new `memfd`, and freeing it | 1.3 | 91 |
+| mapping an old one again, and filling it | 0.2 to 0.7 | 32 to 52 |
+| mapping one privately, and reading it | 0.2 | 17 |
+| a copy between pages that are mapped already | 0.04 | 11 |
+
+So shared memory pays for what is made once a round and read by many passes, and not for what is made in every step. A
+region that stays mapped in each fork would be cheap. But a stalled disk would then hold on to whole forks, with all the
+memory of their passes, outside the budget.
+
+**A standby by size, and not by measured time.** A server cannot know how long a round takes until it has computed one.
+The size needs no trial, and keeps the stand-in's servers from doing any extra work. A small trunk with a slow optimiser of
+its own has no standby, and is protected by the rule on progress.
+
+**A standby never ends its server.** If it computes another version than the log has, the fault may be the coordinator's.
+Every server would then be next in line in turn, and die. So it says so, and begins again at the next checkpoint.
+
+**Weights are read where they lie, if they are aligned.** A kernel may choose its path by an address's alignment, so a
+pass may use only tensors that begin on a cache line. A buffer ends on one, which aligns every tensor of ResNet, DenseNet
+and ViT without a new format. A tensor of an odd size misaligns those before it, and a pass then copies those.
+
+## What is left
+
+- The budget still sets aside 80 times the trained weights. Incoming replicas, sums and the versions kept for scoring
+  have no common bound yet, so a smaller figure would not be a guarantee.
+- A step's gradient is still sent twice, written three times and hashed five times, in 32 bits.
+- The summers are still the last √N servers, and all owners are on the coordinator.
+- A frame still holds at most 2 GiB, and the estimate of time still leaves the rounds out.
+- Steps in flight, threads and the budget do not yet follow from the network.
