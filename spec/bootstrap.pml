@@ -7,6 +7,10 @@
  * as it was at some earlier moment, however long ago. An acknowledgement counts even after its
  * sender has stopped. A bootstrap is a choice, which each guest then accepts or not, at any time.
  *
+ * With SHARED_ZONE, members 0 and 1 may lose their disks together. A member that has lost its disk
+ * has not voted since its process started, so `lost` stands for the members that the code doubts.
+ * The code also doubts a member that has only restarted, which can only make a bootstrap wait.
+ *
  * Checked: one entry at most is ever committed, and no bootstrap could leave it out.
  */
 
@@ -21,6 +25,9 @@
 #define DISKS_READ 2
 #else
 #define DISKS_READ QUORUM
+#endif
+#ifdef BUG_ZONE_IS_TRUSTED
+#define SHARED_ZONE
 #endif
 /* Two searches, as one with both would be too large. Clusters are numbered from 1. */
 #if defined(THREE_CLUSTERS) || defined(BUG_EPOCH_NOT_NOTED)
@@ -64,14 +71,29 @@ hidden byte i, count, highest;
 #define IS_READ(x) (!runs[x] && (x != out || x == m))
 #define IS_NO_LATER(x) (!IS_READ(x) || RANK(x) <= RANK(m))
 #define COMMITS_WITHOUT(x) (x == m || (runs[x] == runs[out] && IN(acked[runs[out]], x)))
-#define MAY_CHOOSE (!OWN && HOW_MANY(IS_READ) >= DISKS_READ && EACH(IS_NO_LATER))
+#define ZONE 3 /* the set of members 0 and 1 */
+#if defined(SHARED_ZONE) && !defined(BUG_ZONE_IS_TRUSTED)
+#define DISKS_DUE (lost == ZONE && IS_READ(0) && IS_READ(1) -> MEMBERS : DISKS_READ)
+#else
+#define DISKS_DUE DISKS_READ
+#endif
+#define MAY_CHOOSE (!OWN && HOW_MANY(IS_READ) >= DISKS_DUE && EACH(IS_NO_LATER))
+
+/* Only a leader that still runs can count acknowledgements, and it is one of those that have the
+ * entry. The proof for one lost disk does without that fact, but the proof for a zone needs it. */
+#ifdef SHARED_ZONE
+#define MAY_LEAD(x) (x != m && runs[x] == OWN && IN(acked[OWN], x))
+#define IS_COUNTED (HOW_MANY(MAY_LEAD) > 0)
+#else
+#define IS_COUNTED true
+#endif
 
 inline acknowledge() {
   disk[m].copy_epoch = epoch[OWN]; disk[m].term = term[OWN]; disk[m].entry = proposal[OWN];
   disk[m].epoch = (disk[m].epoch > epoch[OWN] -> disk[m].epoch : epoch[OWN]);
   wrote = wrote | 1 << m; acked[OWN] = acked[OWN] | 1 << m;
   if
-  :: SIZE(acked[OWN]) >= QUORUM ->
+  :: SIZE(acked[OWN]) >= QUORUM && IS_COUNTED ->
      assert(!committed || committed == proposal[OWN]); committed = proposal[OWN];
      for (i : 0 .. MEMBERS - 1) { /* a disk is repaired once its member holds what is committed */
        lost = (runs[i] == OWN && IN(acked[OWN], i) -> lost & ~(1 << i) : lost)
@@ -125,7 +147,7 @@ inline lose(copy_epoch_then, term_then, entry_then, epoch_then) {
   lost = lost | 1 << m; invited[m] = 0
 }
 
-#ifdef BUG_TWO_DISKS_ARE_LOST
+#if defined(BUG_TWO_DISKS_ARE_LOST) || defined(SHARED_ZONE) /* only 0 and 1 ever lose theirs */
 #define MAY_LOSE (!OWN && SIZE(lost | 1 << m) <= 2)
 #else
 #define MAY_LOSE (!OWN && SIZE(lost | 1 << m) <= 1)

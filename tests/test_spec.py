@@ -45,6 +45,15 @@ def test_the_ledger_holds_through_rival_bootstraps(tmp_path: Path) -> None:
     assert_proved(check(tmp_path, "bootstrap", "THREE_CLUSTERS", optimise=True))
 
 
+@pytest.mark.parametrize(
+    "more", [(), pytest.param(("THREE_CLUSTERS",), marks=pytest.mark.drill)], ids=["two", "three"]
+)
+def test_the_ledger_holds_if_two_members_share_a_zone(
+    tmp_path: Path, more: tuple[str, ...]
+) -> None:
+    assert_proved(check(tmp_path, "bootstrap", "SHARED_ZONE", *more, optimise=True))
+
+
 @pytest.mark.parametrize(("model", "bug"), BUGS)
 def test_a_planted_bug_is_found(tmp_path: Path, model: str, bug: str) -> None:
     assert "pan:1: assertion violated" in check(tmp_path, model, bug)
