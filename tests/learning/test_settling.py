@@ -5,6 +5,7 @@ import io
 import math
 from collections.abc import Callable
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -93,6 +94,24 @@ def test_logits_that_have_not_drifted_are_mostly_left_exactly_alone() -> None:
     true = torch.randn(1024, 100) - 3
     found = fit_offsets(Findings().loss, in_batches(true, yes_or_no(true)))
     assert (found == 0).sum() >= 90 and found.abs().max() < 0.25
+
+
+def test_a_rare_finding_is_left_alone_if_chance_explains_that_no_study_has_it() -> None:
+    rare, common = torch.tensor([1.5 / 1024, 15 / 1024]).logit()
+    logits = torch.tensor([rare, common]).repeat(1024, 1)
+    left, lowered = fit_offsets(Findings().loss, in_batches(logits, torch.zeros_like(logits)))
+    assert left == 0 and lowered < -1
+
+
+@pytest.mark.parametrize("drift", [0, 2])
+def test_flipped_labels_cannot_push_an_offset_far_under_a_loss_without_a_floor(drift: int) -> None:
+    torch.manual_seed(0)
+    true = torch.randn(1024, 200) + torch.tensor([-5.0, -2.0]).repeat_interleave(100)
+    labels = yes_or_no(true)
+    answers = labels.where(torch.rand_like(true) < torch.tensor(1.0).sigmoid(), 1 - labels)
+    loss = Findings().loss_of_answers(nn.functional.binary_cross_entropy_with_logits, 1.0)
+    left = drift + fit_offsets(loss, in_batches(true + drift, answers), are_flipped=True)
+    assert left.min() > -1.5 and left[100:].abs().mean() < 0.4
 
 
 def test_an_output_without_labels_is_left_alone_and_one_without_positives_stays_finite() -> None:
@@ -209,6 +228,13 @@ def test_a_settlement_depends_on_no_label_but_through_its_protected_answer() -> 
     case.labels = np.where(answers() == said, case.labels, true)
     assert (case.labels != true).mean() > 0.3 and (answers() == said).all()
     assert case.settled() == before and decode(before[0])["offsets"].all()
+
+
+@pytest.mark.parametrize("epsilon", [None, 1.0])
+def test_the_search_is_told_whether_the_labels_are_flipped(epsilon: float | None) -> None:
+    with mock.patch.object(settling, "fit_offsets", wraps=fit_offsets) as search:
+        Beginner(epsilon=epsilon).settled()
+    assert search.call_args.args[2] == (epsilon is not None)
 
 
 def test_large_features_are_held_for_fewer_batches(monkeypatch: pytest.MonkeyPatch) -> None:

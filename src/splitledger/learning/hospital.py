@@ -155,7 +155,7 @@ class BottomAndHead:
     def begin_settling(self, state: bytes, batches: list[int], fits_offsets: bool) -> Settling:
         loss = self.loss if fits_offsets else None
         own = self._network, self._bottom, loss, self.read, self.chance_key
-        return settling.BatchesForward(*own, state, batches, self._job.batch_size)
+        return settling.BatchesForward(*own, state, batches, self._job)
 
     def settled(self, state: bytes, settlement: bytes) -> bytes:
         return settling.settled(state, settlement)

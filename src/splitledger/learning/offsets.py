@@ -10,6 +10,10 @@ could explain the losses' slope at zero, and low if it could not, as in an adapt
 that has not drifted gets offsets of exactly zero for most outputs, even from few labels or from
 noisy ones. The numbers are in journal/settling.md.
 
+Under label protection a user's loss has no floor: if chance has flipped few labels of a rare
+finding to yes, it falls for ever as the logit falls. Such an offset is shrunk, as far as the
+noise leaves it uncertain.
+
 The search is Rprop, which uses only the signs of slopes. It therefore needs no scale, and suits a
 user's loss that has corners. `torch.optim` is not used, for the reasons in `optimisers.py`.
 """
@@ -28,6 +32,7 @@ STANDARD_ERRORS = 2.0  # a slope within so many of zero is put down to chance en
 _FIRST_STRIDE, _LAST_STRIDE = 0.25, 2**-9
 _LONGER, _SHORTER = 1.25, 0.5  # for a stride, while its slope keeps its sign and when that turns
 _MOST_STRIDES = 60
+_FAR = 20.0  # a loss with a floor is flat so far beyond its best logit, or rises
 
 
 class Scored(NamedTuple):
@@ -55,14 +60,23 @@ def shifted(logits: Tensor, offsets: Tensor) -> Tensor:
     return logits + offsets.view(*offsets.shape, *[1] * (logits.dim() - 2))
 
 
-def fit_offsets(loss: Loss, batches: Sequence[Scored]) -> Tensor:
-    """Returns the best offsets that the search has met. It begins at zero, so none are worse."""
+def fit_offsets(loss: Loss, batches: Sequence[Scored], are_flipped: bool = False) -> Tensor:
+    """Returns the best offsets that the search has met. It begins at zero, so none are worse.
+
+    `are_flipped` says that the labels are yes or no, and that some were flipped to protect them.
+    """
     best = offsets = torch.zeros(batches[0].logits.shape[1])
     least, by_study = _losses(loss, batches, offsets)
     if len(by_study) < 2:  # so nothing says what chance can do
         return best
-    prices = _prices(by_study)
-    signs = _uphill(by_study.sum(0), offsets, prices)
+    at_zero, variance = by_study.sum(0), _variance(by_study)
+    if not are_flipped:
+        # One more surprising label is counted, whose slope would be 1. Otherwise a rare finding
+        # that none of these studies has would seem to owe nothing to chance.
+        variance += 1
+    # These outweigh a slope at zero just if it is within the standard errors.
+    prices = STANDARD_ERRORS**2 * variance / at_zero.abs().clamp(min=1e-30)
+    signs = _uphill(at_zero, offsets, prices)
     strides = torch.full_like(offsets, _FIRST_STRIDE)
     for _ in range(_MOST_STRIDES):
         if not ((signs != 0) & (strides >= _LAST_STRIDE)).any():
@@ -74,7 +88,21 @@ def fit_offsets(loss: Loss, batches: Sequence[Scored]) -> Tensor:
             least, best = total, offsets
         before, signs = signs, _uphill(by_study.sum(0), offsets, prices)
         strides = strides * torch.where(before * signs < 0, _SHORTER, _LONGER).where(before != 0, 1)
-    return best
+    return _tamed(loss, batches, best, at_zero, variance) if are_flipped else best
+
+
+def _tamed(
+    loss: Loss, batches: Sequence[Scored], offsets: Tensor, at_zero: Tensor, variance: Tensor
+) -> Tensor:
+    """Shrinks each offset beyond which the loss still falls, by the offset's standard error."""
+    onwards = offsets.sign()
+    there, far_beyond = (
+        _losses(loss, batches, each)[1].sum(0) for each in (offsets, offsets + _FAR * onwards)
+    )
+    # That error is the slope's own, divided by the loss's curvature between zero and the offset.
+    taken_out = (at_zero - there).square()
+    trust = taken_out / (taken_out + variance * offsets.square())
+    return (offsets * trust.float()).where(far_beyond * onwards < -1, offsets)
 
 
 def _losses(loss: Loss, batches: Sequence[Scored], offsets: Tensor) -> tuple[float, Tensor]:
@@ -90,11 +118,10 @@ def _losses(loss: Loss, batches: Sequence[Scored], offsets: Tensor) -> tuple[flo
     return math.fsum(totals) if all(map(math.isfinite, totals)) else math.nan, torch.cat(slopes)
 
 
-def _prices(by_study: Tensor) -> Tensor:
-    """Returns prices that outweigh a slope at zero just if it is within the standard errors."""
+def _variance(by_study: Tensor) -> Tensor:
+    """Returns the variance of the sum of the studies' slopes, for each output."""
     whole, studies = by_study.sum(0), len(by_study)
-    variance = (by_study - whole / studies).square().sum(0) * studies / (studies - 1)
-    return STANDARD_ERRORS**2 * variance / whole.abs().clamp(min=1e-30)
+    return (by_study - whole / studies).square().sum(0) * studies / (studies - 1)
 
 
 def _uphill(of_losses: Tensor, offsets: Tensor, prices: Tensor) -> Tensor:

@@ -59,17 +59,19 @@ class BatchesForward:
         key_of: Callable[[int], tuple[draws.Key, ...]],
         state: bytes,
         batches: Sequence[int],
-        batch_size: int,
+        job: Job,
     ) -> None:
         """Measures the bottom's statistics. Without a `loss`, the offsets will be zero."""
         self._network, self._bottom, self._loss = network, bottom, loss
         self._read, self._key_of = read, key_of
+        is_protected = job.privacy.label_epsilon is not None
+        self._are_flipped = is_protected and network.task.label_kind == "yes or no"
         self._weights = weights_of(decode(state))
         self._settlement = {OFFSETS: torch.zeros(network.logit_shape[0])}
         self._labels: dict[int, Tensor] = {}
         self._measure(bottom, batches, lambda batch: (self._images(batch), ()))
         shapes = network.feature_shape, network.logit_shape, network.label_shape
-        most = max(1, _MOST_HELD_BYTES // (4 * batch_size * sum(map(math.prod, shapes))))
+        most = max(1, _MOST_HELD_BYTES // (4 * job.batch_size * sum(map(math.prod, shapes))))
         self.batches = list(batches[-most:]) if loss or network.head.momenta else []
 
     def activations(self, batch: int) -> memoryview:
@@ -95,7 +97,7 @@ class BatchesForward:
                 for batch in self.batches
             ]
             require_finite("the logits are", [each.logits for each in scored])
-            self._settlement[OFFSETS] = fit_offsets(self._loss, scored)
+            self._settlement[OFFSETS] = fit_offsets(self._loss, scored, self._are_flipped)
         return encode(self._settlement)
 
     def _measure(
