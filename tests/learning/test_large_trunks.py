@@ -11,6 +11,7 @@ import pytest
 import safetensors.numpy
 import torch
 
+from splitledger import Setting, SplitNetwork
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
@@ -25,7 +26,11 @@ from splitledger.protocol.models import RoundFacts
 from splitledger.protocol.rounds import rounds_within
 from splitledger.storage.files import part_path
 from splitledger.trunk import shared_memory
+from splitledger.trunk.aggregation.states import States
+from splitledger.trunk.aggregation.versions import Versions
+from splitledger.trunk.membership.reserve import Reserve
 from tests.clusters import Run, event, splitledger, train, without_descriptors, write_job
+from tests.learning import partly_frozen
 from tests.learning.partly_frozen import FROZEN
 
 PARTLY_FROZEN = NetworkChoice(build="tests.learning.partly_frozen:build")
@@ -122,6 +127,21 @@ def test_new_runs_leave_frozen_weights_out_of_all_but_snapshots(versions) -> Non
     assert elsewhere.infer(elsewhere.served(whole), activations) == trunk.infer(served, activations)
     again = [trunk.advance(each, made_up_sum(job, 4), facts) for each in (state, whole)]
     assert again[0] == again[1]
+
+
+def test_the_reserve_on_a_disk_holds_a_snapshot_with_its_frozen_weights() -> None:
+    """Without that room, a server whose disk is nearly full could never be pruned."""
+    trunk = Trunk(Job(studies=(3200,), network=NetworkChoice(build=f"{__name__}:mostly_frozen")))
+    states = States("trunk-0", trunk, *[mock.Mock()] * 4)
+    versions = Versions(trunk, *[mock.Mock()] * 3, states, *[mock.Mock()] * 3)
+    reserve = Reserve(mock.Mock(), versions, mock.Mock(), mock.Mock())
+    assert reserve.size_bytes > 2 * len(trunk.whole(trunk.initial_state()))
+
+
+def mostly_frozen(setting: Setting) -> SplitNetwork:
+    network = partly_frozen.build(setting)
+    network.parts["trunk"].requires_grad_(False)[1].requires_grad_()
+    return network
 
 
 def test_a_partly_frozen_trunk_trains_through_faults_and_starts_another_run(tmp_path) -> None:

@@ -68,6 +68,7 @@ class Versions:
         self._state = self._log.state
         self.newest = Served(0, 0, self._model.served(self._states.initial))
         self.weights_bytes = self._model.served_bytes
+        self.frozen_bytes = len(self.newest.weights) - self.weights_bytes  # only version 0 has them
         self._patience_s = patience_s(FAN_OUT * self.weights_bytes)  # for one level of the tree
         self._offers: dict[int, _Offer] = {}
         self._to_spread: dict[str, tuple[Version, Buffer]] = {}  # the latest, for each child
