@@ -89,7 +89,7 @@ def without_second_finding(studies: Studies) -> Studies:
 
 def case_of(asked: argparse.Namespace, seed: int) -> tuple[Job, list[Studies], Timing]:
     if asked.case == "stand-in":
-        job = Job(studies=(24_000,) * 6, seed=seed, data=Data(held_out=2048))
+        job = Job(studies=(16_000,) * 6, seed=seed, data=Data(held_out=2048))
         whole = [open_studies(job, name) for name in job.hospitals]
         sites = [own if n == LATE else without_second_finding(own) for n, own in enumerate(whole)]
         return job, sites, Timing(pass_ticks=16, round_ticks=6)

@@ -12,7 +12,6 @@ from splitledger.audit.models import train_step
 from splitledger.config.job import Job, Privacy
 from splitledger.config.training import Training, length_warning
 from splitledger.data.opening import open_hospital
-from splitledger.learning import optimisers
 from splitledger.learning.tasks.findings import auroc
 from splitledger.learning.tensors import decode
 from splitledger.learning.terms import fingerprint
@@ -134,28 +133,6 @@ def test_a_site_that_trains_on_after_the_rest_still_learns(hospital, trunk) -> N
     after = hospital.apply(before, step(hospital, trunk)[0], progress=0.9999)
     change = decode(after)["bottom.conv.weight"] - decode(before)["bottom.conv.weight"]
     assert change.norm() > 0.01
-
-
-@pytest.mark.parametrize("shape", [(32, 25), (128, 1536)])
-def test_orthogonalising_evens_out_the_singular_values(shape) -> None:
-    noise = torch.randn(shape, generator=torch.Generator().manual_seed(0))
-    left, _, right = torch.linalg.svd(noise, full_matrices=False)
-    matrix = left * torch.logspace(-6, -4.5, len(right)) @ right
-    core = left.T @ optimisers.orthogonalise(matrix) @ right.T
-    assert core.diagonal().min() > 0.6 and core.diagonal().max() < 1.3
-    assert (core - core.diagonal().diag()).abs().max() < 0.01
-    assert not optimisers.orthogonalise(torch.zeros(shape)).any()
-
-
-@pytest.mark.parametrize("shape", [(32, 25), (128, 1536)])
-def test_damping_finds_the_strong_directions_and_leaves_the_weak(shape) -> None:
-    noise = torch.randn(shape, generator=torch.Generator().manual_seed(0))
-    left, _, right = torch.linalg.svd(noise, full_matrices=False)
-    strengths = torch.tensor([1, 0.5, 0.3] + [0.005] * (len(right) - 3)) * 1e-4
-    found = optimisers.along_strong_directions(left @ right, left * strengths @ right)
-    expected = torch.tensor([1.0] * 3 + [0] * (len(right) - 3)).diag()
-    assert torch.allclose(left.T @ found @ right.T, expected, atol=0.01)
-    assert not optimisers.along_strong_directions(noise, torch.zeros(shape)).any()
 
 
 def test_centring_weakens_only_what_a_batch_asks_for_alike(hospital) -> None:

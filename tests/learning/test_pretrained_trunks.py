@@ -122,7 +122,8 @@ def test_a_pretrained_matrix_decays_towards_its_start(file: str) -> None:
 def rates_of(job: Job) -> dict[str, float]:
     """Returns how far one round moves each weight of the trunk, at most."""
     trunk, size = Trunk(job), job.round_steps
-    first = decode(state := trunk.initial_state())
+    whole = decode(state := trunk.initial_state())
+    first = {name: whole[name] for name in network_of(job).trunk.trained}
     gradients = {n: torch.eye(8) if w.dim() > 1 else torch.ones(8) for n, w in first.items()}
     last = decode(trunk.advance(state, encode(gradients), RoundFacts(1, size, size, 0, 0.1)))
     return {name: float((last[name] - first[name]).abs().max()) for name in first}

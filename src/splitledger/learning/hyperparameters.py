@@ -47,8 +47,16 @@ def trunk_rule(job: Job, facts: RoundFacts, own: Schedule | None = None) -> Rule
     )
     decay = _chosen(training.weight_decay, usual_decay)
     momentum = _momentum(job, math.sqrt(rounds) / 2)
-    is_frozen = training.trunk_learning_rate == 0
-    return Rule(training.optimiser, learning_rate, momentum, share, decay, _damping(job), is_frozen)
+    return Rule(
+        training.optimiser,
+        learning_rate,
+        momentum,
+        share,
+        decay,
+        _damping(job),
+        is_frozen=training.trunk_learning_rate == 0,
+        arithmetic=job.versions.arithmetic,
+    )
 
 
 def hospital_rules(
@@ -78,6 +86,7 @@ def hospital_rules(
             bottom_share,
             damping=_damping(job),
             is_frozen=bottom_learning_rate == 0,
+            arithmetic=job.versions.arithmetic,
         ),
         "head": Rule(
             head_optimiser,

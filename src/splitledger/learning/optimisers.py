@@ -11,7 +11,6 @@ same way; Muon gives them no more than the weak ones. *Damping* then gives them 
 the step along the directions in which the newest gradient is strong, which are also the noisiest.
 """
 
-import math
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
@@ -21,7 +20,9 @@ from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
 
 from splitledger.config.training import Optimiser
+from splitledger.config.versions import FIRST, NEWEST
 from splitledger.errors import BadInputError
+from splitledger.learning import first_muon, muon
 from splitledger.learning.adding import KEPT
 from splitledger.learning.network.definition import OptimiserFactory, PartName
 from splitledger.learning.network.parts import Part
@@ -32,9 +33,6 @@ _SKIPPED = f"{KEPT}skipped"  # how many of the updates changed nothing
 _PASSED_OVER = "passed_over"  # beside a weight: in how many updates it has had no gradient
 _SQUARE_MOMENTUM = 0.999
 _VECTOR_SHARE = 0.15  # of Muon's learning rate, for the biases and gains that it leaves to Adam
-_NEWTON_SCHULZ = (3.4445, -4.7750, 2.0315)  # Keller Jordan's quintic
-_NEWTON_SCHULZ_STEPS = 5
-_DAMPING_STEPS = 7  # so a direction is strong if it has a 128th of the gradient's squared norm
 
 
 class Rule(NamedTuple):
@@ -45,6 +43,7 @@ class Rule(NamedTuple):
     weight_decay: float = 0.0  # of matrices, decoupled from the gradient as in AdamW
     damping: float = 0.0  # the share of Muon's step that is left out along the strong directions
     is_frozen: bool = False  # by a learning rate of 0 in the job, whatever the part's optimiser
+    arithmetic: int = NEWEST.arithmetic  # the run's version of it
 
 
 def update(
@@ -113,47 +112,6 @@ def kept(state: Tensors, what: str, name: str) -> Tensor:
     if key not in state:
         state[key] = torch.zeros_like(state[name])
     return state[key]
-
-
-def orthogonalise(matrix: Tensor) -> Tensor:
-    """Takes every singular value to about 1, and keeps the singular vectors.
-
-    Each Newton–Schulz step multiplies a wide matrix from the left by a polynomial of its Gram
-    matrix. So the steps are run on the small Gram matrix alone, and their product applied once.
-    """
-    if len(matrix) > matrix.shape[1]:
-        return orthogonalise(matrix.T).T
-    gram = matrix @ matrix.T
-    squared_norm = float(gram.trace())
-    if not 1e-30 < squared_norm < math.inf:
-        return torch.zeros_like(matrix)
-    gram /= squared_norm
-    product = torch.eye(len(gram)) / math.sqrt(squared_norm)
-    linear, cubic, quintic = _NEWTON_SCHULZ
-    for steps_left in reversed(range(_NEWTON_SCHULZ_STEPS)):
-        factor = (gram @ gram).mul_(quintic).add_(gram, alpha=cubic)
-        factor.diagonal().add_(linear)
-        product = factor @ product
-        if steps_left:
-            gram = factor @ gram @ factor
-    return product @ matrix
-
-
-def along_strong_directions(step: Tensor, gradient: Tensor) -> Tensor:
-    """Projects the rows of `step` onto the strong directions among those of `gradient`.
-
-    That takes the inverse of the Gram matrix. Newton's iteration finds it for the strongest
-    directions first, and is stopped before it comes to the weak ones.
-    """
-    gram = gradient @ gradient.T
-    squared_norm = float(gram.trace())
-    if not 1e-30 < squared_norm < math.inf:
-        return torch.zeros_like(step)
-    gram /= squared_norm
-    inverse = torch.eye(len(gram))
-    for _ in range(_DAMPING_STEPS):
-        inverse = 2 * inverse - inverse @ gram @ inverse
-    return step @ gradient.T @ inverse @ (gradient / squared_norm)
 
 
 def square_root(tensor: Tensor) -> Tensor:
@@ -259,7 +217,6 @@ def _adam(state: Tensors, name: str, gradient: Tensor, rule: Rule, number: int) 
 def _muon(state: Tensors, name: str, gradient: Tensor, rule: Rule) -> None:
     mean = kept(state, "mean", name).lerp_(gradient, 1 - rule.momentum)
     direction = gradient.lerp(mean, rule.momentum)  # Nesterov's: the mean as it will be next time
-    step = orthogonalise(direction.flatten(1))
-    if rule.damping:
-        step.sub_(along_strong_directions(step, gradient.flatten(1)), alpha=rule.damping)
+    step_of = first_muon.step if rule.arithmetic == FIRST.arithmetic else muon.step
+    step = step_of(direction.flatten(1), gradient.flatten(1), rule.damping)
     state[name].add_(step.reshape(mean.shape), alpha=-rule.learning_rate)

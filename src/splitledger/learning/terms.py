@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from splitledger.config.job import Data, Job
 from splitledger.config.versions import FIRST
-from splitledger.learning import draws, optimisers
+from splitledger.learning import draws, muon
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import BuiltNetwork, blamed, network_of
 from splitledger.learning.network.user_code import code_digest
@@ -31,7 +31,7 @@ from splitledger.protocol.entries import Begin
 from splitledger.protocol.models import Buffer, RoundFacts
 
 _STUDIES = 4
-_PROBE_SHAPES = (96, 1152), (320, 130)  # one wide and one tall, which is not made of whole vectors
+_PROBE_SHAPES = (96, 1152), (320, 202)  # the tall one takes strips, and parts of vectors
 _TRUNK_ROUNDS, _ROUND_STEPS = 4, 4
 _INSTRUCTIONS = ("avx", "amx", "fma")  # how the names of those that compute begin
 
@@ -116,7 +116,7 @@ def _train_once(like: Job) -> Iterator[Buffer]:
 def _probe_muon(shape: tuple[int, int]) -> bytes:
     """Returns what Muon makes of a made-up gradient. The hospital's update has tried the rest."""
     gradient = torch.from_numpy(draws.uniform(shape, "probe matrix") - 0.5)
-    return optimisers.orthogonalise(gradient).numpy().tobytes()
+    return muon.step(gradient, gradient, damping=0.8).numpy().tobytes()
 
 
 def _noise(network: BuiltNetwork, indices: Indices) -> Batch:
