@@ -77,7 +77,7 @@ def test_an_alliance_goes_from_the_last_release_to_this_one(
         assert_late_site_is_told_and_kept()
         restart_late_site(earlier, "this node runs")  # which now asks only about the queue
         assert_late_site_is_told_and_kept()
-        restart_late_site([*new.program], "the operator has paused")
+        restart_late_site([*new.program], "paused")
         alliance.until_more_saved(late)
         wait_until(lambda: f"{named(NUMBERS)}: every node" in alliance.status())
 
