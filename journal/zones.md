@@ -36,7 +36,8 @@ zones. So they are an entry of their own, `Zoned`, at the start of a run or late
 Two versions need an order. A counter in the alliance's folder would repeat itself after a restore from a backup, and the
 log would ignore the new zones in silence. So `provision` stamps a change with the time of day, or one more than the last
 stamp. No node compares that stamp with a clock. `status` sends the operator's stamp with its question, and no job is
-whole by earlier zones.
+whole by earlier zones. A wrong clock and a restore together can still give new zones the lower stamp. So no job is whole
+for an operator whose node file the zones in force contradict, and the message names the stamp that would win.
 
 A closed job's log takes no entry. Under `serve`, the first server with the new zones says them in the queue, and every
 server checks its closed jobs again by them.
@@ -67,6 +68,11 @@ is away. Such a start cannot be told from a lost zone beside a member that never
 Seed 1,000,000,247 found the opposite mistake. A zone's two members lost their disks while a third had yet to write
 anything. The bootstrap saw one disk of four that remembered, and asked for `recover`. A member of which nothing shows that
 it ever took part, not even the note beside its credentials, now counts as having forgotten nothing in that case.
+
+`spec/bootstrap.pml` has the rule under `SHARED_ZONE`. It holds through two clusters and through three (13 million states),
+and Spin finds a loss at once without it. The first search with three clusters failed by a liberty of the model's: it
+counted the acknowledgements of the two lost members towards a commit, although one of those had been the leader. With one
+lost disk the proof never needed a leader to be alive, and with two it does.
 
 ## What stayed by machine
 

@@ -1,14 +1,19 @@
 """`provision` says what a layout of zones survives, and refuses one that would lose saved steps."""
 
+import asyncio
+import contextlib
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
 from splitledger.cli.change import _of_its_machine
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import load_job
+from splitledger.config.zones import Zones, latest
 from splitledger.errors import BadInputError
 from splitledger.operations.layout import what_it_survives
+from splitledger.operations.operator import Operator
 from splitledger.operations.provision import provision
 from tests.alliance.kits import Kits
 from tests.clusters import event, write_job
@@ -77,6 +82,31 @@ def test_a_mistake_in_the_table_is_named(tmp_path, more, words) -> None:
     kits.zones |= more
     with pytest.raises(BadInputError, match=words):
         provided(kits, is_trial=True)
+
+
+def shortfall_for(folder: RunFolder, in_force: Zones) -> str:
+    """Returns what the operator is told of a job that is whole by the zones in force."""
+    status = mock.Mock(ready=True, position=1, shortfall="")
+    status.roster.machines.zones = in_force
+    with (
+        contextlib.closing(Operator(folder.node(OPERATOR))) as operator,
+        mock.patch.object(operator, "ask", return_value=status),
+        mock.patch("splitledger.operations.operator.replace", lambda _, **told: told),
+    ):
+        return asyncio.run(operator.counted({"trunk-0": status}))["trunk-0"]["shortfall"]
+
+
+def test_no_job_is_whole_by_zones_that_a_wrong_clock_has_left_in_force(tmp_path: Path) -> None:
+    kits = laid_out(tmp_path, "NNSS NSWE")
+    folder = provided(kits)
+    own = folder.node(OPERATOR).zones
+    assert not shortfall_for(folder, own.changed_to(own.of | {"trunk-4": "W"}, 0))
+    in_force = own.changed_to(own.of | {"trunk-1": "W"}, own.named_s + 10**8)
+    assert f"`zones.named_s` in it to {in_force.named_s + 1}," in shortfall_for(folder, in_force)
+
+    path, stamp = folder.node_file(OPERATOR), "named_s = %d"
+    path.write_text(path.read_text().replace(stamp % own.named_s, stamp % (in_force.named_s + 1)))
+    assert latest(in_force, provided(kits).kit("trunk-2").node("trunk-2").zones).of == own.of
 
 
 def test_the_zones_outrank_the_last_only_if_they_have_changed(tmp_path: Path) -> None:

@@ -30,6 +30,20 @@ class Zones(Section, frozen=True, kw_only=True):
             return self
         return Zones(named_s=max(self.named_s + 1, int(time_s)), of=dict(of))
 
+    def overruled_by(self, in_force: "Zones") -> str:
+        """Says how these zones were ignored for others that contradict them, or nothing if not.
+
+        That happens to a stale node file. It also happens to the right one, if its folder was
+        restored from a backup and `provision` has run by a wrong clock, before or since.
+        """
+        if in_force.named_s < self.named_s or self.of.items() <= in_force.of.items():
+            return ""
+        return (
+            "other zones are in force than those of this node file, and outrank them. Copy the "
+            "node file from the latest `provision`. If this is that file, a clock was wrong: set "
+            f"`zones.named_s` in it to {in_force.named_s + 1}, and run `provision` again"
+        )
+
     def nodes_in(self, zone: str) -> list[str]:
         return [node for node, its in self.of.items() if its == zone]
 

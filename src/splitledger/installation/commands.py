@@ -113,7 +113,9 @@ async def running_repair(copy: Copy) -> dict[str, str]:
     if role_of(copy.config.name) != "operator":
         return {}
     if not (job := copy.queue.running):
-        return {"the earlier jobs": f"zones, as {ZONES_NOT_IN_FORCE}" * copy.has_later_zones}
+        overruled = copy.config.zones.overruled_by(copy.queue.zones)
+        why = ZONES_NOT_IN_FORCE if copy.has_later_zones else overruled
+        return {"the earlier jobs": why and f"zones, as {why}"}
     shortfall = "no count can be made, as no trunk server answers for it"
     config = lay_out(copy, job)
     with contextlib.closing(Operator(config)) as operator, contextlib.suppress(TimeoutError):

@@ -72,6 +72,7 @@ async def drain(copy: Copy, server: str, wait_s: float, has_begun: Callable[[], 
         _require_spared(copy, contacts.waiting, server)
         if copy.has_later_zones:
             raise orders.zones_not_in_force(server)
+        orders.require_own_zones(server, copy.config.zones, copy.queue.zones)
         has_left = server in copy.queue.gone
         if not (has_left or server in contacts.waiting):
             raise orders.unanswered_drain(server)

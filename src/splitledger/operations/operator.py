@@ -116,7 +116,8 @@ class Operator:
         for server in sorted(ready, key=ready.__getitem__, reverse=True):
             question = Inspect(counts=True, zoned_s=self.zones.named_s)
             if status := await self.ask(server, question, Status):
-                shortfall = status.shortfall
+                overruled = self.zones.overruled_by(status.roster.machines.zones)
+                shortfall = overruled or status.shortfall
                 break
         return {
             name: status and replace(status, whole=not shortfall, shortfall=shortfall)

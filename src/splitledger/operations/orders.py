@@ -18,6 +18,7 @@ from splitledger.concurrency import now_s
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.names import name_problem
 from splitledger.config.timing import MIRRORS_PATIENCE_S, ORDER_PATIENCE_S, RETRY_S
+from splitledger.config.zones import Zones
 from splitledger.errors import BadInputError, ClosedError, FatalError
 from splitledger.operations.operator import JOB_HAS_ENDED, Operator
 from splitledger.protocol.entries import Add, Admit, Drain, Pause, Prune, Resume, Stop
@@ -161,6 +162,12 @@ def zones_not_in_force(server: str) -> FatalError:
     return FatalError(f"{server} may still be needed, as {ZONES_NOT_IN_FORCE}.")
 
 
+def require_own_zones(server: str, own: Zones, in_force: Zones) -> None:
+    """Refuses to drain a server by zones that the operator's node file contradicts."""
+    if why := own.overruled_by(in_force):
+        raise FatalError(f"{server} may still be needed, as {why}.")
+
+
 async def add_server(
     operator: Operator,
     server: str,
@@ -201,6 +208,7 @@ async def drain(operator: Operator, server: str) -> None:
     staying = [name for name in roster.at("serving") if name != server]
     if operator.zones.named_s > roster.machines.zones.named_s:
         raise zones_not_in_force(server)
+    require_own_zones(server, operator.zones, roster.machines.zones)
     if roster.machines.count_zones(staying) < roster.fewest_machines > 1:
         raise BadInputError(in_one_zone(server, roster.machines))
     where = f" {roster.machines.in_words('two')}" if roster.fewest_machines > 1 else ""
