@@ -15,8 +15,10 @@ from splitledger.config.job import Data, Job, Privacy
 from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training
 from splitledger.config.versions import FIRST
+from splitledger.learning.fine_tuning import FineTuning
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
+from splitledger.learning.optimisers import Rule
 from splitledger.learning.studies import Studies
 from splitledger.learning.tensors import Tensors, decode, encode
 from splitledger.learning.trunk import Trunk
@@ -162,6 +164,36 @@ def test_an_adapter_beside_frozen_weights_learns_faster(file: str) -> None:
     usual, adapted = (rates_of(without_decay(each)) for each in (job_with(), job))
     name = "trunk.second.weight"
     assert adapted[name] == pytest.approx(3 * usual[name], rel=0.001)
+
+
+class WithTable(nn.Linear):
+    """A new layer with one more matrix, which is worked out and so owes nothing to the seed."""
+
+    def __init__(self, table: torch.Tensor, is_trained: bool) -> None:
+        super().__init__(8, 8)
+        self.table = nn.Parameter(table, is_trained)
+
+    def forward(self, features: torch.Tensor) -> torch.Tensor:
+        return super().forward(features) * self.table.mean(0)
+
+
+def from_scratch(setting: Setting, table: str, is_trained: bool) -> SplitNetwork:
+    tables = {"scale": torch.full((8, 8), 1e-6), "identity": torch.eye(8)}
+    tables["positions"] = torch.arange(8.0).sin()[None]
+    trunk = nn.Sequential(nn.Linear(8, 8), WithTable(tables[table], is_trained))
+    return SplitNetwork(bottom=model()[:2], trunk=trunk, head=model()[4:], input_shape=(1, 4, 4))
+
+
+@pytest.mark.parametrize("is_trained", [False, True])
+@pytest.mark.parametrize("table", ["scale", "identity", "positions"])
+def test_a_constant_or_a_table_does_not_make_a_new_trunk_pretrained(
+    table: str, is_trained: bool
+) -> None:
+    """ConvNeXt begins each block with a scale of 1e-6, which has to grow."""
+    options = {"table": table, "is_trained": is_trained}
+    job = job_with(NetworkChoice(build=f"{__name__}:from_scratch", options=options))
+    rules = FineTuning(job, network := network_of(job), network.trunk).rules(Rule("muon", 1, 0, 1))
+    assert rules.keys() <= {"trunk", *["trunk.1.table"] * (table == "positions")}
 
 
 @pytest.mark.parametrize("common_start", [False, True])

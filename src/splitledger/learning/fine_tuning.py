@@ -24,6 +24,7 @@ _CHANGE_OF_ALL = 0.06  # the shares of their sizes by which all matrices move in
 _MOST_CHANGE = 0.03  # of one matrix
 _PEAK_RATES = {"bottom": 0.04, "trunk": 0.015}  # of the job in which those two were tuned
 _ADAPTER_HASTE = 3  # for new matrices beside frozen pretrained ones, as LoRA adds
+_LEAST_SHARE = 0.1  # of a part's matrices' values. A table of positions in a new part has fewer.
 
 
 class FineTuning:
@@ -34,8 +35,10 @@ class FineTuning:
         self._factors: dict[str, tuple[float, float]] = {}  # for the rate and the decay, by weight
         if not _has_default_rate(job, part) or not (pretrained := _pretrained_in(network, part)):
             return
+        values = {name: each.numel() for name, each in part.initial.items() if each.dim() > 1}
+        is_learnt = sum(values[name] for name in pretrained) >= _LEAST_SHARE * sum(values.values())
         if not (tuned := pretrained.intersection(part.trained)):
-            if part.name == "trunk":
+            if part.name == "trunk" and is_learnt:
                 self._factors = dict.fromkeys(_matrices(part), (_ADAPTER_HASTE, 1 / _ADAPTER_HASTE))
             return
         trained = len(_matrices(network.bottom) + _matrices(network.trunk))
@@ -44,7 +47,7 @@ class FineTuning:
             if name in tuned:
                 size = _size(part.initial[name])
                 self._factors[name] = gentleness * size, 1 / size
-            elif part.initial[name].dim() < 2:
+            elif part.initial[name].dim() < 2 and is_learnt:
                 self._factors[name] = gentleness, 1
 
     def rules(self, rule: Rule) -> dict[str, Rule]:

@@ -39,10 +39,11 @@ def load_weights(model: nn.Module, needed: list[nn.Module], path: Path) -> None:
 
 
 def loaded_matrices(weights: Tensors, with_another_seed: Tensors) -> frozenset[str]:
-    """Returns the names of the matrices that owe little or nothing to the seed, and are not zero.
+    """Returns the names of the matrices that owe little or nothing to the seed, and were learnt.
 
     Two independent draws are 1.4 times as far from each other as from zero. The margin is for a
-    function that adds a little noise to what it has loaded.
+    function that adds a little noise to what it has loaded. A matrix of only one or two values,
+    such as a scale or an identity, has been filled in, and must be free to grow.
     """
     return frozenset(
         name
@@ -51,6 +52,7 @@ def loaded_matrices(weights: Tensors, with_another_seed: Tensors) -> frozenset[s
         and (other := with_another_seed.get(name)) is not None
         and other.shape == weight.shape
         and weight.dist(other) < weight.norm() / 2
+        and ((weight > weight.min()) & (weight < weight.max())).any()
     )
 
 
