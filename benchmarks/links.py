@@ -1,0 +1,115 @@
+"""How well one large hospital fills a long or fast link, with real TCP on one machine. Needs root.
+
+    python -m benchmarks.links --round-trip-ms 80 moving splitledger splitledger:COMMIT
+
+The hospital is at one end of a path (`paths.py`), and four trunk servers with their ledger are at
+the other. The contestants take turns. `moving:N` only moves bytes, on N connections.
+
+`--shrink 4` divides the link's speed, the kernel's buffers and the batch by four. A payload then
+takes as long as before, and a window is as small against the path, but fewer cores are needed.
+"""
+
+import argparse
+import contextlib
+import dataclasses
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from benchmarks import moving, waits
+from benchmarks.heat import BUILD, ROOT
+from benchmarks.paths import SERVERS_HOST, Ends, NetworkPath, laid
+from benchmarks.product import source_of
+from splitledger.allocator import preloading_tcmalloc
+from splitledger.config.job import USUAL_BATCH_SIZE
+
+SERVERS = 4
+STARTING_S = 120
+
+
+@contextlib.contextmanager
+def running(command: list[str], log: Path, **variables: str) -> Iterator[None]:
+    with log.open("w") as said:
+        process = subprocess.Popen(
+            command, stdout=said, stderr=said, env=os.environ | variables, process_group=0
+        )
+    try:
+        yield
+    finally:
+        os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+
+
+def move(ends: Ends, home: Path, connections: str, given: argparse.Namespace) -> str:
+    program = [sys.executable, moving.__file__]
+    options = [f"--seconds={given.seconds}", f"--connections={connections or 16}"]
+    options.append(f"--payload-bytes={moving.PAYLOAD_BYTES // given.shrink}")
+    with running([*ends.servers, *program], home / "moving.log"):
+        time.sleep(1)
+        command = [*ends.hospital, *program, SERVERS_HOST, *options]
+        return subprocess.check_output(command, text=True).strip()
+
+
+def train(ends: Ends, home: Path, version: str, given: argparse.Namespace) -> str:
+    source = str((source_of(version) if version else ROOT) / "src")
+    (home / "job.toml").write_text(
+        f"studies = [1_800_000]\ntrunk_servers = {SERVERS}\nin_flight = {given.in_flight}\n"
+        f"batch_size = {USUAL_BATCH_SIZE // given.shrink}\n"
+    )
+    core = [f"{role}-{number}" for role in ("trunk", "ledger") for number in range(SERVERS)]
+    lines = ['job = "job.toml"', "[hosts]", *(f'{name} = "{SERVERS_HOST}"' for name in core)]
+    (home / "alliance.toml").write_text("\n".join(lines))
+    program, trace = [sys.executable, "-m", "splitledger"], home / "steps.jsonl"
+    provision = [*program, "provision", "alliance.toml", "--dir=alliance", "--trial"]
+    environment = os.environ | {"PYTHONPATH": source}
+    subprocess.run(provision, cwd=home, env=environment, check=True, capture_output=True)
+
+    def start(end: list[str], name: str, **variables: str) -> None:
+        command = [*end, *program, "start", str(home / "alliance/kits" / name)]
+        variables |= preloading_tcmalloc()
+        nodes.enter_context(running(command, home / f"{name}.log", **variables))
+
+    with contextlib.ExitStack() as nodes:
+        for name in core:
+            start(ends.servers, name, PYTHONPATH=source)
+        traced = f"{source}:{ROOT / 'benchmarks/trace'}"
+        start(ends.hospital, "hospital-0", PYTHONPATH=traced, BENCHMARK_TRACE=str(trace))
+        until_s = time.monotonic() + STARTING_S
+        while not trace.exists():
+            if time.monotonic() > until_s:
+                sys.exit(f"No step was saved:\n{(home / 'hospital-0.log').read_text()}")
+            time.sleep(0.1)
+        time.sleep(waits.WARMING_S + given.seconds)
+    refused = (home / "hospital-0.log").read_text().count(" is refused: ")
+    return f"{waits.in_one_line(trace)}; {refused} refused"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("contestants", nargs="*", default=["moving", "splitledger"])
+    usual = NetworkPath(mbit_s=1000.0, round_trip_ms=80.0)
+    for name, value in dataclasses.asdict(usual).items():
+        parser.add_argument(f"--{name.replace('_', '-')}", type=type(value), default=value)
+    parser.add_argument("--in-flight", type=int, default=4)
+    parser.add_argument("--seconds", type=float, default=20)
+    parser.add_argument("--repeats", type=int, default=3)
+    given = parser.parse_args()
+    path = NetworkPath(**{name: getattr(given, name) for name in dataclasses.asdict(usual)})
+    print(path)
+    BUILD.mkdir(exist_ok=True)
+    for name in given.contestants * given.repeats:
+        contestant, _, variant = name.partition(":")
+        run = {"moving": move, "splitledger": train}[contestant]
+        # Not under /tmp, which may be in memory: an fsync must reach a disk.
+        with tempfile.TemporaryDirectory(dir=BUILD) as home, laid(path) as ends:
+            print(f"{name}: {run(ends, Path(home), variant, given)}", flush=True)
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that the nodes are ended too
+    main()
