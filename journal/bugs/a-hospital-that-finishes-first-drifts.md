@@ -1,7 +1,5 @@
 # A hospital that finishes long before the others gets poorly calibrated probabilities
 
-This bug is **open**.
-
 **How it showed.** In [the experiment with a late hospital](batchnorm-trunk-drifts-to-a-late-hospital.md), we let the hospital whose patients differ
 train all its steps before the other two began. With BatchNorm in the trunk, its held-out loss ended at up to 0.69, where training together gives
 0.23. The same happened if that hospital was small and trained as fast as the others. With `optimiser = "adam"`, a hospital that came last harmed all
@@ -9,13 +7,14 @@ the others. The reported loss is true of the model.
 
 **Cause.** The trunk does most of its learning after that hospital's head has stopped, and so adds one constant to all of its logits.
 
-**Fix.** None. A further run of two epochs from the final weights, as `[start]` makes, is the way out. In one process, it brought the losses of 1.7
+**Fix.** [Settling](../settling.md), in runs with arithmetic 2. For a run that release 0.2.0 began, a further run of two epochs
+from the final weights, as `[start]` makes, is the way out. In one process, it brought the losses of 1.7
 with Adam and 5.1 with SGD to 0.30 and 0.29.
 
-**Test.** `tests/learning/test_own_statistics.py::test_a_long_late_finish_leaves_the_probabilities_of_a_hospital_that_differs`, whose last case is
-expected to fail, and `test_so_does_any_other_uneven_finish` beside it.
+**Test.** `tests/learning/test_own_statistics.py::test_a_long_late_finish_leaves_the_probabilities_of_a_hospital_that_differs`,
+and `test_so_does_any_other_uneven_finish` beside it.
 
-**Cost.** None.
+**Cost.** Up to 32 forward passes for each hospital and snapshot.
 
 **Built and undone.** In 8d03c99, once a hospital had finished, a pass took the whole of the batch's mean out of the features' gradient, and a late
 hospital's bias learned up to 11 times faster again. On made-up scans that helped. The table gives the held-out loss of the hospital that finished early.
@@ -80,7 +79,7 @@ pull holds its mean logit where it was, and so takes much of that gain away. Eac
 
 **It works, and breaks promises.** The table's last column fits one number for each finding: the shift of the logits
 that gives the least loss on the hospital's last 32 training batches, on the final trunk. It cured all ten settings. It
-harmed two on X-rays, both with 32 studies, and neither once the bottom ran in `eval` mode for it. We did not build it.
+harmed two on X-rays, both with 32 studies, and neither once the bottom ran in `eval` mode for it. We did not build it at first.
 In the weights, it is the first attempt in the list above, and a batch would be trained twice. Apart from the weights,
 it learns from the labels outside any saved step, and an exported model would either lack it or differ from its
 snapshot, against promise V1. A further run with `[start]` does the same inside saved steps.

@@ -26,8 +26,8 @@ the mean and the worst of six seeds.
 | nobody | BatchNorm | **now** | 0.23, 0.24 | 0.26, 0.28 |
 
 One run on real processes, in which another hospital came last, gave losses of 0.24, 0.24 and 0.22.
-A hospital that differs and [finishes before the others begin](a-hospital-that-finishes-first-drifts.md) is still harmed, and with Adam so are
-the others if it comes last.
+A hospital that differs and [finishes before the others begin](a-hospital-that-finishes-first-drifts.md) was still harmed, and with Adam so were
+the others if it came last. [Settling](../settling.md) has since mended both.
 
 We later ran the code before and after this fix in cases that it had not met, mostly on one seed. With one hospital, with a hospital that is retired
 or admitted late, and with one that is ten times as large as the others and finishes with them, losses changed by at most 0.01. In a regression, the
