@@ -131,6 +131,25 @@ def test_a_loss_that_no_constant_changes_gets_no_offsets() -> None:
     assert not fit_offsets(of_differences, in_batches(logits, yes_or_no(logits))).any()
 
 
+def test_a_head_that_gives_log_probabilities_gets_no_offsets() -> None:
+    def of_log_probabilities(outputs: Tensor, labels: Tensor) -> Tensor:
+        return nn.functional.nll_loss(outputs, labels.argmax(1))
+
+    torch.manual_seed(0)
+    outputs = torch.randn(1024, 3).log_softmax(1)
+    batches = in_batches(outputs, torch.eye(3)[chosen(outputs)])
+    assert not fit_offsets(of_log_probabilities, batches).any()
+
+
+@pytest.mark.parametrize("prevalence", [0.05, 0.4])
+def test_a_head_that_gives_probabilities_gets_no_offsets(prevalence: float) -> None:
+    """Even an offset that these studies allow could take another study's below zero."""
+    torch.manual_seed(0)
+    outputs = (0.1 * torch.randn(1024, 1)).sigmoid()
+    labels = torch.bernoulli(torch.full_like(outputs, prevalence))
+    assert not fit_offsets(nn.BCELoss(), in_batches(outputs, labels)).any()
+
+
 def test_the_search_turns_back_where_a_loss_is_not_finite() -> None:
     def bounded(logits: Tensor, labels: Tensor) -> Tensor:
         return ((logits - labels).square() + 0 * (3.1 - logits).log()).mean()

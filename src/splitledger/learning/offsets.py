@@ -10,9 +10,10 @@ could explain the losses' slope at zero, and low if it could not, as in an adapt
 that has not drifted gets offsets of exactly zero for most outputs, even from few labels or from
 noisy ones. The numbers are in journal/settling.md.
 
-Under label protection a user's loss has no floor: if chance has flipped few labels of a rare
-finding to yes, it falls for ever as the logit falls. Such an offset is shrunk, as far as the
-noise leaves it uncertain.
+A user's loss may have no floor. `nll_loss` falls for ever as the outputs rise. Under label
+protection any loss may do so as a rare finding's logit falls, if chance has flipped few labels to
+yes. Such an offset is shrunk as far as the loss leaves it uncertain, which can be to zero. A loss
+that refuses some outputs, as `BCELoss` does, is not given logits at all, and gets no offsets.
 
 The search is Rprop, which uses only the signs of slopes. It therefore needs no scale, and suits a
 user's loss that has corners. `torch.optim` is not used, for the reasons in `optimisers.py`.
@@ -25,6 +26,7 @@ from typing import NamedTuple
 import torch
 from torch import Tensor, nn
 
+from splitledger.errors import is_passing
 from splitledger.learning.network.definition import Loss
 from splitledger.learning.tensors import pull_back
 
@@ -65,6 +67,19 @@ def fit_offsets(loss: Loss, batches: Sequence[Scored], are_flipped: bool = False
 
     `are_flipped` says that the labels are yes or no, and that some were flipped to protect them.
     """
+    zeros = torch.zeros(batches[0].logits.shape[1])
+    try:
+        for far in -_FAR, _FAR:  # any offset could take a later study's output out of its range
+            _losses(loss, batches[:1], zeros + far)
+        return _search(loss, batches, are_flipped)
+    except Exception as error:
+        if is_passing(error):
+            raise
+        _losses(loss, batches, zeros)  # which raises again, unless an offset was the cause
+        return zeros
+
+
+def _search(loss: Loss, batches: Sequence[Scored], are_flipped: bool) -> Tensor:
     best = offsets = torch.zeros(batches[0].logits.shape[1])
     least, by_study = _losses(loss, batches, offsets)
     if len(by_study) < 2:  # so nothing says what chance can do
@@ -88,7 +103,7 @@ def fit_offsets(loss: Loss, batches: Sequence[Scored], are_flipped: bool = False
             least, best = total, offsets
         before, signs = signs, _uphill(by_study.sum(0), offsets, prices)
         strides = strides * torch.where(before * signs < 0, _SHORTER, _LONGER).where(before != 0, 1)
-    return _tamed(loss, batches, best, at_zero, variance) if are_flipped else best
+    return _tamed(loss, batches, best, at_zero, variance) if best.any() else best
 
 
 def _tamed(
