@@ -445,7 +445,8 @@ class Replay:
         total = self.trunk.add(None, [(1.0, subtotal) for subtotal in subtotals.values()])
         trained = [each.save.step for each in steps]
         own = fmean(each.batch / self.job.steps_of(each.id.hospital) for each in trained)
-        progress = min(steps[-1].progress, own)
+        has_first_rules = self.job.versions.rules == 1  # which go by the job's progress alone
+        progress = steps[-1].progress if has_first_rules else min(steps[-1].progress, own)
         facts = round_facts(closing.version, steps, self.job.staleness_steps, progress)
         state = self.trunk.advance(before, total, facts)
         self._require(

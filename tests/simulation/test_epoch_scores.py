@@ -7,8 +7,9 @@ import pytest
 from splitledger.config.job import Job
 from splitledger.config.policy import Policy
 from splitledger.config.training import Training
-from splitledger.config.versions import FIRST
+from splitledger.config.versions import FIRST, NEWEST, Versions
 from splitledger.hospital.store import Store
+from splitledger.protocol.entries import Resume, encode
 from tests.simulation import machines
 from tests.simulation.disk import FakeParts
 from tests.simulation.machines import Alliance
@@ -50,13 +51,18 @@ def test_a_part_that_cannot_be_read_for_a_while_is_scored_all_the_same(
         assert shared(alliance) == EPOCHS
 
 
+@pytest.mark.parametrize("versions", [FIRST, NEWEST], ids=["stored", "new"])
 def test_a_hospital_that_begins_to_share_shares_its_earlier_epochs_too(
-    monkeypatch: pytest.MonkeyPatch,
+    monkeypatch: pytest.MonkeyPatch, versions: Versions
 ) -> None:
     monkeypatch.setattr(machines, "Policy", lambda **_: Policy(share_scores=False))
-    with serving(JOB.with_versions(FIRST)) as alliance:  # which does not pause for want of a score
+    with serving(JOB.with_versions(versions)) as alliance:
         [hospital], markers = alliance.hospitals, alliance.oracle.replay.markers
         hospital.start()
+        if versions != FIRST:  # so the run pauses for want of a score, until it is resumed
+            run_for(alliance, 10)
+            assert 0 < len(markers) <= 6
+            alliance.log.land(encode(Resume(0)))
         alliance.world.run(lambda: len(markers) > 6)
         hospital.go_down(power=False)
         monkeypatch.undo()
