@@ -57,7 +57,8 @@ busy AMD EPYC, and `verify` and `replay` passed each time.
 
 The longest gap was always in a member's turn, presumably the leader's. Three earlier runs reported 4.75, 5.42 and
 4.83 s. In the two whose records were kept, that gap was a hospital's own restart, which the test had counted in the turn of
-the node before it. The test now leaves out exactly the gap in which the hospital itself was down.
+the node before it. The test then left out the whole gap in which the hospital itself was down, and the table is of that
+form. It now counts that gap up to the moment at which the hospital was told to stop. One run of that form had 1.49 s.
 
 ## Another PyTorch
 
@@ -68,7 +69,8 @@ of 2.13.0 were exported and continued under a real 2.12.1.
 
 ## etcd
 
-Later patch releases of 3.4 and 3.5 are accepted without having been run here: no build newer than 3.4.23 was at hand.
+Later patch releases of 3.4 and 3.5 are accepted without having been run here: only 3.4.23 was at hand for this change, and
+the ledger's tests had passed on 3.5.16 and 3.5.30 before it.
 3.6 stays refused. By its source, it cuts Raft's log in memory to the last 5,000 entries whatever `--snapshot-count`
 says, and no test has a member join that late. Adding a line of etcd needs such a test first.
 

@@ -137,9 +137,10 @@ def test_every_node_is_upgraded_in_turn_while_the_others_train(tmp_path: Path) -
         for site, (name, (since_s, until_s)) in itertools.product(SITES, turns.items()):
             times = [line["time"] for line in alliance.saved_at(site)]
             for before_s, after_s in itertools.pairwise(times):
-                is_own_restart = before_s < down_s[site] < after_s
-                if before_s < until_s and after_s > since_s and not is_own_restart:
-                    gaps_s[name] = max(gaps_s[name], round(after_s - before_s, 2))
+                # Of the gap with its own restart, what came before it was told to stop counts.
+                end_s = turns[site][0] if before_s < down_s[site] < after_s else after_s
+                if before_s < until_s and end_s > since_s:
+                    gaps_s[name] = max(gaps_s[name], round(end_s - before_s, 2))
         told = [line for site in SITES for line in alliance.saved_at(site)]
         print(f"{len(told)} steps, {ended_s - began_s:.0f} s of upgrades:", json.dumps(gaps_s))
         alliance.assert_log_has("first", told)
