@@ -1,4 +1,4 @@
-# A hospital that finishes long before the others gets poorly calibrated probabilities
+# A hospital that finished long before the others got poorly calibrated probabilities
 
 **How it showed.** In [the experiment with a late hospital](batchnorm-trunk-drifts-to-a-late-hospital.md), we let the hospital whose patients differ
 train all its steps before the other two began. With BatchNorm in the trunk, its held-out loss ended at up to 0.69, where training together gives
@@ -83,3 +83,4 @@ harmed two on X-rays, both with 32 studies, and neither once the bottom ran in `
 In the weights, it is the first attempt in the list above, and a batch would be trained twice. Apart from the weights,
 it learns from the labels outside any saved step, and an exported model would either lack it or differ from its
 snapshot, against promise V1. A further run with `[start]` does the same inside saved steps.
+[Settling](../settling.md) later made the fit a part of the snapshot, which `replay` computes again.

@@ -14,7 +14,7 @@ hospital still learns less than one that trains with the others, which is [a lim
 
 **Test.** `tests/learning/test_late_findings.py::test_a_hospital_learns_a_finding_that_it_alone_labels`.
 
-**Cost.** The other hospitals lose up to 0.005 AUROC on average when one is late.
+**Cost.** The other hospitals lose 0.005 AUROC on average when one is late, and 0.013 in the worst of five seeds.
 
 **Tried and failed,** before hospitals settled. The test's finding is plainer. Its AUROC is over 0.99 if all train together, and 0.57 to 0.68 if the
 hospital is late. A range is of three seeds. The harm to the others is measured with the README's model, and with a late
