@@ -90,6 +90,13 @@ class Alliance(contextlib.ExitStack):
     def said_by(self, name: str) -> str:
         return (self.home / f"{name}.log").read_text()
 
+    def allow_unprotected_labels(self) -> None:
+        """Takes the changelog's step for a new job without label protection, at each site."""
+        for site in SITES:
+            path = self.kit(site) / "config" / f"{site}.toml"
+            consent = "[policy]\nallow_unprotected_labels = true"
+            path.write_text(path.read_text().replace("[policy]", consent))
+
     def submit(self, name: str, job: str, approved_by: Sequence[str] = SITES) -> None:
         (self.home / f"{name}.toml").write_text(job)
         self.asker.run("submit", "alliance", f"{name}.toml", "--name", name)

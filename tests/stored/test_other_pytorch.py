@@ -53,6 +53,7 @@ def test_a_job_of_an_alliance_is_exported_and_continued(asker: Asker) -> None:
         assert "pip install torch==" in alliance.shown("unfinished")["failure"]
         assert asker.whole_model(third, "alliance/jobs/third", site) == exported
 
+        alliance.allow_unprotected_labels()
         alliance.submit("fourth", projects.job(*projects.FROZEN, '[start]\nrun = "third"'))
         alliance.until("fourth", "finished")
         assert_includes(asker.whole_model(fourth, "alliance/jobs/fourth", site), learned(exported))

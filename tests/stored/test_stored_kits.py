@@ -42,10 +42,7 @@ def test_a_new_job_starts_from_the_end_of_the_chain(tmp_path: Path) -> None:
     then, asker, site = unpack("kits", tmp_path), Asker(tmp_path), SITES[1]
     with serving(asker) as alliance:
         wait_until(lambda: alliance.shown("third"))
-        for name in SITES:  # the changelog's step for a new job without label protection
-            path = alliance.kit(name) / "config" / f"{name}.toml"
-            consent = "[policy]\nallow_unprotected_labels = true"
-            path.write_text(path.read_text().replace("[policy]", consent))
+        alliance.allow_unprotected_labels()
         alliance.submit("fourth", projects.job(*projects.FROZEN, '[start]\nrun = "third"'))
         alliance.until("fourth", "finished")
 
