@@ -2,12 +2,10 @@
 
 import asyncio
 import contextlib
-import json
 import logging
 from pathlib import Path
 from typing import Annotated
 
-import msgspec
 import typer
 
 from splitledger.cli.arguments import AsJson, LiveRun
@@ -23,7 +21,7 @@ _PANEL = "Operate a live run"
 @app.command(rich_help_panel=_PANEL)
 def status(root: LiveRun, as_json: AsJson = False) -> None:
     """Show the progress of the run, and what each node is waiting for."""
-    from splitledger.console.terminal.status import describe
+    from splitledger.console.terminal.status import describe, in_json
     from splitledger.operations.operator import Operator
     from splitledger.operations.orders import is_at_rest
 
@@ -34,9 +32,8 @@ def status(root: LiveRun, as_json: AsJson = False) -> None:
             statuses = await operator.counted(await operator.survey())
             if not any(statuses.values()):
                 raise operator.unanswered(folder)
-            if as_json:  # as plain objects, without the tag that a message has
-                plain = {name: of and msgspec.structs.asdict(of) for name, of in statuses.items()}
-                return [json.dumps(json.loads(msgspec.json.encode(plain)))]  # all in ASCII
+            if as_json:
+                return [in_json(statuses)]
             return list(describe(folder, statuses, await operator.raft_roles(statuses)))
 
     print(*map(one_line, asyncio.run(look(folder := RunFolder(root)))), sep="\n")

@@ -1,7 +1,11 @@
 """What `splitledger status` prints, and what other commands say in the same words."""
 
 import collections
+import json
 from collections.abc import Iterable, Iterator
+
+import msgspec
+from msgspec.structs import asdict
 
 from splitledger.cluster.new_nodes import grown
 from splitledger.config.folder import RunFolder
@@ -14,6 +18,18 @@ from splitledger.protocol.retries import doubt_about_survey
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.sightings import latest
 from splitledger.protocol.snapshots import Snapshot
+
+
+def in_json(statuses: dict[str, Status | None]) -> str:
+    """Returns the statuses for scripts, as plain objects with every key, and all in ASCII.
+
+    As a message, a status has a tag, and its snapshots leave out their defaults to save room.
+    """
+    plain = {
+        name: status and asdict(status) | {"snapshots": [*map(asdict, status.snapshots)]}
+        for name, status in statuses.items()
+    }
+    return json.dumps(json.loads(msgspec.json.encode(plain)))
 
 
 def describe(
