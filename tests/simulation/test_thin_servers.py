@@ -1,0 +1,46 @@
+"""What one trunk server on a thin link costs hospitals that have three good ones beside it.
+
+Payloads have no weight on the simulated wires. Here each takes as long as that of a small real
+network does at 1 Mbit/s, and all that cross the thin link in one direction share it.
+"""
+
+import asyncio
+import collections
+
+import pytest
+
+from splitledger.config.job import Job
+from tests.simulation.network import End
+from tests.simulation.run import STALL_COST_S
+from tests.simulation.test_crowding import longest_gap_s
+from tests.simulation.test_slow_sites import STUDIES, all_but_the_first, slowed
+
+CUT_S, WEIGHTS_S = 0.26, 1.06  # for 32 KiB of activations, and 130 KiB of a gradient or a version
+THIN = "trunk-1"  # which does not coordinate
+THIN_FROM_S, THIN_UNTIL_S = 2.0, 32.0
+_TICK_S = 0.02
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is given steps while it is live")
+def test_a_server_on_a_thin_link_costs_no_more_than_one_that_stalls(monkeypatch) -> None:
+    job = Job(studies=(STUDIES,) * 3, trunk_servers=4, in_flight=4)
+    receive_payload, sharing = End.receive_payload, collections.Counter[bool]()
+
+    async def receiving(end: End, size: int | None = None, into=None) -> memoryview:
+        payload = await receive_payload(end, size, into)
+        ends, is_outward = {end.peer, end.process.name}, end.peer == THIN
+        if payload and THIN in ends and alliance.world.now_s > THIN_FROM_S:
+            left_s = WEIGHTS_S if ends.isdisjoint(job.hospitals) else CUT_S
+            sharing[is_outward] += 1
+            try:
+                while left_s > 0:
+                    await asyncio.sleep(_TICK_S)
+                    left_s -= _TICK_S / sharing[is_outward]
+            finally:
+                sharing[is_outward] -= 1
+        return payload
+
+    monkeypatch.setattr(End, "receive_payload", receiving)
+    with slowed(monkeypatch, job, 8, "upload", all_but_the_first(0)) as alliance:
+        gaps_s = [longest_gap_s(alliance, h, THIN_FROM_S, THIN_UNTIL_S) for h in job.hospitals]
+    assert max(gaps_s) <= STALL_COST_S["trunk"]
