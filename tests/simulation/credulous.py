@@ -10,7 +10,7 @@ import contextlib
 from collections.abc import Iterator
 
 from tests.simulation.machines import Machine
-from tests.simulation.nemesis import Nemesis
+from tests.simulation.nemesis import Fault, Nemesis
 
 WHOLE_S = 60.0  # from the end of the last fault that could stand in a repair's way
 
@@ -32,6 +32,18 @@ class Credulous(Nemesis):
                 self._world.seen["host lost as soon as the job was said to be whole"] += 1
                 self._lose(self._staying(), whole_host=True)
         await self._calm_down()
+
+    async def lose_a_stand_in_and_then_the_other_host(self) -> None:
+        """By itself, as few runs have a full disk and these two losses in that order."""
+        await self._until_saved(1, within_s=30)  # by when the log names the hosts
+        full = self._chance.choice(self._staying())
+        (stand_in,) = self._mates_of(full)
+        with self._full([full]):
+            await self._until_saved(8, within_s=10)  # so the sums have gone round the ring
+            await self._until_whole()
+            self._destroy([stand_in], self.wipe)
+            await self._until_whole()
+            self._destroy([s for s in self._staying() if s not in (full, stand_in)], self.wipe)
 
     @contextlib.contextmanager
     def _one_disk_full(self) -> Iterator[list[Machine]]:
@@ -73,7 +85,10 @@ class Credulous(Nemesis):
         if whole_host and self._zones_of(staying) > 2:
             faults.append(self.vanish)
         fault = chance.choice(faults)
-        self._doomed = [first, *self._mates_of(first)] if whole_host else [first]
+        self._destroy([first, *self._mates_of(first)] if whole_host else [first], fault)
+
+    def _destroy(self, servers: list[Machine], fault: Fault) -> None:
+        self._doomed = servers
         for server in self._doomed:
             self._strike(fault, server)
         self._doomed = []

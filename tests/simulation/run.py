@@ -30,6 +30,7 @@ TWIN_SEEDS = MIRRORED_SEEDS[5_000_002::10]  # which begin with a twin, and then 
 BEST_EPOCH_SEEDS = range(20_000_000, 30_000_000)  # which may stop early. A third have mirrors.
 BOUNDED_SEEDS = range(30_000_000, 40_000_000)  # whose ledger is soon trimmed on two machines
 REPAIR_SEEDS = range(70_000_000, 80_000_000)  # which lose a host whenever the job is called whole
+STAND_IN_SEEDS = REPAIR_SEEDS[9_000_000:]  # which begin by losing a full disk's stand-in
 STATISTICS_SEEDS = range(130_000_000, 140_000_000)  # whose trunk has running statistics
 CLOSED_SEEDS = range(140_000_000, 150_000_000)  # whose faults go on after the job is closed
 STANDBY_SEEDS = range(190_000_000, 200_000_000)  # whose standby applies every round. Half prune.
@@ -67,6 +68,8 @@ def simulate(whole_seed: int, tracing: bool = False) -> Result:
         shape = shape.to_be_closed(world.chance)
     elif seed % 10 == ON_SHARED_HOSTS:
         shape = shape.crowded(world.chance)
+    if whole_seed in STAND_IN_SEEDS:
+        shape = shape.on_two_pairs()
     shape = dataclasses.replace(shape, settles=seed % 7 != 0)
     if seed in STATISTICS_SEEDS:
         shape = dataclasses.replace(shape, has_statistics=True)
@@ -134,6 +137,8 @@ async def _story(
         await nemesis.mislead_the_trimming()
     if seed in DAMAGED_PART_SEEDS:
         await nemesis.endanger_a_part()
+    if seed in STAND_IN_SEEDS and isinstance(nemesis, Credulous) and not alliance.shape.zones:
+        await nemesis.lose_a_stand_in_and_then_the_other_host()
     if seed in TWIN_SEEDS:
         await nemesis.spoil_beside_a_twin()
     if seed in CLOSED_SEEDS:

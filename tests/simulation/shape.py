@@ -121,6 +121,16 @@ class Shape:
         )
         return dataclasses.replace(self, job=job, hosts=tuple(hosts), is_trial=False)
 
+    def on_two_pairs(self) -> "Shape":
+        """With two servers on each of two hosts, a round for each step, and steps to spare."""
+        job = msgspec.structs.replace(
+            self.job,
+            studies=(900 // self.job.epochs,),
+            trunk_servers=4,
+            training=Training(round_steps=1, staleness_steps=17),
+        )
+        return dataclasses.replace(self, job=job, hosts=("host-0", "host-1") * 4)
+
     def in_zones(self, chance: random.Random, may_be_late: bool) -> "Shape":
         """With hosts in two to four zones, in blocks, and at most two members in any zone."""
         choice, count = chance.choice, chance.choice([2, 3, 3, 3, 4])

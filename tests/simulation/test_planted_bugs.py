@@ -5,6 +5,7 @@ breaks. Seeds are tried from 0 up, and most bugs fall to one of the first few.
 """
 
 import asyncio
+import collections
 import contextlib
 import copy
 import dataclasses
@@ -56,6 +57,7 @@ from tests.simulation.run import (
     MIRRORED_SEEDS,
     ON_SHARED_HOSTS,
     REPAIR_SEEDS,
+    STAND_IN_SEEDS,
     ZONED,
     simulate,
 )
@@ -155,7 +157,7 @@ def lost_replicas_not_made_again(patch: Patch) -> None:
     patch.setattr(Repair, "settled", True)
 
 
-@breaks("whole", seeds=REPAIR_SEEDS[:300])
+@breaks("whole", seeds=STAND_IN_SEEDS[:10])
 def repair_assumed_once_each_has_done_its_share(patch: Patch) -> None:
     """A server with a full disk is passed over, as it was before the census."""
     repairs: dict[str, Repair] = {}
@@ -165,7 +167,7 @@ def repair_assumed_once_each_has_done_its_share(patch: Patch) -> None:
         true()
         repairs[self._peers.name] = self
 
-    async def shortfall(census: Census) -> str:
+    async def shortfall(census: Census, zoned_s: int = 0) -> str:
         await asyncio.sleep(3)
         peers, servers = census._peers, census._peers.holders
         with_room = [each for each in servers if not repairs[each]._blobs._medium._disk.failing]
@@ -596,9 +598,12 @@ def server_waits_for_the_ledger_in_silence(patch: Patch) -> None:
 def test_the_simulation_catches(plant: Plant, monkeypatch: Patch) -> None:
     plant(monkeypatch)
     promises, seeds = BUGS[plant]
+    others = collections.Counter[str]()  # a plant that no longer fits the code crashes every seed
     for seed in seeds:
         if (failure := simulate(seed).failure) and failure.startswith(promises):
             monkeypatch.undo()
             assert simulate(seed).failure is None, "the seed fails without the bug too"
             return print(f"seed {seed}: {failure.splitlines()[0]}")
-    pytest.fail("the bug went unnoticed")
+        if failure:
+            others[failure.splitlines()[0]] += 1
+    pytest.fail(f"the bug went unnoticed. Other failures: {others.most_common(3)}")
