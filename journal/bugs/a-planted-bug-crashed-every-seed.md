@@ -14,5 +14,6 @@ argument was added.
 **Fix.** The plant takes the argument, and a bug that goes unnoticed is reported with the other failures that it caused.
 Seeds from 79,000,000 on begin with just those faults, on two machines with two servers each. Earlier seeds are unchanged.
 
-**Test.** The first 40 of those seeds all catch the bug, so the test now allows it 10 seeds and not 300. The first 60 all
-pass without the bug, and `tests/simulation/test_seeds.py` runs five of them.
+**Test.** The planted bug keeps its 300 seeds. The first 40 of the new seeds all catch it too, and
+`test_a_lost_stand_in_shows_an_assumed_repair_without_luck` requires that of each of three. The first 60 all pass without
+the bug, and `tests/simulation/test_seeds.py` runs five of them.

@@ -157,7 +157,7 @@ def lost_replicas_not_made_again(patch: Patch) -> None:
     patch.setattr(Repair, "settled", True)
 
 
-@breaks("whole", seeds=STAND_IN_SEEDS[:10])
+@breaks("whole", seeds=REPAIR_SEEDS[:300])
 def repair_assumed_once_each_has_done_its_share(patch: Patch) -> None:
     """A server with a full disk is passed over, as it was before the census."""
     repairs: dict[str, Repair] = {}
@@ -607,3 +607,11 @@ def test_the_simulation_catches(plant: Plant, monkeypatch: Patch) -> None:
         if failure:
             others[failure.splitlines()[0]] += 1
     pytest.fail(f"the bug went unnoticed. Other failures: {others.most_common(3)}")
+
+
+@pytest.mark.parametrize("seed", STAND_IN_SEEDS[:3])
+def test_a_lost_stand_in_shows_an_assumed_repair_without_luck(
+    seed: int, monkeypatch: Patch
+) -> None:
+    repair_assumed_once_each_has_done_its_share(monkeypatch)
+    assert (simulate(seed).failure or "").startswith("whole")
