@@ -48,6 +48,16 @@ def hospital_to_server(links: Links, server: str = SERVER):
     return connection(links.address(HOSPITAL, server), links.listens[server])
 
 
+def relay_at(links: Links, address: str) -> psutil.Process:
+    relays = [psutil.Process(relay.pid) for relay in links._relays]
+    [relay] = [
+        relay
+        for relay in relays
+        if any(each.laddr == split_address(address) for each in relay.net_connections("tcp"))
+    ]
+    return relay
+
+
 def hears(end: socket.socket) -> bool:
     return bool(select.select([end], [], [], 0.5)[0])
 
@@ -102,11 +112,10 @@ def test_a_member_that_dials_a_peer_is_known_by_its_socket(links: Links) -> None
 
 @pytest.mark.parametrize("is_listening", [True, False])
 def test_connections_that_a_deaf_node_gives_up_do_not_pile_up(links: Links, is_listening) -> None:
-    def descriptors() -> int:
-        return sum(psutil.Process(relay.pid).num_fds() for relay in links._relays)
-
-    with hospital_to_server(links):  # so the relays have started
-        before = descriptors()
+    # The other relays carry none of this, and open descriptors of their own whenever they start.
+    relay = relay_at(links, links.address(HOSPITAL, SERVER))
+    with hospital_to_server(links):  # so it has started
+        before = relay.num_fds()
     with links.cut([HOSPITAL], outgoing=False, incoming=True):
         time.sleep(1)
         for _ in range(20):
@@ -116,7 +125,7 @@ def test_connections_that_a_deaf_node_gives_up_do_not_pile_up(links: Links, is_l
             else:
                 socket.create_connection(split_address(links.address(HOSPITAL, SERVER))).close()
         time.sleep(0.5)
-        wait_until(lambda: descriptors() <= before + 4, within_s=30)
+        wait_until(lambda: relay.num_fds() <= before + 4, within_s=30)
 
 
 def test_a_crowd_of_connections_costs_a_few_looks_at_the_members_descriptors() -> None:
