@@ -11,6 +11,7 @@ import struct
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -21,6 +22,7 @@ from splitledger.config.folder import RunFolder
 from tests.clusters import Run, wait_until, write_job
 
 DAY_S = 86_400
+DISK_FULL, DISK_FAILS = ("disk is full", "No space left"), ("I/O error", "Input/output error")
 
 
 class Machines:
@@ -78,11 +80,22 @@ def test_faulty_machines(tmp_path: Path, studies: int, for_s: float) -> None:
     run = Run(machines.folder)
     job_file = write_job(tmp_path, f"studies = [{2 * studies}, {studies}]", "trunk_servers = 4")
 
+    def has_said(name: str, wordings: tuple[str, ...]) -> bool:
+        return any(words in run.said_by(name) for words in wordings)
+
     async def train() -> None:
         async with launch(job_file, machines.folder.root, machines.command) as cluster:
+
+            async def until_two_more_are_saved() -> None:
+                await cluster.until_saved(min(cluster.progress.saved + 2, cluster.job.total_steps))
+
+            for fault, complaint in ("disk_full", DISK_FULL), ("fsync_fails", DISK_FAILS):
+                await until_two_more_are_saved()
+                with machines.injecting(pair, **{fault: 1}):
+                    await asyncio.sleep(for_s)
+                    # A hospital has nothing to write while its steps wait for the faulty server.
+                    await asyncio.to_thread(wait_until, partial(has_said, "hospital-0", complaint))
             injected_faults = [
-                machines.injecting(pair, disk_full=1),
-                machines.injecting(pair, fsync_fails=1),
                 machines.injecting(cluster.job.servers, disk_full=1),
                 machines.injecting(cluster.job.servers, fsync_fails=1),
                 with_full_disk(cluster, "ledger-0"),
@@ -91,7 +104,7 @@ def test_faulty_machines(tmp_path: Path, studies: int, for_s: float) -> None:
                 machines.injecting(pair, clock_ahead_s=-DAY_S),
             ]
             for injected_fault in injected_faults:
-                await cluster.until_saved(min(cluster.progress.saved + 2, cluster.job.total_steps))
+                await until_two_more_are_saved()
                 with injected_fault:
                     await asyncio.sleep(for_s)
             await cluster.finish()
@@ -101,8 +114,8 @@ def test_faulty_machines(tmp_path: Path, studies: int, for_s: float) -> None:
     asyncio.run(train())
     assert run.report["saved_steps"] == 3 * studies // 32
     for name in pair:
-        assert "disk is full" in run.said_by(name) or "No space left" in run.said_by(name)
-        assert "I/O error" in run.said_by(name) or "Input/output error" in run.said_by(name)
+        assert has_said(name, DISK_FULL)
+        assert has_said(name, DISK_FAILS)
     run.assert_promises_kept()
 
 
