@@ -10,6 +10,7 @@ from pathlib import Path
 
 import numpy as np
 import psutil
+import pytest
 
 from splitledger.cluster.launcher import Cluster, launch
 from splitledger.concurrency import race
@@ -25,7 +26,11 @@ _SIEVE_BITS = 26
 
 
 class Marks:
-    """Finds any 23 bytes in a row of what is private, wherever in a file they lie."""
+    """Finds any 23 bytes in a row of what is private, wherever in a file they lie.
+
+    Bytes with many zeros could be anything, yet most activations are zero. So each file is
+    searched a second time, with the zeros left out of it and of what is private.
+    """
 
     def __init__(self, private: dict[str, bytes]) -> None:
         self._words = {kind: _telling_words(content) for kind, content in private.items()}
@@ -35,20 +40,36 @@ class Marks:
 
     def found_in(self, paths: Iterable[Path]) -> set[str]:
         found = set()
-        for path in paths:
-            words = np.fromfile(path, np.uint64)
-            passed = self._sieve[_mesh(words)]
-            pairs = np.flatnonzero(passed[:-1] & passed[1:])
-            for kind, own in self._words.items():
-                if (_are_in(words[pairs], own) & _are_in(words[pairs + 1], own)).any():
-                    found.add(kind)
+        for content in map(Path.read_bytes, paths):
+            found |= self._kinds_in(content) | self._kinds_in(_without_zeros(content))
         return found
+
+    def _kinds_in(self, content: bytes) -> set[str]:
+        words = np.frombuffer(content, np.uint64, len(content) // 8)
+        passed = self._sieve[_mesh(words)]
+        pairs = np.flatnonzero(passed[:-1] & passed[1:])
+        return {
+            kind
+            for kind, own in self._words.items()
+            if (_are_in(words[pairs], own) & _are_in(words[pairs + 1], own)).any()
+        }
 
 
 def _telling_words(content: bytes) -> np.ndarray:
     """The eight bytes from every offset, but for those so plain that they could be anything."""
-    windows = np.lib.stride_tricks.sliding_window_view(np.frombuffer(content, np.uint8), 8)
-    return np.unique(windows[(windows == 0).sum(axis=1) < 3].view(np.uint64))
+    whole, packed = _windows(content), _windows(_without_zeros(content))
+    has_few_zeros = (whole == 0).sum(axis=1) < 3
+    # Without its zeros, a row of ones is two bytes over and over, in anybody's weights.
+    is_varied = np.count_nonzero(np.diff(np.sort(packed)), axis=1) >= 6
+    return np.unique(np.concatenate([whole[has_few_zeros], packed[is_varied]]).view(np.uint64))
+
+
+def _windows(content: bytes) -> np.ndarray:
+    return np.lib.stride_tricks.sliding_window_view(np.frombuffer(content, np.uint8), 8)
+
+
+def _without_zeros(content: bytes) -> bytes:
+    return content.translate(None, b"\0")
 
 
 def _mesh(words: np.ndarray) -> np.ndarray:
@@ -137,6 +158,17 @@ def test_nothing_private_leaves_a_hospital_through_a_run_with_faults(tmp_path: P
     for path in folder.egress("hospital-0").parent.glob("hospital-0.*"):
         path.unlink()
     assert "lacks 5 saved step(s)" in splitledger("egress", folder.root, status=1).stdout
+
+
+@pytest.mark.parametrize("offset", range(8))
+def test_activations_are_found_when_every_other_channel_is_dead(tmp_path: Path, offset) -> None:
+    own, others = np.random.default_rng(0).random((2, 256), np.float32)
+    own[::2] = others[::2] = 0
+    ones = np.ones(64, np.float32).tobytes()
+    marks, file = Marks({"activations": own.tobytes() + ones}), tmp_path / "file"
+    for written, found in (own, {"activations"}), (others, set()):
+        file.write_bytes(b"x" * offset + written.tobytes() + ones)
+        assert marks.found_in([file]) == found
 
 
 def test_a_planted_leak_is_found(tmp_path: Path) -> None:
