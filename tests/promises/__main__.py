@@ -20,7 +20,18 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.promises import consent, forgeries, membership, partitions, repairs, results, scenarios
+from tests.promises import (
+    consent,
+    forgeries,
+    membership,
+    partitions,
+    repairs,
+    results,
+    scenarios,
+    slowness,
+    upgrades,
+    zones,
+)
 from tests.promises.judge import judge
 from tests.promises.rig import Launcher, Rig, Stuck, enclosed
 
@@ -38,6 +49,9 @@ SCENARIOS = {
         scenarios.faults,
         scenarios.prune,
         scenarios.shared,
+        zones.two_members,
+        zones.late_zones,
+        upgrades.upgrade,
         membership.absences,
         repairs.flipped_bit,
         scenarios.recover,
@@ -51,13 +65,26 @@ SCENARIOS = {
         repairs.stale_job,
         scenarios.prune_by_hand,
         scenarios.lost_part,
+        consent.no_consent,
+        zones.lost_zone,
+        slowness.slow_nodes,
+        slowness.standby,
         scenarios.stall_one_step,
         scenarios.stall_two_steps,
         scenarios.stall_several,
     )
 }
-ALONE = ("stall-one-step", "stall-two-steps", "stall-several")
-ONLY_BY_NAME = ("partitions",)  # beside others, it may outlast `LONGEST_S`
+# With the row for which each must have timed a gap.
+ALONE = {
+    "lost-zone": "Z3",
+    "slow-nodes": "L9",
+    "standby": "L10",
+    "stall-one-step": "L1",
+    "stall-two-steps": "L1",
+    "stall-several": "L1",
+}
+# Beside others, the first may outlast `LONGEST_S`. The second needs an earlier release.
+ONLY_BY_NAME = ("partitions", "upgrade")
 
 
 def play_inside(seed, scenario, home):
@@ -149,7 +176,7 @@ def main():
         )
         bad = " ".join(sorted(promise for promise, (_, whats) in verdicts.items() if whats))
         outcome = f"BREAKS {bad}" if bad else "nothing broken"
-        if not saved or (scenario in ALONE and "L1" not in verdicts):
+        if not saved or (scenario in ALONE and ALONE[scenario] not in verdicts):
             troubles.append(f"{scenario} has measured nothing")
             outcome = outcome if bad else "MEASURED NOTHING"
         print(

@@ -1,4 +1,4 @@
-"""Scenarios in which a right is taken back, and a machine that has missed the news returns."""
+"""Scenarios in which consent is withheld, or is taken back while a machine misses the news."""
 
 import shutil
 import time
@@ -6,8 +6,8 @@ import time
 from tests.promises import disks
 from tests.promises.faults import Faults
 from tests.promises.repairs import wait_until_nothing_is_listed
-from tests.promises.rig import MEMBERS, Stuck, until
-from tests.promises.scenarios import BESIDE, answer, finish_queue, offer, states
+from tests.promises.rig import MEMBERS, SetUpError, Stuck, until
+from tests.promises.scenarios import BESIDE, answer, finish_queue, offer, states, trains_again
 
 THIEF = "operator-two"
 
@@ -113,3 +113,59 @@ def old_consent(rig):
     finish_queue(rig)
     sent = rig.copies["a", site, "egress"].count(b" Activations ")
     rig.see("Q4", not sent, f"{site} has sent {sent} batches to a job that it had declined")
+
+
+def switch_on(path, key):
+    if f"{key} = false" not in (text := path.read_text()):
+        raise SetUpError(f"{path} has no `{key} = false`")
+    path.write_text(text.replace(f"{key} = false", f"{key} = true"))
+
+
+def no_consent(rig):
+    """A hospital has not accepted unprotected labels. None has a mirror, or accepts pruning.
+
+    They give their consent one after the other, while nodes restart and lose disks.
+    """
+    rig.write_job("first", [64000, 64000], 3, "", "[training]\nround_steps = 4")
+    if (done := rig.provision())["status"]:
+        raise SetUpError(f"provision: {done['err']}")
+    strikes, chance, site = Faults(rig), rig.chance, "hospital-1"
+    (rig.kit(site) / "credentials" / site / "trial").unlink()  # so it is like a real site
+    rig.pace(2)
+    rig.dismissed.add(site)
+    rig.start(*rig.nodes)
+    rig.wait_for("L4", "the other hospital to train", trains_again(rig, ["hospital-0"]))
+    for _ in range(2):  # a start that was refused must not count as consent
+        status = until(rig.running[site].poll, 90)
+        said = rig.log_of(site).rpartition("--- started")[2]
+        rig.kill(site)
+        rig.read()
+        egress = rig.copies["first", site, "egress"]
+        sent = egress.count(b" Activations ") + egress.count(b" FeatureGradient ")
+        is_refused = status and "allow_unprotected_labels" in said and not sent
+        rig.see("B10", is_refused, f"{site} sent {sent} tensors, and exits {status}: {said[-200:]}")
+        rig.start(site)
+    rig.kill(site)
+    switch_on(rig.kit(site) / "config" / f"{site}.toml", "allow_unprotected_labels")
+    rig.dismissed.remove(site)
+    rig.start(site)
+    rig.wait_for("B10", "training once it is accepted", trains_again(rig, rig.hospitals))
+    rig.wait_for("L4", "a complete snapshot", lambda: rig.snapshot() is not None)
+    number = rig.record["jobs"]["first"]["complete"][-1]["snapshot"]
+    for name in rig.hospitals:
+        done = rig.call("prune", rig.dir, "--snapshot", number, "--yes")
+        strikes.strike("wipe", [name], 0, chance)  # which only the whole history can repair
+        rig.wait_for("P11", f"{name} to rebuild", trains_again(rig, [name]))
+        logs = [disks.log_copy(rig.state(each), rig.run_of("first"))[1] for each in rig.servers]
+        is_pruned = any(entry["kind"] == "Prune" for entries in logs for entry in entries)
+        is_refused = done["status"] and name in done["err"] and not is_pruned
+        rig.see("P11", is_refused, f"without {name}, `prune` exits {done['status']}: {done['err']}")
+        with strikes.holding("kill", [name], chance):
+            switch_on(rig.kit(name) / "job.toml", "prune_unmirrored")
+        rig.wait_for("L4", "training to resume", trains_again(rig, rig.hospitals))
+    rig.insist("prune", rig.dir, "--snapshot", number, "--yes")
+    rig.wait_for(
+        "P11", "the servers to prune", lambda: any(of["pruned"] for of in rig.statuses().values())
+    )
+    rig.insist("stop", rig.dir)
+    rig.finish()

@@ -52,6 +52,15 @@ def snapshots(state, secret=None):
     return found
 
 
+def settlements(state, secret):
+    """The digest of a hospital's settlement of each snapshot."""
+    return {
+        path.name.removeprefix("settlement-"): digest(path.read_bytes(), secret)
+        for path in state.glob("snapshots/settlement-*")
+        if not path.suffix
+    }
+
+
 def blobs(state):
     """The names, as KIND.LABEL.DIGEST, of those that have the digest in their name."""
     paths = state.glob("blobs/*.safetensors")
@@ -105,8 +114,12 @@ def _plain(entry, run):
             return [{"kind": "Seal", "step": name(step), "left_ms": left_ms}]
         case ["Round", version, steps, _, total, *_]:
             return [{"kind": "Round", "version": version, "steps": steps, "digest": total.hex()}]
-        case ["Part" | "SettledPart", snapshot, party, _, part, *_]:
+        case ["Part", snapshot, party, _, part, *_]:
             return [{"kind": "Part", "snapshot": snapshot, "party": party, "digest": part.hex()}]
+        case ["SettledPart", *fields, settlement]:
+            return [_plain(["Part", *fields], run)[0] | {"settlement": settlement.hex()}]
+        case ["Zoned", zones]:
+            return [{"kind": "Zoned", "of": zones.get("of", {})}]
         case ["Prune", snapshot, version]:
             return [{"kind": "Prune", "snapshot": snapshot, "version": version}]
         case [("Mark" | "Retire" | "Drain" | "Leave" | "Pause" | "Resume") as kind, about, *_]:

@@ -83,7 +83,7 @@ class Faults:
     def holding(self, kind, names, chance):
         """The fault lasts as long as the block."""
         rig = self.rig
-        members = [name for name in names if name in MEMBERS and kind in LOSSES]
+        members = [name for name in names if name in MEMBERS and kind in (*LOSSES, "destroy")]
         with self._member_lost if members else contextlib.nullcontext():
             with contextlib.ExitStack() as stack:
                 for name in sorted(names):
@@ -108,6 +108,40 @@ class Faults:
         self.rig.signal(signal.SIGSTOP, *names)
         yield
         self.rig.signal(signal.SIGCONT, *names)
+
+    def _slow(self, names, chance, kind):
+        """Each runs for only 50 ms in every 500 ms."""
+        is_over = threading.Event()
+
+        def hold_back():
+            while not is_over.wait(0.05):
+                self.rig.signal(signal.SIGSTOP, *names)
+                is_over.wait(0.45)
+                self.rig.signal(signal.SIGCONT, *names)
+
+        (thread := threading.Thread(target=hold_back, daemon=True)).start()
+        yield
+        is_over.set()
+        thread.join()
+
+    def _thin(self, names, chance, kind):
+        """The links of servers or members carry only 1 Mbit/s."""
+        for name in names:
+            self.rig.machines[name].shape(1)
+        yield
+        for name in names:
+            self.rig.machines[name].shape(None)
+
+    def _destroy(self, names, chance, kind):
+        """The machines fall silent without closing a connection. They return with empty disks."""
+        machines = {self.rig.machines[name] for name in names}
+        self.rig.signal(signal.SIGSTOP, *names)
+        for machine in machines:
+            machine.shape(mute=1, deafen=1)
+        for _ in self._lose(names, chance, "wipe"):
+            yield
+            for machine in machines:
+                machine.shape(mute=-1, deafen=-1)
 
     def _copy(self, names, chance, kind):
         """Each is paused while its disk is copied, for a later `rollback`."""
@@ -152,7 +186,7 @@ class Faults:
                 self._lost_at[name] = time.time()
                 self._hurry(name)
         yield
-        rig.start(*names)
+        rig.start(*(name for name in names if name not in rig.dismissed))
 
     def _rewind(self, names, chance, kind):
         """A `rollback` that does not wait for a member to vote, as the others are down."""

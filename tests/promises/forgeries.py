@@ -77,7 +77,7 @@ def a_hospital_has_no_gradients_in_a_blackout(record, job):
     lost = {
         name
         for fault in record["faults"]
-        if fault["kind"] in ("wipe", "rollback", "damage")
+        if fault["kind"] in ("wipe", "rollback", "damage", "destroy")
         for name in fault["nodes"]
     }
     record["autopsies"][0]["hospitals"][sorted(job["told"].keys() - lost)[0]] = {
@@ -187,6 +187,59 @@ def a_stalled_hospital_stops_another(record, job):
     other = next(name for name in job["told"] if name not in stall["nodes"])
     for line in job["told"][other]:
         line["time"] += 6 * (line["time"] > stall["began"])
+
+
+def delay(record, job, promise, by_s):
+    stall = next(each for each in record["stalls"] if each.get("promise") == promise)
+    for line in job["told"]["hospital-0"]:
+        line["time"] += by_s * (line["time"] > stall["began"])
+
+
+@breaks("L9")
+def a_slow_node_stops_a_hospital(record, job):
+    delay(record, job, "L9", 5.1)
+
+
+@breaks("L10")
+def a_lost_coordinator_stops_a_hospital(record, job):
+    delay(record, job, "L10", 10.1)
+
+
+@breaks("Z3")
+def a_lost_zone_stops_a_hospital(record, job):
+    delay(record, job, "Z3", 10.1)
+
+
+def in_first_zone(record, names):
+    return [name for name in names if record["zones"][name] == record["zones"]["trunk-0"]]
+
+
+@breaks("Z1")
+def a_step_is_in_one_zone(record, job):
+    entry(job, "Save", saved(job)[-1])[0]["shard"] = in_first_zone(record, job["chains"])
+
+
+@breaks("Z1")
+def a_zone_lacks_its_sums(record, job):
+    job["blobs"] |= {name: [] for name in in_first_zone(record, job["blobs"])}
+
+
+@breaks("Z2")
+def a_step_is_lost_with_a_zone(record, job):
+    job["log"].remove(saved(job)[0])
+
+
+@breaks("Z4")
+def a_whole_job_is_in_one_zone(record, job):
+    servers = next(each for each in record["autopsies"] if each["whole_at"])["servers"]
+    everything = [blob for of in servers.values() for blob in of["blobs"]]
+    for name, of in servers.items():
+        of["blobs"] = everything if name in in_first_zone(record, servers) else []
+
+
+@breaks("N6")
+def a_settlement_is_not_the_one_that_was_filed(record, job):
+    job["settlements"]["hospital-0"]["0"] = "0" * 32
 
 
 @breaks("Q1")

@@ -11,8 +11,8 @@ import re
 
 from tests.promises.rig import fingerprint
 
-GAP_S = 5.0
-LOSSES = ("wipe", "rollback", "damage", "rewind", "stranded", "scratch")
+GAPS_S = {"L1": 5.0, "L9": 5.0, "L10": 10.0, "Z3": 10.0}  # by the row that a stall is timed for
+LOSSES = ("wipe", "rollback", "damage", "rewind", "stranded", "scratch", "destroy")
 SMALL = {
     "Ask",
     "Recompute",
@@ -42,6 +42,8 @@ def judge(record):
                 log_copies,
                 replicas,
                 snapshots,
+                settlements,
+                zones,
                 replay,
                 autopsies,
                 orders,
@@ -93,6 +95,11 @@ class Job:
 
     def machines(self, servers):
         return {self.record["machines"][name] for name in servers}
+
+    def zones(self, servers):
+        """Those of the checker's own alliance file, or else the machines."""
+        named = self.record["zones"] if self.record.get("zones") else self.record["machines"]
+        return {named[name] for name in servers}
 
     def lost_disk(self, node, before, after=0):
         return any(
@@ -327,8 +334,13 @@ def log_copies(job):
 
 
 def replicas(job):
-    if not job.is_finished:
-        return
+    if job.is_finished:
+        yield from _sums(job, "S6", job.machines)
+        if job.record.get("zones"):
+            yield from _sums(job, "Z1", job.zones)
+
+
+def _sums(job, promise, places):
     holders, most = collections.defaultdict(list), collections.Counter()
     for server in job.servers:
         for blob in job.job["blobs"][server]:
@@ -336,15 +348,15 @@ def replicas(job):
     for each in job.entries["Round"]:  # of two entries for one version, one has counted
         most[each["version"]] = max(
             most[each["version"]],
-            len(job.machines(holders[f"sum.{each['version']}.{each['digest']}"])),
+            len(places(holders[f"sum.{each['version']}.{each['digest']}"])),
         )
-    wanted, pruned = min(3, len(job.machines(job.servers))), job.pruned()
+    wanted, pruned = min(3, len(places(job.servers))), job.pruned()
     for version, count in most.items():
         if version > pruned:
             yield (
-                "S6",
+                promise,
                 count >= wanted,
-                f"the sum of round {version} is on {count} of {wanted} machines",
+                f"the sum of round {version} is in {count} of {wanted} {places.__name__}",
             )
 
 
@@ -453,6 +465,45 @@ def snapshots(job):
         )
 
 
+def settlements(job):
+    filed = collections.defaultdict(set)
+    for part in job.entries["Part"]:
+        if part["party"] in job.hospitals and job.is_finished:
+            filed[str(part["snapshot"]), part["party"]].add(part.get("settlement"))
+    for (snapshot, name), digests in filed.items():
+        file = job.job["settlements"][name].get(snapshot)
+        if job.job.get("is_of_earlier_release"):
+            yield "U1", digests == {None}, f"{name} has settled a run that 0.2.0 began"
+        else:
+            yield (
+                "N6",
+                file and file in digests,
+                f"{name}'s settlement of snapshot {snapshot} is {file}, and the log has {digests}",
+            )
+
+
+def zones(job):
+    if not (named := job.record.get("zones")):
+        return
+    zoned = [each["at"] for each in job.entries["Zoned"] if each["of"] == named]
+    yield "Z5", zoned, "the log lacks the zones of the alliance file"
+    since = min(zoned, default=0) if job.record.get("is_zoned_late") else 0
+    saves = {entry["step"]: entry for entry in reversed(job.entries["Save"])}
+    for step in job.saved:
+        if step["position"] > since:
+            shard = saves.get(step["step_id"], {}).get("shard", ())
+            yield "Z1", len(job.zones(shard)) > 1, f"{step['step_id']} is saved on {shard} only"
+    for fault in job.record["faults"]:
+        if fault["kind"] == "destroy":
+            for (step, event), when in job.times.items():
+                if event == "saved" and when < fault["ended"]:
+                    yield (
+                        "Z2",
+                        job.is_finished and job.outcome.get(step) == "saved",
+                        f"{step} is not in a finished run after the loss of {fault['nodes']}",
+                    )
+
+
 def replay(job):
     if not job.is_finished or "replay" not in job.job:
         return
@@ -490,8 +541,8 @@ def replay(job):
 def autopsies(job):
     for autopsy in job.record["autopsies"]:
         when, servers = autopsy["time"], autopsy["servers"]
-        lost = job.machines(
-            name for name in servers if job.lost_disk(name, when)
+        lost = job.zones(
+            name for name in servers if job.lost_disk(name, when, autopsy["whole_at"])
         )  # which may have had a copy
         seals = {step for server in servers.values() for step in server["seals"]}
         length = max(server["length"] for server in servers.values())
@@ -503,8 +554,8 @@ def autopsies(job):
         pruned = job.pruned(length + 50)
 
         def is_safe(blob, holders=holders, lost=lost):
-            machines = job.machines(holders[blob])
-            return machines and len(machines | lost) >= 2
+            places = job.zones(holders[blob])
+            return places and len(places | lost) >= 2
 
         summed = 0  # the steps before this one are in sums that are safe, or pruned
         for version in sorted({each["version"] for each in job.entries["Round"]}):
@@ -534,7 +585,7 @@ def autopsies(job):
                 f"gradient.{'_'.join(name.split('/')[1:])}.{saves.get(name, {}).get('digest')}"
             )
             yield (
-                "S1",
+                "Z4" if autopsy["whole_at"] else "S1",
                 index < summed or is_safe(gradient),
                 f"{name} was reported saved, and its gradient was at {holders[gradient]} only",
             )
@@ -636,10 +687,10 @@ def liveness(job):
                 ]
                 gap_s = max(map(job.between, times, times[1:]))
                 yield (
-                    "L1",
-                    gap_s <= GAP_S,
-                    f"{name} waited {gap_s:.1f} s between saved steps, during: "
-                    f"{stall['kind']} of {', '.join(stall['nodes'])}",
+                    promise := stall.get("promise", "L1"),
+                    gap_s <= GAPS_S[promise],
+                    f"{name} waited {gap_s:.1f} s between saved steps, at a load of "
+                    f"{stall.get('load')}, during: {stall['kind']} of {', '.join(stall['nodes'])}",
                 )
     for name, mib in job.record["memory"].items():
         yield (

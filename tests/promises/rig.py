@@ -41,6 +41,19 @@ def build(setting):
                           nn.Dropout(0.1), nn.Linear(512, 64), nn.ReLU())
     head = nn.Linear(64, setting.findings)
     return SplitNetwork(bottom=bottom, trunk=trunk, head=head, input_shape=(1, 32, 32))
+
+
+def build_large(setting):
+    # Its trunk trains 9 MiB of weights, and has a frozen layer that is the identity.
+    network = build(setting)
+    trunk = nn.Sequential(*list(network.trunk)[:4])
+    trunk.add_module("frozen", nn.Linear(512, 512, bias=False))
+    nn.init.eye_(trunk.frozen.weight).requires_grad_(False)
+    for n in range(9):
+        trunk.add_module(f"wide{n}", nn.Sequential(nn.Linear(512, 512), nn.ReLU()))
+    trunk.add_module("last", nn.Linear(512, 64))
+    return SplitNetwork(bottom=network.bottom, trunk=trunk, head=network.head,
+                        input_shape=(1, 32, 32))
 """
 
 
@@ -200,7 +213,8 @@ class Rig:
         self.told = collections.defaultdict(list)
         self.sockets, self.memory = collections.defaultdict(set), collections.defaultdict(list)
         self.is_paced, self.planted = False, {}
-        self.others, self.admitted = [], {}  # for the alliance file
+        self.others, self.admitted, self.zones = [], {}, {}  # for the alliance file
+        self.programs = {}  # of the nodes that run another release than `COMMAND`
         self._reading, self._is_over = threading.RLock(), False
         shell(
             "ip link set dev lo up && ip link add name hub type bridge && ip address add "
@@ -212,9 +226,11 @@ class Rig:
 
     # Setting up.
 
-    def write_job(self, name, studies, servers, top="", tables="", is_small=True, epochs=1):
+    def write_job(
+        self, name, studies, servers, top="", tables="", is_small=True, epochs=1, build="build"
+    ):
         network = (
-            '[network]\nbuild = "tiny:build"\npath = "."\ncut = "float32"\n' if is_small else ""
+            f'[network]\nbuild = "tiny:{build}"\npath = "."\ncut = "float32"\n' if is_small else ""
         )
         text = (
             f"seed = {self.chance.randrange(1000)}\nstudies = {studies}\nepochs = {epochs}\n"
@@ -265,6 +281,11 @@ class Rig:
         self.hospitals = [*self.hospitals, name]
         self._provision_again([name])
 
+    def name_zones(self, zones):
+        """Writes zones into the node files of an alliance that is running."""
+        self.zones, self.record["is_zoned_late"] = zones, True
+        self._provision_again([])
+
     def new_machine(self):
         return Machine(len({*self.machines.values()}))
 
@@ -279,9 +300,11 @@ class Rig:
         self.record["machines"] = {name: machine.address for name, machine in self.machines.items()}
         hosts = "".join(f'{name} = "{self.machines[name].address}"\n' for name in core)
         admitted = "".join(f"{name} = {count}\n" for name, count in self.admitted.items())
+        zones = "".join(f"{zone} = {names}\n" for zone, names in self.zones.items())
+        self.record["zones"] = {name: zone for zone, names in self.zones.items() for name in names}
         (self.home / "alliance.toml").write_text(
             f'job = "first.toml"\nothers = {self.others}\n[threads]\ntrunk = 2\nhospital = 1\n'
-            f"[admitted]\n{admitted}[hosts]\n{hosts}"
+            f"[admitted]\n{admitted}[hosts]\n{hosts}{zones and '[zones]'}\n{zones}"
         )
         if (
             done := self.call(
@@ -372,8 +395,9 @@ class Rig:
 
     def start(self, *names):
         for name in names:
+            program = self.programs.get(name, COMMAND)
             self.spawn(
-                name, [*self.machines[name].inside.split(), COMMAND, self.verb, self.kit(name)]
+                name, [*self.machines[name].inside.split(), program, self.verb, self.kit(name)]
             )
 
     def signal(self, number, *names):
@@ -419,7 +443,7 @@ class Rig:
     def call(self, *words, by="operator", killed_after_s=None, within_s=200):
         began = time.time()
         process = subprocess.Popen(
-            [COMMAND, *map(str, words)],
+            [self.programs.get(by, COMMAND), *map(str, words)],
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
@@ -519,7 +543,7 @@ class Rig:
     def noting(self, key, **about):
         self.record[key].append(noted := {**about, "began": time.time(), "ended": 1e18})
         yield noted
-        noted["ended"] = time.time()
+        noted["ended"], noted["load"] = time.time(), round(os.getloadavg()[0])
 
     def _watch(self):
         last, ahead = time.time(), time.time() - time.monotonic()
@@ -601,8 +625,11 @@ class Rig:
                     )
             self.memory[name].append(kib >> 10)
 
-    def autopsy(self):
-        """What is on the disks while every node is dead."""
+    def autopsy(self, whole_at=0):
+        """What is on the disks while every node is dead or paused.
+
+        A disk that was lost before the job was called whole, at `whole_at`, excuses nothing.
+        """
         self.read()
         servers = {}
         for name in self.servers:
@@ -614,7 +641,7 @@ class Rig:
             }
         hospitals = {name: disks.hospital(self.state(name)) for name in self.hospitals}
         self.record["autopsies"].append(
-            {"time": time.time(), "servers": servers, "hospitals": hospitals}
+            {"time": time.time(), "whole_at": whole_at, "servers": servers, "hospitals": hospitals}
         )
 
     # The end of a scenario.
@@ -742,6 +769,10 @@ class Rig:
         job["files"] = {
             node: disks.snapshots(self.state(node, name), self.secret(node))
             for node in self.hospitals + self.servers
+        }
+        job["settlements"] = {
+            node: disks.settlements(self.state(node, name), self.secret(node))
+            for node in self.hospitals
         }
         job["log"] = lines(self.call("log", folder, "--json")["out"])
         if not job["log"]:
