@@ -584,11 +584,12 @@ def autopsies(job):
             gradient = (
                 f"gradient.{'_'.join(name.split('/')[1:])}.{saves.get(name, {}).get('digest')}"
             )
-            yield (
-                "Z4" if autopsy["whole_at"] else "S1",
-                index < summed or is_safe(gradient),
-                f"{name} was reported saved, and its gradient was at {holders[gradient]} only",
-            )
+            for promise in ("S1", "Z4") if autopsy["whole_at"] else ("S1",):
+                yield (
+                    promise,
+                    index < summed or is_safe(gradient),
+                    f"{name} was reported saved, and its gradient was at {holders[gradient]} only",
+                )
             if not job.lost_disk(hospital, when, job.times[name, "submitted"]):
                 disk = autopsy["hospitals"][hospital]
                 yield (
