@@ -281,6 +281,9 @@ def boundary(job):
                 size <= most and peer in job.job["chains"],
                 f"{name} has sent {peer} a {kind} of {size} bytes",
             )
+        asks = sum(kind == "Ask" for _, _, kind, _, _ in lines)
+        saved = sum(step["hospital"] == name for step in job.saved)
+        yield "B3", asks >= saved, f"{name} has saved {saved} steps, and recorded {asks} `Ask`s"
     if not job.spec.get("training", {}).get(
         "keep_best"
     ):  # for which a trial's policy shares scores
