@@ -150,8 +150,7 @@ def no_consent(rig):
     rig.dismissed.remove(site)
     rig.start(site)
     rig.wait_for("B10", "training once it is accepted", trains_again(rig, rig.hospitals))
-    rig.wait_for("L4", "a complete snapshot", lambda: rig.snapshot() is not None)
-    number = rig.record["jobs"]["first"]["complete"][-1]["snapshot"]
+    number = rig.complete_snapshot()
     for name in rig.hospitals:
         done = rig.call("prune", rig.dir, "--snapshot", number, "--yes")
         strikes.strike("wipe", [name], 0, chance)  # which only the whole history can repair

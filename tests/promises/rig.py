@@ -516,9 +516,9 @@ class Rig:
             else {}
         )
 
-    def snapshot(self, chance=None):
+    def snapshot(self, chance=None, wait_s=4):
         """Returns its number if it is complete, and then keeps the digests of its files."""
-        done = self.insist("snapshot", self.dir, "--wait-s", 4, chance=chance)
+        done = self.insist("snapshot", self.dir, "--wait-s", wait_s, chance=chance)
         if found := re.match(r"snapshot (\d+), .*: complete", done["out"]):
             files = {
                 name: disks.snapshots(self.state(name), self.secret(name)).get(found[1])
@@ -529,6 +529,13 @@ class Rig:
             )
             return int(found[1])
         return None
+
+    def complete_snapshot(self):
+        """Returns its number. On a paced link, the passes that settle a model take 5 to 15 s."""
+        number = self.snapshot(wait_s=STILL_S)
+        if not self.see("L4", number is not None, f"a complete snapshot. Waits: {self.waits()}"):
+            raise Stuck
+        return number
 
     # The record.
 

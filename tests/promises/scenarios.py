@@ -351,7 +351,7 @@ def lost_part(rig):
         "C12", "the servers to prune", lambda: any(of["pruned"] for of in rig.statuses().values())
     )
     with strikes.holding("unmount", [name], rig.chance):
-        rig.wait_for("L4", "a complete snapshot", lambda: rig.snapshot() is not None)
+        rig.complete_snapshot()
         since = time.time()
         rig.wait_for(
             "C4",
@@ -378,15 +378,12 @@ def prune_by_hand(rig):
         "every mirror to be written",
         lambda: all([*rig.mirror(name).glob("*/checkpoint-*")] for name in rig.hospitals),
     )
-    rig.snapshot()
+    rig.complete_snapshot()
     rig.call("prune", rig.dir)
     for _ in range(10):  # until a mirror happens to be older than the snapshot, if one ever is
         time.sleep(rig.chance.uniform(0, 3))
-        number = rig.snapshot()
-        if (
-            number is not None
-            and rig.insist("prune", rig.dir, "--snapshot", number, "--yes")["status"] == 0
-        ):
+        number = rig.complete_snapshot()
+        if rig.insist("prune", rig.dir, "--snapshot", number, "--yes")["status"] == 0:
             rig.signal(signal.SIGSTOP, *rig.hospitals)
             if behind := [
                 name

@@ -20,7 +20,7 @@ def upgrade(rig):
     rig.programs = dict.fromkeys(["operator", *rig.nodes], earlier)
     rig.launch(mbit_s=2)
     strikes, chance, (*early, last) = Faults(rig), rig.chance, rig.hospitals
-    rig.wait_for("L4", "a complete snapshot", lambda: rig.snapshot() is not None)
+    rig.complete_snapshot()
     strikes.strike("copy", rig.nodes, 0, chance)  # so that a disk of 0.2.0 can come back later
     for names in [*rig.servers, *MEMBERS], *([name] for name in early):
         with strikes.holding("kill", names, chance):

@@ -27,7 +27,7 @@ def launch(rig, zones):
     rig.write_job("first", [64000] * 3, 6)
     rig.launch(mbit_s=2)
     rig.wait_for("C6", "every member to vote", lambda: all(map(rig.is_voting, MEMBERS)))
-    rig.snapshot()
+    rig.complete_snapshot()
     return Faults(rig)
 
 
@@ -67,7 +67,7 @@ def lost_zone(rig):
                 time.sleep(20)
             examine(rig)
             train_on(rig, "Z2")
-            rig.snapshot()
+            rig.complete_snapshot()
             servers = [name for name in FOUR[zone] if name in rig.servers]
             for name in servers if zone == second else ():
                 rig.insist("retire", rig.dir, name, chance=rig.chance)
