@@ -788,8 +788,9 @@ class Rig:
         job["replay"] = self.call(
             "replay", folder, "--json", "--workers", 8 if self.record["stalls"] else 4, within_s=400
         )
+        staying = next(server for server in self.servers if server not in self.dismissed)
         last = max(
-            self.state(self.servers[0], name).glob("snapshots/*.safetensors"),
+            self.state(staying, name).glob("snapshots/*.safetensors"),
             key=lambda path: int(path.stem),
             default=None,
         )
