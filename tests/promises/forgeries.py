@@ -52,6 +52,11 @@ def last_file(job, node):
     return job["files"][node][max(job["files"][node], key=int)]
 
 
+def staying(record, job):
+    """The first trunk server that is still in the run."""
+    return next(name for name in job["chains"] if name not in record["dismissed"])
+
+
 @breaks("S3")
 def a_saved_step_vanishes_from_the_log(record, job):
     job["log"].remove(saved(job)[-1])
@@ -109,7 +114,7 @@ def a_step_is_on_one_machine(record, job):
 @breaks("S6")
 def a_machine_lacks_its_sums(record, job):
     job["blobs"] = {
-        name: blobs[:0] if name in ("trunk-0", "trunk-1") else blobs
+        name: blobs[:0] if name in ("trunk-0", "trunk-1", staying(record, job)) else blobs
         for name, blobs in job["blobs"].items()
     }
 
@@ -168,7 +173,7 @@ def a_part_is_missing(record, job):
 
 @breaks("R1")
 def the_weights_are_not_those_of_replay(record, job):
-    last_file(job, "trunk-0")["digest"] = "0" * 32
+    last_file(job, staying(record, job))["digest"] = "0" * 32
 
 
 @breaks("B1")
@@ -211,7 +216,8 @@ def a_lost_zone_stops_a_hospital(record, job):
 
 
 def in_first_zone(record, names):
-    return [name for name in names if record["zones"][name] == record["zones"]["trunk-0"]]
+    zone = record["zones"][staying(record, record["jobs"]["first"])]
+    return [name for name in names if record["zones"][name] == zone]
 
 
 @breaks("Z1")
