@@ -304,3 +304,57 @@ as on c7244f7f, and each seed ran once. `stall-one-step` again trained nothing, 
 Outside the checker, a hospital that reached only [a server that had missed a `retry`](bugs/evaluate-went-by-a-server-that-missed-a-retry.md)
 scored no snapshot while it had either its checkpoint or its last part's file. With both gone or unreadable, `evaluate` scored
 the older snapshot, under that snapshot's number, and exited with 0.
+
+## Release 0.3: 23 new rows, seven new scenarios, and seeds 1301, 1302 and 1311
+
+Someone who wrote none of the code added the rows for zones, slow nodes, settling, consent, the standby and upgrades, which
+makes 117. No earlier row or limit changed. **L9 is broken:** [one trunk server on a thin link makes every hospital
+wait](bugs/a-server-on-a-thin-link-delays-every-hospital.md) for more than 5 s. No other row was broken by the system. No saved
+step, snapshot or settlement was lost, and no weight was wrong.
+
+The machine was an AMD EPYC with 32 cores, of which the checker had 8 to 12. The source changed between the runs, so **no one
+commit has had all scenarios.** From e8c595b6 to 6a4864dd, src/ changed only in the offsets and in `status --json`.
+
+| Seed | Commit | Load | Scenarios | Broken |
+|---|---|---|---|---|
+| 1301 | 45496999 | 32 to 128 | `lost-zone`, `two-members`, `late-zones`, `upgrade`, `slow-nodes` | L9 |
+| 1301 | 5bb7de56 | 25 to 45 | `no-consent`, `standby` | none |
+| 1311 | 5bb7de56 | 55 to 63 | only thin links at servers, three times for 24 s, to reproduce L9 | L9 |
+| 1302 | e8c595b6 | 16 to 85 | `faults`, `shared`, `prune`, `prune-by-hand`, `lost-part`, `scores`, `launcher`, `queue`, `new-servers`, `flipped-bit`, `full-disks`, `recover`, `no-consent`, `two-members`, `late-zones`, `standby`, `slow-nodes` | L9 |
+| 1302 | 8a520e16 | 14 to 31 | `upgrade`, `lost-zone`, `stall-one-step` | none |
+| 1302 | 6a4864dd | 13 to 20 | `slow-nodes`, `stall-two-steps`, `stall-several` | L9 |
+| 1302 | 6a4864dd | 14 to 35 | `replaced-member`, `stale-job`, `old-consent`, `old-queue`, `old-queues`, `absences`, `newcomers` | none |
+
+`partitions` was not played, and `revoked-keys` was ended unfinished for lack of time. With seed 1301, only the new scenarios were played.
+
+A gap that was timed at a load above 32 counts as not measured. The table has the longest gap at a healthy hospital.
+
+| Fault | Limit | At a load below 32 | On the overloaded machine |
+|---|---|---|---|
+| A zone is destroyed | 10 s | 2.7 s | 2.7 s |
+| A server runs for 50 ms in every 500 ms | 5 s | 2.0 s | 2.5 s |
+| A member does | 5 s | 0.7 s | 0.9 s |
+| A server has a link of 1 Mbit/s | 5 s | **6.5 s** | 10.9 s |
+| The coordinator of a trunk of 9 MiB is killed or destroyed | 10 s | 3.2 s | 4.8 s |
+| That coordinator is paused | 10 s | not measured | 6.2 s |
+| A hospital is paused or slow | 5 s | 1.6 s | 0.8 s |
+
+`standby` has not been played without a standby, so it does not show what the standby gains. A trunk of 9 MiB may be too small
+for that. The zones' scenarios have not been played on a source that ignores zones. Only forged records show that they can fail.
+
+### What was wrong with the checker
+
+- **Settling outlasts the 4 s for which `snapshot` waited,** as it takes about 10 s on a busy link of 2 Mbit/s. The first
+  `no-consent` therefore asked for snapshots for ever, and we ended it. `prune-by-hand` could have ended without pruning, and
+  said that nothing was broken. Those two, `lost-part`, `upgrade` and the zones' set-up now wait for a complete snapshot. The storms
+  still wait 4 s, so they check N3 less often than they did.
+- **`lost-zone` broke V1 with seed 1302 on e8c595b6, by the checker's mistake.** It compared the export with `trunk-0`, which
+  had been drained before the last snapshot. The kept export had the bits of all three remaining servers. The checker and its
+  forgeries now take a server that is still in the run, and the scenario was played again.
+- **`upgrade` broke U1 and U3 in that run, by our own mistake.** `PYTHONPATH` made the command of 0.2.0 load the new source, so
+  there was no old job. That at least shows that both rows can fail. The run in the table had the real 0.2.0.
+- The judge first counted an autopsy of a whole job for Z4 alone, and so missed a forgery of S1. It now counts for both. The
+  kept records of `lost-zone` were judged again, and every forgery was caught.
+
+A scenario that measures nothing does fail. In a copy of the checker, one `stall-` scenario was made to train nothing, and
+another to train but time no gap. Both said `MEASURED NOTHING`, and exited with 2.
