@@ -10,9 +10,9 @@ from tests.clusters import splitledger, wait_until
 from tests.installation.served import OWN_NETWORK, Served
 
 QUICK, SLOW = "hospital-0", "hospital-1"
-# A hospital's scoring stands still while its kit has a file called `hold`.
+# A hospital's scoring stands still while its kit has a file called `hold`. Its settling does not.
 HOLDING = """
-import threading, time
+import time, traceback
 from pathlib import Path
 
 from torch import nn
@@ -21,7 +21,7 @@ from splitledger import SplitNetwork
 
 class Holding(nn.Linear):
     def forward(self, features):
-        is_scoring = not self.training and threading.current_thread().name.startswith("passes")
+        is_scoring = any(call.name == "held_out_results" for call in traceback.extract_stack())
         while is_scoring and (Path(__file__).parent.parent / "hold").exists():
             time.sleep(0.1)
         return super().forward(features)
