@@ -28,7 +28,8 @@ between digits go only from thousands and from numbers of 8 to 13 digits.
 held-out patients were trained on: each of those headers now had two patients, and was dropped as an anonymiser's. The
 patient whose ID is the header's own no longer counts as a second one. The placeholder then links its patients into one
 group, which leaks nothing. To drop such a cell instead would leak whenever the guess is wrong. If the table has other IDs
-than the headers, the same holds only for 0 and for a row of nines, and an unlisted word still leaks.
+than the headers, a list of numbers that mean nobody covered 0 and a row of nines, but an unlisted word still leaked. So a
+header also links if just one of the table's IDs that share it has no other header. A placeholder has many, and a patient one.
 
 **A job that starts from a run of 0.2.0 draws its patients as that run did.** The first design only tested the old digests
 against the record of trained patients. That was safe, but the new digest of `000017` draws another lot. Nine in ten of the

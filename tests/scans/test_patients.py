@@ -72,10 +72,7 @@ def test_a_placeholder_in_the_table_does_not_undo_a_right_header(tmp_path, place
     assert trained and held_out and not trained & held_out
 
 
-UNLISTED = pytest.mark.xfail(strict=True, reason="an unlisted word is taken for a patient's ID")
-
-
-@pytest.mark.parametrize("placeholder", ["0", "999999", pytest.param("unbekannt", marks=UNLISTED)])
+@pytest.mark.parametrize("placeholder", ["0", "999999", "unbekannt"])
 def test_a_placeholder_among_pseudonyms_does_not_undo_a_right_header(tmp_path, placeholder) -> None:
     names, headers = ([f"{prefix}{number}" for number in range(40)] for prefix in ("P", "MRN"))
     job = site(tmp_path, [*names, *names[:25], *[placeholder] * 15], headers=headers * 2)

@@ -205,14 +205,24 @@ def _telling(ids: dict[str, list[Mark]], arithmetic: int) -> dict[str, list[Mark
 
     The patient who has that very ID does not count as sharing it, nor does a number that may mean
     nobody. Otherwise a placeholder in the table would part a study from its header's patient.
+
+    No list has every placeholder. But a placeholder overrules the IDs of several patients, whereas
+    a patient has one. So an ID still links if only one of those who share it has no other.
     """
     patients = defaultdict[Mark, set[bytes]](set)
+    overruled = defaultdict[tuple[bytes, str], set[Mark]](set)  # by whose ID, and in which place
     for first, *others in filter(None, ids.values()):
         for other in others:
+            overruled[first[1], other[0]].add(other)
             if arithmetic < 2 or not (first[1] == other[1] or first[1] in _MAY_BE_NOBODY):
                 patients[other].add(first[1])
 
+    @functools.cache
+    def links(mark: Mark) -> bool:
+        with_no_other = sum(len(overruled[each, mark[0]]) == 1 for each in patients[mark])
+        return len(patients[mark]) <= 1 or (arithmetic >= 2 and with_no_other == 1)
+
     def marks(first: Mark, *others: Mark) -> list[Mark]:
-        return [("patient", first[1]), first, *(m for m in others if len(patients[m]) <= 1)]
+        return [("patient", first[1]), first, *filter(links, others)]
 
     return {name: marks(*each) if each else [] for name, each in ids.items()}
