@@ -25,6 +25,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Rebuilding the ledger](rebuilding-the-ledger.md), since replaced | found it from a server's log; a founding writes the order that it relies on | etcd's users and roles; a flag at the servers |
 | [Replication](replication.md) | three copies of each step's gradient | copies of each round's sum alone |
 | [Counting by machine](machines.md) | hosts in the log, and one rule for every layout | hosts from each node's file; a special case for one host |
+| [Counting by zone](zones.md) | a third level in the one count, and zones that any server brings into the log | the zone in place of the host; a command of its own; six members |
 | [Suspicion](suspicion.md) | keep what reads badly until a good copy replaces it | deleting it; rebuilding from nothing |
 | [Room](room.md) | memory is granted before a byte is sent | two simpler rules for how many passes run at once |
 | [The queue of jobs](queue.md) | signed notices that need no vote, and one port that `serve` shares out | a second ledger; the running job's log; Paxos among the servers |
@@ -69,6 +70,10 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Staleness](staleness.md) | a loose bound, and a cap on steps in flight | a tight bound; larger rounds |
 | [Many small sites](many-sites.md) | damped Muon, a centred gradient, and a common start on request | a strong secret start; a start that is half secret |
 | [Real networks](real-networks.md) | stronger centring | a small secret start; a trunk that pulls the bottoms together |
+| [Settling](settling.md) | one offset for each output, fitted on the protected labels | fitting the whole head; fitting on the true labels |
+| [Late hospitals](late-hospitals.md) | the trunk keeps some of its rate for a hospital that is behind | repeating batches |
+| [Pretrained trunks](pretrained-trunks.md) | decay towards the starting weights, and rates by each matrix's size | such decay for every matrix |
+| [Muon's cost](muon.md) | the smaller Gram matrix, and half of each product | the Gram matrix of the rows |
 | [Pace](pace.md) | a site that is ahead waits a little | priority in each server's queue |
 | [Slow steps](slow-steps.md) | a small site's longest wait grows with the time that steps take | no limit to that wait |
 | [Synthetic studies](synthetic-studies.md) | moderately faint findings | two fainter kinds |
@@ -84,6 +89,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Egress](egress.md) | one way out, with a sealed record | syncing every line of it, or none |
 | [Syncing the egress record](egress-syncs.md) | every line, before its message leaves | only the payloads' lines; writing ahead what may be sent |
 | [Label protection](label-protection.md) | randomised response, fitted by likelihood | noise on the gradient; secret heads; a second head |
+| [Consent to unprotected labels](consent-to-unprotected-labels.md) | the site's own records decide | a warning; the job's word that it is old |
 | [Leakage](leakage.md) | attack what servers really received; noise on scans | noise on activations |
 | [Hostile peers](hostile-peers.md) | weigh a gradient by its size; a share for each site | clipping at a fixed size |
 | [A review of the boundary](boundary-review.md) | import only approved files; findings in the policy; one shared score an epoch | refusing stray files; scoring noisy labels; clamping BatchNorm's statistics |
@@ -96,9 +102,13 @@ The first commit that did the main job from start to finish is 61d4055, which th
 |---|---|---|
 | [Kits](kits.md) | a folder for each node, and keys made on site | a script that made every key |
 | [Packaging](packaging.md) | an extra for each role; a range of PyTorch, and a short lock file | one version for all; a full lock; tensorboardX; python-socks |
-| [Refusing release 0.1](first-release.md) | recognise its folders wherever one is read | a mark in every folder; reading its log |
+| [Refusing release 0.1](first-release.md), since replaced | recognise its folders wherever one is read | a mark in every folder; reading its log |
+| [Versions](versions.md) | a number each for the wire, the rules and the arithmetic | one release, to the letter |
+| [Upgrades](upgrades.md) | folders that open as they are, and `rewind` after a restore | a command that converts them |
 | [Deploying](deploying.md) | a drill under podman and systemd-nspawn; a container that waits to be mended | a limit on restarts; hiding the exit status |
 | [Scans](scans.md) | decode first, in processes, and fingerprint the result | threads; a digest of each file |
+| [Reading tables](reading-tables.md) | every spelling of a value or an ID, and a refusal where it is ambiguous | three words for no value |
+| [Checking pictures](pictures.md) | check the picture that a file gives | believing its header |
 | [Tasks](tasks.md) | one object, given with the network's code | a table in the job |
 | [Cutting a whole model](cutting.md) | record a real run into a `torch.fx` graph | symbolic tracing; `torch.export` |
 | [Using the result](using-the-result.md) | a `torch.export` program | a state dict; TorchScript |

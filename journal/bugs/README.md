@@ -42,9 +42,20 @@ say how much of that the fixes cost. Only a check in `evaluate`, `predict` and `
 | e50d3e7 | 87.9, 84.7 and 83.0 | 267, 304 and 271 ms |
 | c7244f7 | 84.4, 81.9 and 71.6 | 300, 277 and 283 ms |
 
+The fixes for 0.3 added settling, zones and the rule for late hospitals. We ran that tenth of the main job on 90df1a5 and on
+f92e5f5 in turn, with seed 4711, on 32 quiet cores of a virtual Zen 3. Each run had seven faults: the coordinator, the ledger's leader
+and a hospital were killed, a hospital and a server were wiped, one server was paused and one was cut off. `verify` and `replay`
+passed after all six runs. The later commit's median speed was 4% lower, within the earlier one's range. Its 1,280 passes for
+settling would explain that in so short a job, but we did not time them apart.
+
+| Commit | Saved steps a second | Mean held-out AUROC | Longest gap at a healthy hospital |
+|---|---|---|---|
+| 90df1a5 | 93.9, 99.3 and 98.1 | 0.837, 0.836 and 0.837 | 8.7, 6.1 and 4.3 s |
+| f92e5f5 | 94.3, 95.6 and 94.5 | 0.841, 0.834 and 0.840 | 4.1, 6.5 and 6.0 s |
+
 ## What they cost in formats and availability
 
-The release has protocol 14 and folder format 5. A run or a kit in an earlier format is refused, and left untouched.
+Release 0.2.0 has protocol 14 and folder format 5. A run or a kit in an earlier format is refused, and left untouched.
 Many fixes make a command or a node refuse or wait where it used to guess. Each bug's file says so under "Cost".
 
 ## Suspected, and not yet reproduced
@@ -54,11 +65,13 @@ Testers left these leads, mostly from reading the code. Each needs a reproductio
 
 | Where | What may happen |
 |---|---|
-| A server that has missed a `retry` | `status` shows it as ready, which was seen. `recover` may say on its word that the job has ended. In two runs with such a server, whose disk was full, a cancelled job had not closed after 35 and 100 s. |
-| Lost records of studies | `fit`, `leakage`, and `held-out` with a job file, may take a lost record for an empty one. `evaluate` does not compare the checkpoint's digest while an old fingerprint is there. |
-| Scans | An empty end slice of a DICOM series, with no `.dcm` suffix, may be passed over. A `Dataset` that is not thread-safe may stop a hospital whose cache is deleted. |
-| The import gate | A compiled module in `network.files` may be a link. |
+| A server that has missed a `retry` | In two runs with such a server, whose disk was full, a cancelled job had not closed after 35 and 100 s. |
 | The queue | A node that is mended during a pause may still count as failing. With three or more closed jobs wanted at once, each slow to open, a server may close each before it answers. A server once checked a closed job twice in a row. |
 | Cut links | Two groups of servers that reach the ledger, but not each other, may elect coordinators in turn for ever. |
-| The operator's commands | `submit` accepts a `[start]` job across an upgrade of PyTorch, which cannot start. `drain` says that a machine can be turned off even if a ledger member runs there. `revoke` from a backup that is older than a hospital's kit may not know the name. Commands on a removed job may blame the firewall. |
-| Memory | In [the whole main job](../whole-job-with-faults.md), a server took 1,113 MiB where `run` had announced about 964. |
+| The operator's commands | Commands on a removed job may blame the firewall. Between jobs, `status` knows only the servers' releases. |
+| Upgrades | `[start]` under another PyTorch does not check the constants that a build draws at random. After a restore of all servers, a new job may stay `waiting` at the hospitals if the lost time had retries. |
+| Settling | A head that gives probabilities to a hand-written loss may get an offset on the scale of probabilities. With `label_epsilon = 1`, the offsets hardly correct a large drift. A retired hospital that is wiped and has no mirror cannot make its settlement again. |
+| Two members in one zone | A member that stalls between its reads of two disks, through a whole bootstrap and the loss of that zone, may miss a commit. The model reads all disks in one step. |
+| Tables | An unlisted word for "unread" in a list of findings counts as no finding. One file that is spelt in two ways is two studies. |
+| Pictures | Only DICOM X-rays are checked for a few extreme pixels. A half-empty `PixelSpacing` or `WindowCenter` is refused in Python's words. |
+| Lost records | After a hospital loses its starting weights and both records of studies, `run` says that studies were removed, although the mirror has those files. |
