@@ -45,6 +45,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Public TLS](public-tls.md) | one C module on the system's OpenSSL | Intel's AES as a provider; private bindings; `ssl`; pyOpenSSL's public calls |
 | [Workers](workers.md) | every pass has a process of its own, and may have several threads | threads alone; forks that hold several passes; slices of a batch |
 | [Long links](long-links.md) | keep to the connection that is up to speed, and ask ahead | overlapping uploads; larger buffers |
+| [Stripes and early grants](stripes.md), not yet in the product | several connections that all steps share | stripes on a pool of connections |
 | [Flow control](flow-control.md) | measure the link, pace both directions just below it, and upload by a timetable; on a thin link, downloads take turns | two uploads at once; stripes and one stream, in a model |
 | [Shortages](shortages.md) | a spoilt thread or a lost fork is replaced | starting the whole node again |
 | [Memory](memory.md) | tcmalloc where it is installed | a heap of our own in C; keeping all freed memory, or an allowance |

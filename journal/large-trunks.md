@@ -33,6 +33,23 @@ These are single runs on 32 cores of a virtual Zen 5 at a load of 30 to 50, with
 | ViT-B/16 with LoRA: sent to a server in a round | 341 MB | 1.2 MB |
 | ViT-B/16 with LoRA: a budget that is accepted | 24.3 GiB | 4 GiB |
 
+We then ran 90df1a5 and 19a8d3b in turn, three times each, on 32 quiet cores of a virtual Zen 3. The later commit also has
+[the quicker Muon](muon.md). The job had three servers, two hospitals and rounds of two or three steps. A round's time is each run's median, from its
+finished sum to its entry in the log. These runs were not replayed.
+
+| | 90df1a5 | 19a8d3b | target |
+|---|---|---|---|
+| ResNet-50: a round | 26.0, 22.1 and 21.2 s | 1.9, 2.2 and 2.2 s | 1.5 s |
+| ResNet-50: the gap when the coordinator is killed, always with one election | not run | 4.8, 5.0 and 3.8 s | 5 s and a round |
+| ResNet-50: the loop's longest stall | 0.82, 0.10 and 0.15 s | 0.11 s at most | 0.25 s |
+| ViT-B/16: a round | not run | 12.8, 13.9 and 13.4 s | 4 s |
+| ViT-B/16: the loop's longest stall | not run | 0.30, 0.29 and 0.27 s | 0.25 s |
+| ViT-B/16: a hospital's peak memory | not run | 2.7 GiB | 2 GiB |
+
+**The ViT's round is three times too slow, and we do not yet know why.** Its 18 owners share about 28 s of processor time, a
+third of it in the kernel, so they should need 2 s. Fresh pages of shared memory are the first suspect, and the standby
+competed for the same cores. One ViT run had a second election without a fault, which we did not trace.
+
 ## Options
 
 **Threads, and not processes, as owners.** A prototype had 16 owner processes. But nearly all of a round is matrix

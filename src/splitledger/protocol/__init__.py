@@ -6,7 +6,7 @@ Both keep apart the sites that `lags.py` finds slow.
 **Why a step is safe:**
 
 1. *Computing it changes nothing.* `Save` is proposed only once its gradients are on the disks of
-   the hospital and of servers on at least two machines (`trunk/passes/serving.py`).
+   the hospital and of servers in at least two zones (`trunk/passes/serving.py`).
 2. *All agree on whether it happened.* The ledger puts proposals in one order, and every reader
    decides them with the same pure function (`state.py`). A `Save` counts only if it was seen in the
    log before its lease ran out (`lease.py`).

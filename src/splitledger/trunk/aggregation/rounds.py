@@ -1,6 +1,6 @@
 """Turns saved steps into the next version of the trunk, on the coordinator.
 
-Closing a round is: add up its gradients, take one optimiser step, store the sum on three machines,
+Closing a round is: add up its gradients, take one optimiser step, store the sum as three replicas,
 and propose `Round`. That is a pure function of the log, so if two servers do it, the first entry to
 land counts and the other's work is wasted, nothing worse.
 
