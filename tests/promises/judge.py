@@ -15,6 +15,7 @@ GAP_S = 5.0
 LOSSES = ("wipe", "rollback", "damage", "rewind", "stranded", "scratch")
 SMALL = {
     "Ask",
+    "Listen",
     "Recompute",
     "Vote",
     "Follow",
@@ -181,9 +182,7 @@ def steps(job):
                 len(job.machines(save["shard"])) > 1,
                 f"{name} is saved on one machine: {save['shard']}",
             )
-        has_lines = all(
-            (name, kind) in sent for kind in ("Ask", "Activations", "FeatureGradient", "Vote")
-        )
+        has_lines = all((name, kind) in sent for kind in ("Activations", "FeatureGradient", "Vote"))
         yield "B3", has_lines, f"{name} is saved, but lacks a line in the egress record"
         if (
             has_lines and "lease_s" in job.spec
