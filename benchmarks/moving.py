@@ -1,10 +1,11 @@
-"""What a hospital's link allows: a program that only moves a step's bytes, over plain TCP.
+"""What a hospital's link allows: a program that only moves bytes, over plain TCP.
 
     python benchmarks/moving.py                       # on each server's machine
     python benchmarks/moving.py HOST HOST HOST HOST   # on a hospital's
 
-Each host gets one connection, which stands for one step in flight: 16 MiB go up, and then as many
-come down. Uploads take turns, which is quicker than letting them overlap.
+Each connection sends without a pause, and the server sends every byte back. The result is the
+number of steps whose payloads would have crossed in both directions. No step waits for anything
+here, so no way of training can be quicker on as many connections.
 """
 
 import argparse
@@ -12,62 +13,63 @@ import contextlib
 import socket
 import threading
 import time
+from collections.abc import Callable
 
 PAYLOAD_BYTES = 16 << 20
-BACKLOG_BYTES = 1 << 19
+CHUNK_BYTES = 1 << 18
 WARMING_S = 5
 
 
-def receive(connection: socket.socket, payload: bytearray) -> bool:
-    return connection.recv_into(payload, 0, socket.MSG_WAITALL) == len(payload)
-
-
-def echo(connection: socket.socket) -> None:
-    payload = bytearray(PAYLOAD_BYTES)
-    with connection, contextlib.suppress(ConnectionError):
-        while receive(connection, payload):
-            connection.sendall(payload)
+def in_background(work: Callable[[socket.socket], None], connection: socket.socket) -> None:
+    threading.Thread(target=work, args=[connection], daemon=True).start()
 
 
 def serve(port: int) -> None:
-    with socket.create_server(("", port)) as listener:
+    def echo(connection: socket.socket) -> None:
+        chunk = memoryview(bytearray(CHUNK_BYTES))
+        with connection, contextlib.suppress(ConnectionError):
+            while count := connection.recv_into(chunk):
+                connection.sendall(chunk[:count])
+
+    with socket.create_server(("", port), backlog=256) as listener:
         while True:
-            threading.Thread(target=echo, args=[listener.accept()[0]], daemon=True).start()
+            in_background(echo, listener.accept()[0])
 
 
-def steps_per_s(hosts: list[str], port: int, seconds: float, most_per_s: float) -> float:
-    began_s, ends_s, uplink = time.monotonic(), list[float](), threading.Lock()
+def bytes_s(hosts: list[str], port: int, seconds: float) -> float:
+    """Returns how much comes back in a second, with one connection for each item of `hosts`."""
+    connections = [socket.create_connection((host, port)) for host in hosts]
+    returned_bytes = dict.fromkeys(connections, 0)
 
-    def keep_moving(host: str, due_s: float) -> None:
-        payload = bytearray(PAYLOAD_BYTES)
-        with socket.create_connection((host, port)) as connection:
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, BACKLOG_BYTES)
-            while True:
-                time.sleep(max(0, due_s - time.monotonic()))
-                due_s += len(hosts) / most_per_s
-                with uplink:
-                    connection.sendall(payload)
-                if not receive(connection, payload):
-                    return
-                ends_s.append(time.monotonic())
+    def send(connection: socket.socket) -> None:
+        chunk = bytes(CHUNK_BYTES)
+        while True:
+            connection.sendall(chunk)
 
-    for place, host in enumerate(hosts):
-        first_s = began_s + place / most_per_s
-        threading.Thread(target=keep_moving, args=[host, first_s], daemon=True).start()
-    time.sleep(WARMING_S + seconds)
-    return sum(end_s > began_s + WARMING_S for end_s in ends_s) / seconds
+    def receive(connection: socket.socket) -> None:
+        chunk = bytearray(CHUNK_BYTES)
+        while count := connection.recv_into(chunk):
+            returned_bytes[connection] += count
+
+    for connection in connections:
+        in_background(send, connection)
+        in_background(receive, connection)
+    time.sleep(WARMING_S)
+    before_bytes = sum(returned_bytes.values())
+    time.sleep(seconds)
+    return (sum(returned_bytes.values()) - before_bytes) / seconds
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("hosts", nargs="*")
     parser.add_argument("--port", type=int, default=7444)
-    parser.add_argument("--seconds", type=float, default=60)
-    parser.add_argument("--most-per-s", type=float, default=1000, help="for a smaller site")
+    parser.add_argument("--seconds", type=float, default=20)
+    parser.add_argument("--connections", type=int, default=4, help="to each host")
+    parser.add_argument("--payload-bytes", type=int, default=PAYLOAD_BYTES)
     given = parser.parse_args()
     if given.hosts:
-        print(
-            f"{steps_per_s(given.hosts, given.port, given.seconds, given.most_per_s):.2f} steps/s"
-        )
+        speed = bytes_s(given.hosts * given.connections, given.port, given.seconds)
+        print(f"{speed / given.payload_bytes:.2f} steps/s")
     else:
         serve(given.port)

@@ -1,0 +1,116 @@
+"""How well one large hospital fills a long or fast link, with real TCP on one machine. Needs root.
+
+    python -m benchmarks.links --mbit-s 1000 --round-trip-ms 80 moving splitledger splitledger:COMMIT
+
+The hospital is at one end of a path (`paths.py`), and four trunk servers with their ledger are at
+the other. The contestants take turns. `moving:N` only moves bytes, on N connections to each server.
+
+`--shrink 4` divides the link's speed, the kernel's buffers and the batch by four. A payload then
+takes as long as before, and a window is as small against the path, but fewer cores are needed.
+"""
+
+import argparse
+import contextlib
+import dataclasses
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from benchmarks import moving, waits
+from benchmarks.heat import BUILD, ROOT
+from benchmarks.paths import SERVER_HOSTS, Ends, NetworkPath, laid
+from benchmarks.product import source_of
+from splitledger.config.job import USUAL_BATCH_SIZE
+
+STARTING_S = 120
+
+
+@contextlib.contextmanager
+def running(command: list[str], log: Path, **variables: str) -> Iterator[None]:
+    with log.open("w") as said:
+        process = subprocess.Popen(
+            command, stdout=said, stderr=said, env=os.environ | variables, process_group=0
+        )
+    try:
+        yield
+    finally:
+        os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+
+
+def move(ends: Ends, home: Path, connections: str, given: argparse.Namespace) -> str:
+    program = [sys.executable, moving.__file__]
+    options = [f"--seconds={given.seconds}", f"--connections={connections or 4}"]
+    options.append(f"--payload-bytes={moving.PAYLOAD_BYTES // given.shrink}")
+    with running([*ends.servers, *program], home / "moving.log"):
+        time.sleep(1)
+        command = [*ends.hospital, *program, *SERVER_HOSTS, *options]
+        return subprocess.check_output(command, text=True).strip()
+
+
+def train(ends: Ends, home: Path, version: str, given: argparse.Namespace) -> str:
+    source = str((source_of(version) if version else ROOT) / "src")
+    (home / "job.toml").write_text(
+        f"studies = [180_000]\ntrunk_servers = {len(SERVER_HOSTS)}\nin_flight = {given.in_flight}\n"
+        f"batch_size = {USUAL_BATCH_SIZE // given.shrink}\n"
+    )
+    hosts = {
+        f"{role}-{number}": host
+        for role in ("trunk", "ledger")
+        for number, host in enumerate(SERVER_HOSTS)
+    }
+    lines = ['job = "job.toml"', "[hosts]", *(f'{name} = "{at}"' for name, at in hosts.items())]
+    (home / "alliance.toml").write_text("\n".join(lines))
+    program, trace = [sys.executable, "-m", "splitledger"], home / "steps.jsonl"
+    provision = [*program, "provision", "alliance.toml", "--dir=alliance", "--trial"]
+    environment = os.environ | {"PYTHONPATH": source}
+    subprocess.run(provision, cwd=home, env=environment, check=True, stdout=subprocess.DEVNULL)
+
+    def start(end: list[str], name: str, **variables: str) -> None:
+        command = [*end, *program, "start", str(home / "alliance/kits" / name)]
+        nodes.enter_context(running(command, home / f"{name}.log", **variables))
+
+    with contextlib.ExitStack() as nodes:
+        for name in hosts:
+            start(ends.servers, name, PYTHONPATH=source)
+        traced = f"{source}:{ROOT / 'benchmarks/trace'}"
+        start(ends.hospital, "hospital-0", PYTHONPATH=traced, BENCHMARK_TRACE=str(trace))
+        until_s = time.monotonic() + STARTING_S
+        while not trace.exists():
+            if time.monotonic() > until_s:
+                sys.exit(f"No step was saved:\n{(home / 'hospital-0.log').read_text()}")
+            time.sleep(0.1)
+        time.sleep(waits.WARMING_S + given.seconds)
+    refused = (home / "hospital-0.log").read_text().count(" is refused: ")
+    return f"{waits.in_one_line(trace)}; {refused} refused"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("contestants", nargs="*", default=["moving", "splitledger"])
+    usual = NetworkPath(mbit_s=1000.0, round_trip_ms=80.0)
+    for name, value in dataclasses.asdict(usual).items():
+        parser.add_argument(f"--{name.replace('_', '-')}", type=type(value), default=value)
+    parser.add_argument("--in-flight", type=int, default=4)
+    parser.add_argument("--seconds", type=float, default=20)
+    parser.add_argument("--repeats", type=int, default=3)
+    given = parser.parse_args()
+    path = NetworkPath(**{name: getattr(given, name) for name in dataclasses.asdict(usual)})
+    print(path)
+    BUILD.mkdir(exist_ok=True)
+    for name in given.contestants * given.repeats:
+        contestant, _, variant = name.partition(":")
+        run = {"moving": move, "splitledger": train}[contestant]
+        # Not under /tmp, which may be in memory: an fsync must reach a disk.
+        with tempfile.TemporaryDirectory(dir=BUILD) as home, laid(path) as ends:
+            print(f"{name}: {run(ends, Path(home), variant, given)}", flush=True)
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that the nodes are ended too
+    main()

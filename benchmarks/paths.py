@@ -1,0 +1,129 @@
+"""A long path between two network namespaces of one machine, across which TCP behaves as it would.
+
+Each namespace has a TUN device. One process for each direction reads packets from one device, holds
+them for as long as a link with a queue and a delay would, and writes them to the other device. So
+it needs root and iproute2, but no netem.
+
+Unless packets are to be lost, the kernel hands over many packets as one. TCP still counts each of
+them, and a process in Python can then carry gigabits a second.
+"""
+
+import collections
+import contextlib
+import fcntl
+import multiprocessing
+import os
+import random
+import select
+import struct
+import subprocess
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+HOSPITAL_HOST = "192.0.2.1"
+SERVER_HOSTS = [f"192.0.2.{10 + number}" for number in range(4)]
+
+# From <linux/if_tun.h>.
+_TUNSETIFF, _TUNSETOFFLOAD = 0x400454CA, 0x400454D0
+_IFF_TUN, _IFF_NO_PI, _IFF_VNET_HDR = 0x1, 0x1000, 0x4000
+_TUN_F_CSUM, _TUN_F_TSO4 = 0x1, 0x2
+_OFFLOAD = struct.Struct("4xH4x")  # precedes each packet, with the size of its segments
+_HEADER_BYTES = 52  # of IP and TCP, for each segment
+_SEND_BUFFER_BYTES, _RECEIVE_BUFFER_BYTES = 4 << 20, 6 << 20  # the most that Linux tunes them to
+
+
+@dataclass(frozen=True)
+class NetworkPath:
+    mbit_s: float
+    round_trip_ms: float
+    congestion: str = "cubic"
+    packet_bytes: int = 1500
+    loss_percent: float = 0.0
+    queue_ms: float = 20.0  # a packet that would wait longer for the link is dropped
+    shrink: int = 1  # divides the link's speed and the kernel's buffers alike
+
+    @property
+    def bytes_s(self) -> float:
+        return self.mbit_s * 125_000 / self.shrink
+
+
+@dataclass(frozen=True)
+class Ends:
+    """The words that run a command at each end of a path."""
+
+    hospital: list[str]
+    servers: list[str]
+
+
+@contextlib.contextmanager
+def laid(path: NetworkPath) -> Iterator[Ends]:
+    """Makes the two namespaces and the link between them, and removes them afterwards."""
+    near, far = f"near{os.getpid()}", f"far{os.getpid()}"
+    with contextlib.ExitStack() as stack:
+        devices = (
+            stack.enter_context(_namespace(near, [HOSPITAL_HOST], path)),
+            stack.enter_context(_namespace(far, SERVER_HOSTS, path)),
+        )
+        for source, sink in devices, devices[::-1]:
+            wire = multiprocessing.get_context("fork").Process(
+                target=_carry, args=(source, sink, path), daemon=True
+            )
+            wire.start()
+            stack.callback(wire.kill)
+        yield Ends(["ip", "netns", "exec", near], ["ip", "netns", "exec", far])
+
+
+@contextlib.contextmanager
+def _namespace(name: str, hosts: list[str], path: NetworkPath) -> Iterator[int]:
+    """Yields the descriptor of the namespace's one device, which has the same name."""
+
+    def ip(words: str) -> None:
+        subprocess.run(["ip", *words.split()], check=True)
+
+    ip(f"netns add {name}")
+    device = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+    try:
+        flags = _IFF_TUN | _IFF_NO_PI | _IFF_VNET_HDR
+        fcntl.ioctl(device, _TUNSETIFF, struct.pack("16sH22x", name.encode(), flags))
+        fcntl.ioctl(device, _TUNSETOFFLOAD, _TUN_F_CSUM | (0 if path.loss_percent else _TUN_F_TSO4))
+        ip(f"link set {name} netns {name}")
+        ip(f"-n {name} link set lo up")
+        ip(f"-n {name} link set {name} mtu {path.packet_bytes} txqueuelen 10000 up")
+        for host in hosts:
+            ip(f"-n {name} address add {host}/32 dev {name}")
+        ip(f"-n {name} route add 192.0.2.0/24 dev {name} congctl {path.congestion}")
+        settings = [
+            f"net.ipv4.tcp_wmem=4096 16384 {_SEND_BUFFER_BYTES // path.shrink}",
+            f"net.ipv4.tcp_rmem=4096 131072 {_RECEIVE_BUFFER_BYTES // path.shrink}",
+        ]
+        subprocess.run(["ip", "netns", "exec", name, "sysctl", "-q", *settings], check=True)
+        yield device
+    finally:
+        os.close(device)
+        ip(f"netns delete {name}")
+
+
+def _carry(source: int, sink: int, path: NetworkPath) -> None:
+    """Carries one direction of the link, without end."""
+    os.nice(-10)  # a wire does not wait for the processor
+    on_the_way = collections.deque[tuple[float, bytes]]()
+    delay_s, queue_s, free_s = path.round_trip_ms / 2000, path.queue_ms / 1000, 0.0
+    while True:
+        wait_s = max(0.0, on_the_way[0][0] - time.monotonic()) if on_the_way else None
+        select.select([source], [], [], wait_s)
+        with contextlib.suppress(BlockingIOError):
+            for _ in range(64):
+                packet, now_s = os.read(source, 1 << 17), time.monotonic()
+                if free_s - now_s <= queue_s and 100 * random.random() >= path.loss_percent:
+                    free_s = max(free_s, now_s) + _wire_bytes(packet) / path.bytes_s
+                    on_the_way.append((free_s + delay_s, packet))
+        while on_the_way and on_the_way[0][0] <= time.monotonic():
+            os.write(sink, on_the_way.popleft()[1])
+
+
+def _wire_bytes(packet: bytes) -> int:
+    """Counts the headers that each of the packet's segments would have on a real link."""
+    [segment_bytes], size_bytes = _OFFLOAD.unpack_from(packet), len(packet) - _OFFLOAD.size
+    further_segments = (size_bytes - _HEADER_BYTES - 1) // segment_bytes if segment_bytes else 0
+    return int(size_bytes + further_segments * _HEADER_BYTES)
