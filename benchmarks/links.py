@@ -3,7 +3,7 @@
     python -m benchmarks.links --mbit-s 1000 --round-trip-ms 80 moving splitledger splitledger:COMMIT
 
 The hospital is at one end of a path (`paths.py`), and four trunk servers with their ledger are at
-the other. The contestants take turns. `moving:N` only moves bytes, on N connections to each server.
+the other. The contestants take turns. `moving:N` only moves bytes, on N connections.
 
 `--shrink 4` divides the link's speed, the kernel's buffers and the batch by four. A payload then
 takes as long as before, and a window is as small against the path, but fewer cores are needed.
@@ -23,10 +23,12 @@ from pathlib import Path
 
 from benchmarks import moving, waits
 from benchmarks.heat import BUILD, ROOT
-from benchmarks.paths import SERVER_HOSTS, Ends, NetworkPath, laid
+from benchmarks.paths import SERVERS_HOST, Ends, NetworkPath, laid
 from benchmarks.product import source_of
+from splitledger.allocator import preloading_tcmalloc
 from splitledger.config.job import USUAL_BATCH_SIZE
 
+SERVERS = 4
 STARTING_S = 120
 
 
@@ -45,38 +47,35 @@ def running(command: list[str], log: Path, **variables: str) -> Iterator[None]:
 
 def move(ends: Ends, home: Path, connections: str, given: argparse.Namespace) -> str:
     program = [sys.executable, moving.__file__]
-    options = [f"--seconds={given.seconds}", f"--connections={connections or 4}"]
+    options = [f"--seconds={given.seconds}", f"--connections={connections or 16}"]
     options.append(f"--payload-bytes={moving.PAYLOAD_BYTES // given.shrink}")
     with running([*ends.servers, *program], home / "moving.log"):
         time.sleep(1)
-        command = [*ends.hospital, *program, *SERVER_HOSTS, *options]
+        command = [*ends.hospital, *program, SERVERS_HOST, *options]
         return subprocess.check_output(command, text=True).strip()
 
 
 def train(ends: Ends, home: Path, version: str, given: argparse.Namespace) -> str:
     source = str((source_of(version) if version else ROOT) / "src")
     (home / "job.toml").write_text(
-        f"studies = [180_000]\ntrunk_servers = {len(SERVER_HOSTS)}\nin_flight = {given.in_flight}\n"
+        f"studies = [1_800_000]\ntrunk_servers = {SERVERS}\nin_flight = {given.in_flight}\n"
         f"batch_size = {USUAL_BATCH_SIZE // given.shrink}\n"
     )
-    hosts = {
-        f"{role}-{number}": host
-        for role in ("trunk", "ledger")
-        for number, host in enumerate(SERVER_HOSTS)
-    }
-    lines = ['job = "job.toml"', "[hosts]", *(f'{name} = "{at}"' for name, at in hosts.items())]
+    core = [f"{role}-{number}" for role in ("trunk", "ledger") for number in range(SERVERS)]
+    lines = ['job = "job.toml"', "[hosts]", *(f'{name} = "{SERVERS_HOST}"' for name in core)]
     (home / "alliance.toml").write_text("\n".join(lines))
     program, trace = [sys.executable, "-m", "splitledger"], home / "steps.jsonl"
     provision = [*program, "provision", "alliance.toml", "--dir=alliance", "--trial"]
     environment = os.environ | {"PYTHONPATH": source}
-    subprocess.run(provision, cwd=home, env=environment, check=True, stdout=subprocess.DEVNULL)
+    subprocess.run(provision, cwd=home, env=environment, check=True, capture_output=True)
 
     def start(end: list[str], name: str, **variables: str) -> None:
         command = [*end, *program, "start", str(home / "alliance/kits" / name)]
+        variables |= preloading_tcmalloc()
         nodes.enter_context(running(command, home / f"{name}.log", **variables))
 
     with contextlib.ExitStack() as nodes:
-        for name in hosts:
+        for name in core:
             start(ends.servers, name, PYTHONPATH=source)
         traced = f"{source}:{ROOT / 'benchmarks/trace'}"
         start(ends.hospital, "hospital-0", PYTHONPATH=traced, BENCHMARK_TRACE=str(trace))

@@ -22,7 +22,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 HOSPITAL_HOST = "192.0.2.1"
-SERVER_HOSTS = [f"192.0.2.{10 + number}" for number in range(4)]
+SERVERS_HOST = "192.0.2.2"
 
 # From <linux/if_tun.h>.
 _TUNSETIFF, _TUNSETOFFLOAD = 0x400454CA, 0x400454D0
@@ -62,8 +62,8 @@ def laid(path: NetworkPath) -> Iterator[Ends]:
     near, far = f"near{os.getpid()}", f"far{os.getpid()}"
     with contextlib.ExitStack() as stack:
         devices = (
-            stack.enter_context(_namespace(near, [HOSPITAL_HOST], path)),
-            stack.enter_context(_namespace(far, SERVER_HOSTS, path)),
+            stack.enter_context(_namespace(near, HOSPITAL_HOST, path)),
+            stack.enter_context(_namespace(far, SERVERS_HOST, path)),
         )
         for source, sink in devices, devices[::-1]:
             wire = multiprocessing.get_context("fork").Process(
@@ -75,7 +75,7 @@ def laid(path: NetworkPath) -> Iterator[Ends]:
 
 
 @contextlib.contextmanager
-def _namespace(name: str, hosts: list[str], path: NetworkPath) -> Iterator[int]:
+def _namespace(name: str, host: str, path: NetworkPath) -> Iterator[int]:
     """Yields the descriptor of the namespace's one device, which has the same name."""
 
     def ip(words: str) -> None:
@@ -90,8 +90,7 @@ def _namespace(name: str, hosts: list[str], path: NetworkPath) -> Iterator[int]:
         ip(f"link set {name} netns {name}")
         ip(f"-n {name} link set lo up")
         ip(f"-n {name} link set {name} mtu {path.packet_bytes} txqueuelen 10000 up")
-        for host in hosts:
-            ip(f"-n {name} address add {host}/32 dev {name}")
+        ip(f"-n {name} address add {host}/32 dev {name}")
         ip(f"-n {name} route add 192.0.2.0/24 dev {name} congctl {path.congestion}")
         settings = [
             f"net.ipv4.tcp_wmem=4096 16384 {_SEND_BUFFER_BYTES // path.shrink}",
