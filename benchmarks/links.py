@@ -1,6 +1,6 @@
 """How well one large hospital fills a long or fast link, with real TCP on one machine. Needs root.
 
-    python -m benchmarks.links --mbit-s 1000 --round-trip-ms 80 moving splitledger splitledger:COMMIT
+    python -m benchmarks.links --round-trip-ms 80 moving splitledger splitledger:COMMIT
 
 The hospital is at one end of a path (`paths.py`), and four trunk servers with their ledger are at
 the other. The contestants take turns. `moving:N` only moves bytes, on N connections.

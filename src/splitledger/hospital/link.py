@@ -9,17 +9,19 @@ too. This keeps the queues short instead (journal/flow-control.md):
 - Uploads follow a timetable: each begins as the last byte of the one before is due to leave.
 - On a thin link downloads take turns too, or they lose packets until their servers seem silent.
 - A step asks when the bytes ahead of it will last only until its grant has come.
+- A payload has as many stripes as it takes to keep the path full with small windows.
 - No more steps are open than can finish within their leases, judging by the last that was saved.
 """
 
 import collections
 import contextlib
 import math
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.timing import LONGEST_QUEUE_S, PROBE_EVERY_S, timing
+from splitledger.protocol.messages import MOST_STRIPES
 from splitledger.protocol.steps import MOST_NUMBER
 
 PACE = 0.95  # of the measured speed
@@ -29,6 +31,9 @@ ASKS_AHEAD = 3  # times the quickest ask, as most take longer
 HITCHES = 1.1  # times the best case is how long a step takes a site that runs flat out
 LONGEST_TURN = 1.1  # times a download. The next step's backward pass may overlap what is left.
 LEASE_SHARE = 0.75  # that steps are planned to use. The rest is for a link that falters.
+STRIPE_WINDOW_BYTES = 1 << 18  # that a stripe is to keep on its way. Any kernel allows far more.
+LEAST_STRIPE_BYTES = 1 << 19
+_MOST_STRIPES_OPEN = 64  # in each direction, for all steps in flight: see `transport/limits.py`
 _REMEMBERED = 256  # payloads. So many, since too high a pace costs less than too low a one.
 _LATELY = 64  # payloads
 _PACED_IN_A_ROW = 8  # payloads at least, between two that look for more speed
@@ -85,7 +90,8 @@ class Crossing:
     size_bytes: int
     up_pace_bytes_s: int
     down_pace_bytes_s: int
-    upload_s: float  # how long that should take
+    stripes: int
+    up_bytes_s: float  # at which the upload should go
     cycle_s: float  # how often this hospital could start such a step, if nothing held it back
     began_s: float | None = None
     is_sent: bool = False  # the kernel has taken all of the upload, but may still hold its end
@@ -93,16 +99,19 @@ class Crossing:
 
     @property
     def left_s(self) -> float:
-        return max(0.0, self.upload_s - (0 if self.began_s is None else now_s() - self.began_s))
+        spent_s = 0 if self.began_s is None else now_s() - self.began_s
+        return max(0.0, self.size_bytes / self.up_bytes_s - spent_s)
 
 
 class Link:
-    def __init__(self, in_flight: int) -> None:
-        self._in_flight = in_flight
+    def __init__(self, in_flight: int, size_bytes: int) -> None:
+        """`size_bytes` is what a payload is taken to weigh, until one has crossed."""
+        self._in_flight, self._size_bytes = in_flight, size_bytes
         self.most_steps = 1  # that may be open
         self.crossing_s = 0.0  # for which the last step's two payloads were on the link
         self._up, self._down = _Direction(), _Direction()
-        self._ask_s = 0.0  # the quickest ever, since all recent ones may have waited for credits
+        self.ask_s = 0.0  # the quickest ever, since all recent ones may have waited for credits
+        self.are_asks_prompt = False  # the last one took no longer than most do without a wait
         self._is_thin = False  # the last upload was too long for another step to wait out
         self._step_s = 0.0  # what a step takes, by the last that was saved, if credits are free
         self._queue: list[Crossing] = []  # of the open steps, from their grants to their features
@@ -110,14 +119,21 @@ class Link:
         self._next_upload_s = self._next_download_s = -math.inf
         self._changed = Signal()
 
-    async def until_time_to_ask(self) -> None:
-        """A grant that comes early holds a server's memory, which may be reclaimed."""
-        if self._is_thin:  # so the upload under way may end long after it is due
-            await self._changed.until(lambda: all(each.is_sent for each in self._queue))
-        ahead_s = min(ASKS_AHEAD * self._ask_s, timing().reclaim_s / 2)
-        await self._wait_out(lambda: self._busy_s(self._queue) - ahead_s)
+    async def until_time_to_ask(self, asks: Callable[[], int]) -> None:
+        """Waits until the uplink will be free once a grant has come, beside those of `asks`.
 
-    def plan(self, size_bytes: int) -> Crossing:
+        A grant that comes early holds a server's memory, which may be reclaimed.
+        """
+        if self._is_thin:  # so the upload under way may end long after it is due
+            await self._changed.until(lambda: not asks() and all(e.is_sent for e in self._queue))
+        ahead_s = min(ASKS_AHEAD * self.ask_s, timing().reclaim_s / 2)
+        upload_s = self._size_bytes / self._up.bytes_s
+        await self._wait_out(lambda: self._busy_s(self._queue) + asks() * upload_s - ahead_s)
+
+    def note_fewer_asks(self) -> None:
+        self._changed.notify()
+
+    def plan(self, may_stripe: bool = False) -> Crossing:
         """Downloads begin as often as uploads do, so a slower pace would only make them overlap.
 
         On a thin link, a payload without a limit would fill the queue for seconds. A download there
@@ -127,9 +143,28 @@ class Link:
         up_probe, down_probe = (GENTLE_PROBE, 1.0) if self._is_thin else (math.inf, math.inf)
         up_pace = self._up.paced(up_bytes_s, up_probe)
         down_pace = self._down.paced(max(up_bytes_s, down_bytes_s), down_probe)
-        upload_s = size_bytes / (self._up.last_bytes_s if self._is_thin else up_bytes_s)
-        cycle_s = max(upload_s, size_bytes / down_bytes_s, self._step_s / self._in_flight)
-        return Crossing(size_bytes, up_pace, down_pace, upload_s, cycle_s)
+        size_bytes, bytes_s = self._size_bytes, up_bytes_s
+        if self._is_thin:
+            bytes_s = self._up.last_bytes_s
+        cycle_s = max(size_bytes / min(bytes_s, down_bytes_s), self._step_s / self._in_flight)
+        stripes = self._stripes() if may_stripe else 0
+        return Crossing(size_bytes, up_pace, down_pace, stripes, bytes_s, cycle_s)
+
+    def _stripes(self) -> int:
+        """Returns how many stripes the path's measured speed calls for, or 0 for a whole payload.
+
+        If windows have limited that speed, they were larger than `STRIPE_WINDOW_BYTES`. So the
+        number grows until something else is the limit.
+        """
+        if (bytes_s := max(self._up.bytes_s, self._down.bytes_s)) == math.inf:
+            return 0
+        stripes = min(
+            math.ceil(bytes_s * self.ask_s / STRIPE_WINDOW_BYTES),
+            self._size_bytes // LEAST_STRIPE_BYTES,
+            _MOST_STRIPES_OPEN // self._in_flight,
+            MOST_STRIPES,
+        )
+        return stripes if stripes > 1 else 0
 
     @property
     def queue_s(self) -> float:
@@ -141,14 +176,16 @@ class Link:
         return min(max(queued_s, self._turn_s), LONGEST_QUEUE_S)
 
     def note_ask(self, took_s: float) -> None:
-        self._ask_s = min(self._ask_s or took_s, took_s)
+        self.ask_s = min(self.ask_s or took_s, took_s)
+        self.are_asks_prompt = took_s <= ASKS_AHEAD * self.ask_s
 
-    @contextlib.contextmanager
-    def queued(self, crossing: Crossing) -> Iterator[None]:
+    def enqueue(self, crossing: Crossing) -> None:
+        """Gives a step the next place in the uplink's timetable."""
         self._queue.append(crossing)
-        try:
-            yield
-        finally:
+
+    def dequeue(self, crossing: Crossing) -> None:
+        """Takes a step out of the timetable, unless it is out already."""
+        if crossing in self._queue:
             self._queue.remove(crossing)
             self._changed.notify()
 
@@ -193,7 +230,7 @@ class Link:
     def note_crossed(self, crossing: Crossing, upload_s: float, download_s: float) -> None:
         self._is_thin = upload_s > timing().reclaim_s / 2
         self.crossing_s = upload_s + download_s
-        size_bytes = crossing.size_bytes
+        size_bytes = self._size_bytes = crossing.size_bytes
         crossing.were_slow = (
             self._up.note(size_bytes, upload_s),
             self._down.note(size_bytes, download_s),
@@ -201,7 +238,7 @@ class Link:
 
     def note_saved(self, took_s: float, longest_stage_s: float, lease_s: float) -> None:
         """Each further step can hold one up for as long as it takes in its busiest stage."""
-        self._step_s = HITCHES * (took_s + self._ask_s)
+        self._step_s = HITCHES * (took_s + self.ask_s)
         spare_s = max(0.0, LEASE_SHARE * lease_s - took_s)
         self.most_steps = min(self._in_flight, 1 + int(spare_s / max(longest_stage_s, _LEAST_S)))
 

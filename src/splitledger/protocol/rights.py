@@ -23,6 +23,7 @@ from splitledger.protocol.messages import (
     AskSnapshots,
     Attach,
     CheckIn,
+    Download,
     Examine,
     Fetch,
     FetchLog,
@@ -37,11 +38,12 @@ from splitledger.protocol.messages import (
     Propose,
     Recompute,
     Store,
+    Upload,
     Version,
 )
 
 _OPENINGS: dict[str, tuple[type[Message], ...]] = {
-    "hospital": (Ask, Recompute, Follow, Propose, AskSnapshots),
+    "hospital": (Ask, Upload, Download, Recompute, Follow, Propose, AskSnapshots),
     "trunk": (
         *(Attach, PreVote, Store, Fetch, AddUp, Version, FetchVersion, FetchLog),
         AskHoldings,

@@ -68,6 +68,7 @@ class ServerPorts:
     rounds_bytes: int = 0  # that computing rounds takes, whatever the trunk's size
     can_be_dialled: Callable[[], bool] = lambda: True  # old connections outlive a certificate
     is_under_serve: bool = False
+    stripe_bytes: int = 0  # that a connection takes while it moves a stripe of a payload
 
 
 @dataclass(frozen=True)

@@ -31,6 +31,7 @@ from splitledger.storage.room import Gauge
 from splitledger.storage.stored_note import StoredNote
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.routes import is_inbox
+from splitledger.transport.session import CHUNK_BYTES
 from splitledger.transport.upkeep import keep_up, watch
 from splitledger.trunk.forks import ROUNDS_FORK_BYTES, ForkedTrunk, beside_a_pass
 from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
@@ -150,6 +151,7 @@ async def _live(
                 ROUNDS_FORK_BYTES,
                 can_be_dialled=lambda: not network.trust.certificate_obstacle,
                 is_under_serve=is_inbox(config.listen or ""),
+                stripe_bytes=CHUNK_BYTES,
             )
             server = make(ports)
             archive = server.archive

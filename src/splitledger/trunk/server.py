@@ -30,6 +30,7 @@ from splitledger.protocol.models import TrunkModel
 from splitledger.protocol.ports import (
     Channel,
     DeclinedError,
+    LinkError,
 )
 from splitledger.protocol.rights import may_propose
 from splitledger.protocol.scheduler import Means, offer
@@ -52,6 +53,7 @@ from splitledger.trunk.passes.proposals import Proposals
 from splitledger.trunk.passes.serving import Passes
 from splitledger.trunk.passes.shares import ENTRY_BYTES, Shares
 from splitledger.trunk.passes.statistics import Statistics
+from splitledger.trunk.passes.stripes import Stripes
 from splitledger.trunk.probes import Probes
 
 log = logging.getLogger(__name__)
@@ -111,6 +113,10 @@ class TrunkServer(Keeper):
         self._shares = shares = Shares(job.in_flight)
         proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)
         self._statistics = Statistics(state, replicas)
+        # Stripes never take the room that a budget has for its first two passes.
+        striped_bytes = pass_bytes + messages.MOST_STRIPES * ports.stripe_bytes
+        has_room = limit_bytes // striped_bytes >= min(2, self._most_passes)
+        self._stripes = Stripes(messages.MOST_STRIPES if has_room else 0, ports.stripe_bytes)
         self._passes = Passes(
             name,
             model,
@@ -122,6 +128,7 @@ class TrunkServer(Keeper):
             proposals,
             shares,
             self._statistics,
+            self._stripes,
             ports.passes,
             job.lease_s,
         )
@@ -129,8 +136,11 @@ class TrunkServer(Keeper):
             archive, reader, peers, lambda: attachment.is_in_touch, shares.entries.take
         )
 
+        def has_steps() -> bool:
+            return proposals.has_open or any(claim.is_step for claim in self._budget.held)
+
         self._lifecycle = Lifecycle(
-            *(archive, peers, reader, replicas, lambda: proposals.has_open, blobs, waits),
+            *(archive, peers, reader, replicas, has_steps, blobs, waits),
             job.lease_s,
             self._census.until_whole,
         )
@@ -204,6 +214,9 @@ class TrunkServer(Keeper):
         )
 
     async def _converse(self, channel: Channel, opening: Message) -> None:
+        if isinstance(opening, messages.Upload | messages.Download):
+            await self._take_stripe(channel, opening)
+            return
         if role_of(channel.peer) == "hospital" and not isinstance(opening, messages.Probe):
             await self._shares.conversations.take(channel.peer)
             await self._require_admitted(channel.peer)
@@ -243,6 +256,15 @@ class TrunkServer(Keeper):
                 await channel.send(messages.Surroundings(await self._ports.ledger.raft_roles()))
             case _:
                 await super()._converse(channel, opening)
+
+    async def _take_stripe(
+        self, channel: Channel, opening: messages.Upload | messages.Download
+    ) -> None:
+        """A stripe that a pass expects costs nothing of its hospital's share, as its `Ask` has."""
+        if striped := self._stripes.pass_of(channel.peer, opening):
+            return await striped.lend(channel, opening)
+        await self._shares.conversations.take(channel.peer)
+        raise LinkError("its pass has ended")
 
     async def _require_admitted(self, hospital: str) -> None:
         """It may have been admitted by an entry that this server has yet to read."""
@@ -308,7 +330,7 @@ class TrunkServer(Keeper):
         return self._admission.report()
 
     def _load(self) -> float:
-        return len(self._attachment.steps) / min(self._credits, self._most_passes + 1)
+        return len(self._attachment.askers) / min(self._credits, self._most_passes + 1)
 
     async def _compute_state(self, version: int) -> bytes:
         return await self._versions.state_at(version)

@@ -1,0 +1,27 @@
+"""Divides a step's two large payloads into *stripes*, each of which has a connection to itself.
+
+One TCP connection carries at most a window in each round trip, and Linux's windows end at a few
+MiB. One connection is also encrypted by one core. So on a long or fast path a hospital asks for
+stripes, and the server's `Grant` says how many it has room for (journal/stripes.md).
+
+Each stripe is a conversation of its own, which the hospital opens and names by its `Ask`'s ticket:
+
+    Upload +            ------->    a stripe of the activations
+                        <-------    Done
+    Download            ------->    as the features' gradient leaves
+                        <-------    Content +
+
+The step's own conversation then carries `Activations` and `ActivationGradient` without a payload.
+If any of these conversations fails, the step fails.
+"""
+
+import itertools
+
+from splitledger.protocol.models import Buffer
+
+
+def striped(payload: Buffer, stripes: int) -> list[memoryview]:
+    """Returns views of the payload's consecutive parts, whose sizes differ by a byte at most."""
+    whole = memoryview(payload).cast("B")
+    ends = [len(whole) * index // stripes for index in range(stripes + 1)]
+    return [whole[start:end] for start, end in itertools.pairwise(ends)]
