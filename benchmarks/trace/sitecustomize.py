@@ -41,3 +41,11 @@ def _observe(point: points.Point) -> None:
 
 if "BENCHMARK_TRACE" in os.environ:
     points.observers.append(_observe)
+if "LINK_DEBUG" in os.environ:  # TEMP
+    from splitledger.hospital import attempt, link
+    _n, _t0 = link.Link.note_crossed, time.time()
+    def _c(self, c, u, d):
+        with open(os.environ["LINK_DEBUG"], "a") as f:
+            print(f"{time.time()-_t0:5.1f} k{getattr(c,'stripes',0)} pace {c.up_pace_bytes_s/125e3:.0f}/{c.down_pace_bytes_s/125e3:.0f} got {c.size_bytes/u/125e3:.0f}/{c.size_bytes/d/125e3:.0f}", file=f)
+        _n(self, c, u, d)
+    link.Link.note_crossed = _c

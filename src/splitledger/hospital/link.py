@@ -25,7 +25,8 @@ from splitledger.protocol.messages import MOST_STRIPES
 from splitledger.protocol.steps import MOST_NUMBER
 
 PACE = 0.95  # of the measured speed
-GENTLE_PROBE = 1.25  # times the pace
+PROBE = 1.25  # times the pace
+GROWTH = 1.6  # times the pace, while each payload may still be quicker than the last
 SLOW = 0.65  # of the rate of a good payload: one below that met a narrower place than this link
 ASKS_AHEAD = 3  # times the quickest ask, as most take longer
 HITCHES = 1.1  # times the best case is how long a step takes a site that runs flat out
@@ -72,10 +73,10 @@ class _Direction:
     def paced(self, bytes_s: float, probe: float) -> int:
         """The limit for the next payload, or 0 for none. Now and then it is `probe` times as high.
 
-        The first payloads have none, and say little, as their connections are new.
+        The first payloads say little, as their connections are new.
         """
         if self._measured_s < PROBE_EVERY_S:
-            return 0
+            return math.ceil(bytes_s * GROWTH) if bytes_s * GROWTH < MOST_NUMBER else 0
         self._paced += 1
         if self._paced > _PACED_IN_A_ROW and now_s() - self._probed_s >= PROBE_EVERY_S:
             self._probed_s, self._paced = now_s(), 0
@@ -140,7 +141,7 @@ class Link:
         does not probe at all, as it would crowd out the keepalives of the step that is uploading.
         """
         up_bytes_s, down_bytes_s = self._up.bytes_s, self._down.bytes_s
-        up_probe, down_probe = (GENTLE_PROBE, 1.0) if self._is_thin else (math.inf, math.inf)
+        up_probe, down_probe = (PROBE, 1.0) if self._is_thin else (PROBE, PROBE)
         up_pace = self._up.paced(up_bytes_s, up_probe)
         down_pace = self._down.paced(max(up_bytes_s, down_bytes_s), down_probe)
         size_bytes, bytes_s = self._size_bytes, up_bytes_s
