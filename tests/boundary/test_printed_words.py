@@ -44,7 +44,7 @@ def test_verify_spells_out_a_control_character_in_a_finding(monkeypatch, capsys)
 
 @pytest.mark.parametrize("words", ["no\xa0room", "\x7f", CONCEALING])
 def test_status_prints_json_whatever_a_node_waits_for(monkeypatch, capsys, words: str) -> None:
-    status = msgspec.defstruct("Status", ["waiting"])({"trunk-0": words})
+    status = msgspec.defstruct("Status", ["waiting", "snapshots"])({"trunk-0": words}, [])
     operator = AsyncMock(close=Mock(), counted=AsyncMock(return_value={"trunk-0": status}))
     monkeypatch.setattr("splitledger.operations.operator.Operator", lambda _: operator)
     monkeypatch.setattr("splitledger.operations.orders.is_at_rest", lambda _: False)
