@@ -65,6 +65,7 @@ python -m benchmarks.settling --npz pneumoniamnist.npz --standard-errors 0
 
 All figures are held-out losses from one process, as means over seeds 1 to 5, on commit 9dc2baf0. The price was chosen before any
 of these runs, and tried on seeds 11 and 12. "Bare" is the model without a settlement, but with the trunk's own statistics.
+We ran all cases again on 58251a9, after the later fixes of the offsets. The largest growth was again 1.10, and no site was harmed.
 The made-up cases have three sites, of which site 1 has other patients. The X-rays are PneumoniaMNIST at eight made-up sites.
 
 ### Uneven finishes
