@@ -23,7 +23,7 @@ _OVER = "finished", "failed"
 # All that a site may say of the queue, in the letters of `conduct.py`. J is a job's run ID.
 _SAYINGS = re.compile(
     r"\[(AskRevoked \[N N N\]|AskQueue ([0-9a-f]{16})? N (True|False)|FetchCode J"
-    r"|Follow N N D|SiteNotice \["
+    r"|Follow N N D False|SiteNotice \["
     r"(Answer J (approved|declined) D|SiteReport J N N (running|failing|done)"
     r"|Serving J N D \[(D ?)*\] (True|False) D N)\] C P)\]"
 )

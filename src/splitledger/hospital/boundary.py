@@ -29,6 +29,7 @@ from splitledger.protocol.entries import (
     encode,
 )
 from splitledger.protocol.messages import (
+    MOST_NEWS,
     ActivationGradient,
     Activations,
     Ask,
@@ -289,14 +290,24 @@ class Boundary:
             return await exchange.measured()
 
     async def follow(
-        self, server: str, follow: Follow, note: Callable[[Stranded], None] = lambda _: None
+        self,
+        server: str,
+        follow: Follow,
+        note: Callable[[Stranded], None] = lambda _: None,
+        note_earlier: Callable[[News], None] = lambda _: None,
     ) -> News:
+        """Returns the conversation's last news. If the hospital `stays`, there may be earlier."""
         async with self._dial(server, {}) as (outlet, channel):
             await outlet.send(follow)
             if isinstance(said := await channel.receive_any(), Stranded):
                 note(said)
                 said = await channel.receive_any()
-            if not isinstance(said, News):
+            for _ in range(MOST_NEWS - 1 if follow.stays else 0):
+                if not (isinstance(said, News) and said.goes_on):
+                    break
+                note_earlier(said)
+                said = await channel.receive_any()
+            if not isinstance(said, News) or said.goes_on:
                 raise LinkError(f"{server} violates the protocol")
             return said
 

@@ -7,11 +7,13 @@ import asyncio
 import contextlib
 import functools
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable
 from dataclasses import dataclass
 from typing import TypeVar
 
-from splitledger.concurrency import Signal, Waits, now_s, race
+from msgspec.structs import replace
+
+from splitledger.concurrency import Signal, Waits, now_s, race, stop
 from splitledger.config.timing import ANSWER_S, NO_NEWS_S, RETRY_SOON_S, STRANDED_S, timing
 from splitledger.errors import ClosedError, FatalError
 from splitledger.hospital.boundary import Boundary, Parcel
@@ -49,16 +51,49 @@ class HomeServer:
         return self._stranded if now_s() < self._stranded_until_s else ""
 
     async def news(self, follow: Follow) -> News:
-        asked, is_going_round = set[str](), asyncio.Event()
+        """Returns the next facts from whichever server answers."""
+        told = list[News]()
+        await self._pass_news_on(follow, told.append)
+        return told[0]
 
-        async def ask(server: str) -> News:
+    async def stay_for_news(self, follow: Follow) -> AsyncGenerator[News, None]:
+        """Yields the next facts, and those that the same server tells of in the next second.
+
+        The conversation has a task of its own, as acting on a fact may take any time.
+        """
+        told = asyncio.Queue[News | None]()  # which `MOST_NEWS` bounds
+        asking = asyncio.create_task(
+            self._pass_news_on(replace(follow, stays=True), told.put_nowait)
+        )
+        asking.add_done_callback(lambda _: told.put_nowait(None))
+        try:
+            while news := await told.get():
+                yield news
+            asking.result()
+        finally:
+            await stop(asking)
+
+    async def _pass_news_on(self, follow: Follow, hear: Callable[[News], None]) -> None:
+        """Passes on what one server says: the first that has anything to say."""
+        asked, is_going_round, has_heard = set[str](), asyncio.Event(), False
+
+        def pass_on(news: News) -> None:
+            nonlocal has_heard
+            has_heard = True
+            hear(news)
+
+        async def ask(server: str) -> None:
+            if has_heard:  # from a server that has since failed, so `follow` is out of date
+                return
             if server in asked:
                 is_going_round.set()
             asked.add(server)
-            return await self._follow(server, follow)
+            pass_on(await self._follow(server, follow, pass_on))
 
         at_home = self.insist("a trunk server that can reach the ledger", ask)
-        return await race(at_home, self._news_from_anywhere(follow, is_going_round))
+        anywhere = self._news_from_anywhere(replace(follow, stays=False), is_going_round)
+        if (news := await race(at_home, anywhere)) and not has_heard:
+            pass_on(news)
 
     async def _news_from_anywhere(self, follow: Follow, is_going_round: asyncio.Event) -> News:
         """Each silent server costs seconds, so once news is late it asks them all at once.
@@ -80,10 +115,12 @@ class HomeServer:
         self._servers.home, news = await race(*map(ask, self._servers.known))
         return news
 
-    async def _follow(self, server: str, follow: Follow) -> News:
+    async def _follow(
+        self, server: str, follow: Follow, note_earlier: Callable[[News], None] = lambda _: None
+    ) -> News:
         told = list[Stranded]()
         try:
-            news = await self._boundary.follow(server, follow, told.append)
+            news = await self._boundary.follow(server, follow, told.append, note_earlier)
             self._stranded = ""
             return news
         finally:  # as a server that is all alone goes on to say that it is not ready

@@ -58,7 +58,7 @@ from splitledger.protocol.entries import (
     Voucher,
 )
 from splitledger.protocol.lease import LeaseGauge
-from splitledger.protocol.messages import Follow, Item
+from splitledger.protocol.messages import Follow, Item, News
 from splitledger.protocol.models import HospitalModel
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import (
@@ -398,24 +398,35 @@ class Hospital:
     # Hearing what was decided.
 
     async def _follow(self) -> None:
-        state = self.state
         while True:
             asked_s = now_s()
             await self._history.sync()
-            news = await self._home.news(self._history.vouched(state.follow))
-            state.addresses, self._trunk_version = news.addresses, news.version
-            self._ports.network.learn(news.addresses)
-            self._servers.heard(news.ready, news.together)
-            self._rebuilder.facts = news.length
-            await self._hear(self._up_to_last_mark(news.items))
-            if self._store.is_checkpoint_due:  # for the mirror, of a hospital that is idle
-                await self._checkpoint()
-            if not news.more:
-                self._is_caught_up = True
-                self._rebuilder.end()
-            self._changed.notify()
-            # It yields in any case, so that the steps submitted on this news are in the next sync.
+            told = self._home.stay_for_news(self._history.vouched(self.state.follow))
+            async with contextlib.aclosing(told):
+                async for news in told:
+                    if not await self._take_in(news):
+                        break
+                    # It yields first, so that the steps submitted on this news share the sync.
+                    await asyncio.sleep(0)
+                    await self._history.sync()
             await asyncio.sleep(max(0, asked_s + FOLLOW_APART_S - now_s()))
+
+    async def _take_in(self, news: News) -> bool:
+        """Acts on the news. Returns whether it took every fact, so that later news follow on."""
+        state = self.state
+        due = state.heard + len(news.items)
+        state.addresses, self._trunk_version = news.addresses, news.version
+        self._ports.network.learn(news.addresses)
+        self._servers.heard(news.ready, news.together)
+        self._rebuilder.facts = news.length
+        await self._hear(self._up_to_last_mark(news.items))
+        if self._store.is_checkpoint_due:  # for the mirror, of a hospital that is idle
+            await self._checkpoint()
+        if not news.more:
+            self._is_caught_up = True
+            self._rebuilder.end()
+        self._changed.notify()
+        return state.heard == due
 
     def _up_to_last_mark(self, items: Iterable[Item]) -> Iterable[Item]:
         for item in items:

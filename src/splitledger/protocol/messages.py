@@ -151,10 +151,14 @@ class Propose(Tagged, frozen=True):
     entry: Proposal | Order
 
 
+MOST_NEWS = 64  # messages that answer one `Follow`
+
+
 class Follow(Tagged, frozen=True):
     heard: Number  # how many of its facts the hospital has
     position: Number  # of the last of them in the log
     chain_hash: Digest
+    stays: bool = False  # for further `News`, so that no fact waits for the next request
 
 
 class Item(msgspec.Struct, frozen=True, array_like=True):
@@ -179,6 +183,7 @@ class News(Tagged, frozen=True):
     version: Number = 0  # of the trunk, the newest
     together: list[list[str]] = []  # the servers of each zone that has several
     length: Number = 0  # of the whole feed, for a rebuild to tell how far it has come
+    goes_on: bool = False  # another `News` follows in this conversation, with the next facts
 
 
 class AskSnapshots(Tagged, frozen=True):

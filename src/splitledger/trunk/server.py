@@ -223,7 +223,7 @@ class TrunkServer(Keeper):
                 self._attendance.came(channel.peer)
                 if self._stranding.words:
                     await channel.send(messages.Stranded(self._stranding.words))
-                await channel.send(await self._feeds.news(channel.peer, opening, is_newcomer))
+                await self._feeds.answer(channel, opening, is_newcomer)
             case messages.AskSnapshots():
                 await channel.send(await self._feeds.snapshots(channel.peer))
             case messages.Propose():

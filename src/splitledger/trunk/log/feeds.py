@@ -2,7 +2,8 @@
 
 A hospital's *feed* is the facts that concern it, numbered. It asks for those after the last that it
 has, and the answer is held back until there is one. This is the only way in which it learns the
-outcome of a step: in log order.
+outcome of a step: in log order. A hospital that *stays* is told each further fact as it is decided,
+for up to a second. Otherwise a fact could wait a round trip for the next request.
 
 A server tells only what is on its own disk. So the servers' logs alone account for all that any
 hospital has heard, which is what `verify` checks and `recover` keeps.
@@ -11,17 +12,20 @@ hospital has heard, which is what `verify` checks and `recover` keeps.
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from splitledger.concurrency import now_s
 from splitledger.config.timing import KEEPALIVE_S, NO_NEWS_S
 from splitledger.protocol.entries import Evaluation, encode
-from splitledger.protocol.messages import Follow, News, Snapshots
-from splitledger.protocol.ports import DeclinedError
+from splitledger.protocol.messages import MOST_NEWS, Follow, News, Snapshots
+from splitledger.protocol.ports import Channel, DeclinedError
 from splitledger.protocol.state import State
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers
 
 _NEWS_ITEMS = 64
+_HELD_S = NO_NEWS_S - KEEPALIVE_S / 2
 
 
 @dataclass
@@ -32,10 +36,25 @@ class Feeds:
     _is_in_touch: Callable[[], bool]
     _charge_for_an_entry: Callable[[str], Awaitable[None]]
 
-    async def news(self, hospital: str, follow: Follow, is_newcomer: bool) -> News:
+    async def answer(self, channel: Channel, follow: Follow, is_newcomer: bool) -> None:
+        """Sends the next facts, and then further ones as they come if the hospital stays."""
+        asked_s = now_s()
+        for count in range(1, MOST_NEWS + 1):
+            news = await self.news(channel.peer, follow, is_newcomer, now_s() - asked_s)
+            # A hospital that is behind asks for each page, so that none piles up there.
+            may_go_on = follow.stays and count < MOST_NEWS and now_s() < asked_s + _HELD_S
+            goes_on = may_go_on and bool(news.items) and not news.more
+            await channel.send(replace(news, goes_on=goes_on))
+            if not goes_on:
+                return
+            follow = replace(follow, heard=follow.heard + len(news.items))
+
+    async def news(
+        self, hospital: str, follow: Follow, is_newcomer: bool, held_s: float = 0.0
+    ) -> News:
         """A newcomer is answered soon in any case, as it may be waiting to hear who is ready."""
         archive, lengths = self._archive, self._archive.feed_lengths
-        held_until_s = now_s() + (0 if is_newcomer else NO_NEWS_S - KEEPALIVE_S / 2)
+        held_until_s = now_s() + (0 if is_newcomer else _HELD_S - held_s)
         while not await archive.until(lambda: lengths[hospital] > follow.heard, KEEPALIVE_S):
             if now_s() > held_until_s or not self._is_in_touch():
                 break
