@@ -14,7 +14,14 @@ from unittest import mock
 from splitledger.concurrency import Waits
 from splitledger.hospital.boundary import Outlet, Parcel
 from splitledger.hospital.egress import EgressFile
-from splitledger.protocol.messages import Activations, Ask, FeatureGradient, Follow, Vote
+from splitledger.protocol.messages import (
+    Activations,
+    Ask,
+    FeatureGradient,
+    Submission,
+    Ticket,
+    Vote,
+)
 from splitledger.protocol.steps import Step, StepId
 
 STEPS = 300
@@ -35,11 +42,10 @@ async def send_steps(record: EgressFile) -> None:
         step = Step(StepId("hospital-0", 1, number), number)
         sizes = {Activations: len(activations.data), FeatureGradient: len(gradient)}
         outlet = Outlet("hospital-0", Nowhere(), record, sizes)
-        await outlet.send(Ask(step, number))
-        await outlet.send(Activations(), activations)
+        await outlet.send(Ask(Ticket(1, number), number))
+        await outlet.send(Activations(0, Submission(step, number)), activations)
         await outlet.send(FeatureGradient(), Parcel.of(gradient))
         await outlet.send(Vote(step, 0, 0, bytes(16), bytes(16)))
-        await outlet.send(Follow(0, 0, bytes(16)))
 
 
 def slower_syncs(added_s: float) -> contextlib.AbstractContextManager:

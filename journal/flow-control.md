@@ -1,5 +1,7 @@
 # Flow control for a hospital's link
 
+Its probes, its wider send buffer and its rejection of stripes have since been replaced: see [stripes](stripes.md).
+
 **The problem.** The largest hospital's link sets the epoch, and that hospital made 5.3 steps a second where its link
 carries 7.45. With half the bytes and 8 steps in flight it made 9.2 of 14.9. On a thin link, steps crowded each other out
 of their leases. One large site had once run at 2 to 3 steps a second for three minutes.

@@ -198,13 +198,12 @@ def tell_before_writing(evidence: Evidence) -> None:
     items[-1][0] = max(line["position"] for line in life.of("archived")) + 1
 
 
-def ask_again_after_a_grant(evidence: Evidence) -> None:
+def take_a_second_grant(evidence: Evidence) -> None:
     talks = (
         (life, talk) for life in evidence.lives_of("hospital") for talk in life.conversations()
     )
-    life, granted = next((life, talk) for life, talk in talks if talk.frame("Grant"))
-    ask = granted.frames[0]
-    life.lines += [ask, ask | {"what": "got", "message": ["Redirect", None]}]
+    life, granted = next((life, talk) for life, talk in talks if talk.step)
+    life.lines += [granted.frames[0], granted.frame("Grant"), granted.frame("Activations")]
 
 
 def report_a_save_without_its_vote(evidence: Evidence) -> None:
@@ -298,7 +297,7 @@ FORGERIES = [
     ("final", lambda e: change(lines(e, "trunk", "archived"), "position", lambda p: p - 1)),
     ("final", tell_before_writing),
     ("final", read_another_log),
-    ("payloads", ask_again_after_a_grant),
+    ("payloads", take_a_second_grant),
     ("durable_at_the_trunk", report_a_save_without_its_vote),
     ("shut_out", revoke_unheeded),
     ("absences", retire_one_that_is_there),
@@ -326,6 +325,7 @@ FORGERIES = [
     ("numbers", join_with_another_count),
     ("numbers", lambda e: pad_a_voucher(e, 3)),
     ("numbers", lambda e: say_in(e, "Ask", 4, 3601)),
+    ("numbers", lambda e: say_in(e, "Ask", 1, [1, 693_147])),
     ("boundary", lambda e: say_in(e, "Activations", 1, 4)),
     ("boundary", call_the_cut_sparse),
     ("leases", name_shorter_leases),

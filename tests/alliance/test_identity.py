@@ -26,6 +26,7 @@ from tests.alliance.kits import Kits
 from tests.clusters import Run, splitledger, wait_until
 
 DIGEST = bytes(16)
+TICKET = m.Ticket(1, 0)
 THEIRS = Step(StepId("hospital-0", 1, 0), 0)
 
 
@@ -135,7 +136,10 @@ def strangers_are_turned_away(kits: Kits) -> None:
 def each_role_keeps_to_its_own(kits: Kits) -> None:
     blob, lists = Blob.gradient(THEIRS.id, DIGEST), Authorities(kits.root / "authorities").revoked()
     own_openings = {
-        "hospital-1": [m.Ask(THEIRS, 0), m.Recompute(0, 1, False), m.Follow(0, 0, DIGEST)],
+        "hospital-1": [
+            *(m.Ask(TICKET, 0), m.Stripe(TICKET, 0), m.Listen(TICKET, 0)),
+            *(m.Recompute(0, 1, False), m.Follow(0, 0, DIGEST)),
+        ],
         "trunk-0": [
             m.Store(blob),
             m.Fetch(blob),
@@ -166,7 +170,6 @@ def each_role_keeps_to_its_own(kits: Kits) -> None:
 def a_hospital_cannot_speak_for_another(kits: Kits) -> None:
     who, chain_hash = kits.credentials("hospital-1"), first_chain_hash(load_kit(kits.root).run)
     for opening in (
-        m.Ask(THEIRS, 0),
         m.Vote(THEIRS, 0, 0, DIGEST, DIGEST),
         m.Propose(Refuse(THEIRS, "server-lost")),
         m.Propose(Join("hospital-0", 2, DIGEST, ())),
@@ -183,9 +186,10 @@ def a_hospital_cannot_speak_for_another(kits: Kits) -> None:
             await channel.send(m.Follow(0, 0, chain_hash))
             news = repr(await channel.receive(m.News))
             assert "hospital-1" in news and "hospital-0" not in news
-            await channel.send(signer.signed(m.Ask(Step(StepId("hospital-1", 1, 0), 0), 0)))
+            await channel.send(m.Ask(TICKET, 0))
             await channel.receive(m.Grant)
-            await channel.send(m.Activations(), bytes(4 * 4 * 32 * 64 * 64))
+            own = signer.signed(m.Submission(Step(StepId("hospital-1", 1, 0), 0), 0))
+            await channel.send(m.Activations(0, own), bytes(4 * 4 * 32 * 64 * 64))
             await channel.receive(m.Features)
             await channel.send(m.FeatureGradient(), bytes(len(await channel.receive_payload())))
             await channel.receive(m.ActivationGradient)
@@ -193,8 +197,16 @@ def a_hospital_cannot_speak_for_another(kits: Kits) -> None:
             await channel.send(m.Vote(THEIRS, 0, 0, DIGEST, DIGEST))
             await channel.receive(m.Done)
 
-    with pytest.raises(DeclinedError, match="forbidden"):
-        asyncio.run(read_and_vote())
+    async def submit_theirs() -> None:
+        async with dial(kits, who) as channel:
+            await channel.send(m.Ask(TICKET, 0))
+            await channel.receive(m.Grant)
+            await channel.send(m.Activations(0, signer.signed(m.Submission(THEIRS, 0))))
+            await channel.receive(m.Features)
+
+    for speak_for_another in submit_theirs, read_and_vote:
+        with pytest.raises(DeclinedError, match="forbidden"):
+            asyncio.run(speak_for_another())
 
 
 def test_certificates_are_revoked_and_renewed_while_the_run_goes_on(tmp_path: Path) -> None:

@@ -22,6 +22,8 @@ from splitledger.protocol.messages import (
     Features,
     Grant,
     Propose,
+    Submission,
+    Ticket,
 )
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.signatures import Signer
@@ -68,12 +70,14 @@ class Hoarder:
         """It runs the pass, so that it holds no memory while it withholds its vote."""
         step = Step(StepId(HOSTILE, self._incarnation, sequence), sequence)
         own = HospitalHashes(JOB, HOSTILE, Overflows()).begin(b"", step.batch)
+        ticket = Ticket(self._incarnation, sequence)
+        submission = self._signer.signed(Submission(step, 0))
         with contextlib.suppress(LinkError):
             async with self._network.dial(server) as channel:
-                await channel.send(self._signer.signed(Ask(step, 0, may_move=False)))
+                await channel.send(Ask(ticket, 0, may_move=False))
                 await channel.receive(Grant)
                 answered.set()
-                await channel.send(Activations(), own.activations)
+                await channel.send(Activations(0, submission), own.activations)
                 await channel.receive(Features)
                 await channel.send(FeatureGradient(), own.turn(await channel.receive_payload()))
                 await channel.receive(ActivationGradient)

@@ -25,13 +25,24 @@ from splitledger.protocol.entries import (
     SharedFinding,
     Voucher,
 )
-from splitledger.protocol.messages import Activations, Ask, Failure, Log, Propose, Vote
+from splitledger.protocol.messages import (
+    Activations,
+    Ask,
+    Failure,
+    Log,
+    Propose,
+    Stripe,
+    Submission,
+    Ticket,
+    Vote,
+)
 from splitledger.protocol.models import Cut
 from splitledger.protocol.ports import DamagedError, Departure, LinkError
 from splitledger.protocol.steps import Step, StepId, digest
 
 NAME, SECRET = "hospital-0", b"secret"
 STEP, SMUGGLED = Step(StepId(NAME, 1, 2), 3), Step(StepId("Mrs Jones, effusion", 1, 2), 3)
+TICKET = Ticket(1, 0)
 
 
 class Witness:
@@ -69,15 +80,17 @@ def outlet(witness: Witness) -> Outlet:
         (Failure("could not read /scans/jones.dcm"), None),
         (Vote(STEP, 0, 0, bytes(16), b"seventeen bytes.."), None),
         (Vote(STEP, 0, 0.693, bytes(16), bytes(16)), None),
-        (Ask(STEP, 2**40), None),
-        (Ask(STEP, 0, signature=b"a signature has 64 bytes"), None),
+        (Ask(TICKET, 2**40), None),
+        (Ask(TICKET, 0, stripes=9), None),
+        (Stripe(TICKET, 0), bytes(8)),
+        (Activations(0, Submission(STEP, 0, b"a signature has 64 bytes")), bytes(8)),
         (Propose(Join(NAME, 1, bytes(16), (), Voucher(bytes(32), b"Mrs Jones", b""))), None),
-        (Ask(SMUGGLED, 0), None),
+        (Activations(0, Submission(SMUGGLED, 0)), bytes(8)),
         (Propose(Join(NAME, 1, bytes(16), (SMUGGLED,))), None),
         (Propose(Retire("trunk-0")), None),
         (Propose(Evaluation("hospital-1", 0, ())), None),
         (Propose(Evaluation(NAME, 0, (None,) * 101)), None),
-        (Ask(STEP, 0), bytes(8)),
+        (Ask(TICKET, 0), bytes(8)),
         (Activations(), bytes(9)),
         (Activations(), None),
     ],
@@ -91,12 +104,12 @@ def test_what_is_not_declared_does_not_leave(message, payload: bytes | None) -> 
 
 def test_a_payload_is_durably_recorded_first_and_leaves_only_once() -> None:
     own, parcel = outlet(witness := Witness()), Parcel.of(bytes(8))
-    asyncio.run(own.send(Ask(STEP, 0)))
-    asyncio.run(own.send(Activations(), parcel))
+    asyncio.run(own.send(Ask(TICKET, 0)))
+    asyncio.run(own.send(first := Activations(0, Submission(STEP, 0)), parcel))
     with pytest.raises(FatalError):
         asyncio.run(own.send(Activations(), parcel))
     departure = Departure("trunk-0", "Activations", "hospital-0/1/2", 8, digest(bytes(8)))
-    assert witness.events[2:] == [departure, Activations()]
+    assert witness.events[2:] == [departure, first]
 
 
 def test_a_score_stays_unless_the_policy_lets_it_go() -> None:

@@ -13,7 +13,7 @@ from splitledger.protocol.entries import (
     Saved,
     encode,
 )
-from splitledger.protocol.messages import Ask, Follow, Item, News, Vote
+from splitledger.protocol.messages import Follow, Item, News, Submission, Vote
 from splitledger.protocol.signatures import Signer
 from tests.boundary.scene import JOB, SITE, Scene, play
 from tests.protocol.scripts import DIGEST, sealed
@@ -44,8 +44,8 @@ def test_news_of_a_step_that_it_never_voted_for_is_not_acted_on(
         feeds = scene.server._feeds
         async with scene.paused_midway() as forged:
 
-            async def lie(hospital: str, follow: Follow, is_newcomer: bool) -> News:
-                news, saved = await truth(hospital, follow, is_newcomer), Saved(forged, 0, 1.0, 0.5)
+            async def lie(hospital: str, follow: Follow, *more) -> News:
+                news, saved = await truth(hospital, follow, *more), Saved(forged, 0, 1.0, 0.5)
                 return replace(news, items=news.items or [Item(follow.position, DIGEST, saved)])
 
             truth, feeds.news = feeds.news, lie
@@ -70,7 +70,7 @@ def test_a_hospital_with_another_secret_is_told_so(tmp_path: Path) -> None:
     play(tmp_path, story)
 
 
-@pytest.mark.parametrize("kind", [Ask, Vote])
+@pytest.mark.parametrize("kind", [Submission, Vote])
 def test_a_server_takes_on_nothing_that_the_log_would_ignore(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, kind: type
 ) -> None:

@@ -25,9 +25,9 @@ RSS_SLACK_MIB = 256  # versions, sums and kernels, none of which grow with the l
 _STEP = r"\[\[H N N\] N\]"
 _STEPS = rf"\[({_STEP} ?){{0,64}}\]"
 _SAYINGS = re.compile(
-    rf"\[(Ask {_STEP} N (True|False) N N N S|Recompute N N (True|False) (None|D) (True|False)"
-    r"|Activations N"
-    rf"|FeatureGradient|Vote {_STEP} N N D D S"
+    rf"\[(Ask \[N N\] N (True|False) N N N N|Recompute N N (True|False) (None|D) (True|False)"
+    rf"|Activations N (None|\[{_STEP} N S\])"
+    rf"|FeatureGradient None|Vote {_STEP} N N D D S"
     r"|Follow N N D (True|False)|AskRevoked \[N N N\]|AskSnapshots|Failure R"
     r"|Propose \[SettledPart N H N D (None|D) S D\]"
     rf"|Propose \[(Refuse {_STEP} R|Part N H N D (None|D)|Waive H N (None|N) N"
@@ -95,20 +95,13 @@ def shape_of(value, hospital: str) -> str:
     return "H" if word == hospital else "R" if word in _REASONS else word
 
 
-def _is_turned_away(talk: Conversation) -> bool:
-    """Before any Grant. Only then may a step ask again."""
-    return [frame["message"][0] for frame in talk.frames[1:]] in (["Redirect"], ["Failure"])
-
-
 def _steps(evidence: Evidence, role: str) -> dict[str, list[tuple[Life, Conversation]]]:
-    """Each step's conversations, from the first in which it was not turned away."""
+    """The conversations in which each step was named."""
     found = defaultdict(list)
     for life in evidence.lives_of(role):
         for talk in life.conversations():
-            if talk.opening[0] == "Ask":
-                talks = found[step_id(evidence.run, talk.opening[1])]
-                if talks or not _is_turned_away(talk):
-                    talks.append((life, talk))
+            if talk.step:
+                found[step_id(evidence.run, talk.step)].append((life, talk))
     return found
 
 
@@ -140,8 +133,8 @@ def boundary(evidence: Evidence, reading: Reading, _):
             if talk.peer not in evidence.job.servers:
                 yield f"{life.node} spoke to {talk.peer}"
             studies = talk.opening[2] if talk.opening[0] == "Recompute" else 0
-            if talk.opening[0] == "Ask":
-                *_, studies = evidence.place(life.node, talk.opening[1][1])
+            if talk.step:
+                *_, studies = evidence.place(life.node, talk.step[1])
             for frame in (frame for frame in talk.frames if frame["what"] == "sent"):
                 size = _size_of(evidence, frame["message"], studies)
                 shape = shape_of(frame["message"], life.node)
@@ -156,6 +149,9 @@ def numbers(evidence: Evidence, *_):
     """A number that a hospital chooses is what the protocol says, and so carries nothing else."""
     job = evidence.job
     for life in evidence.lives_of("hospital"):
+        tickets = sorted(ask["message"][1][1] for ask in life.frames("sent", "Ask"))
+        if tickets and tickets[-1] >= len(tickets) + len(life.of("opened")):  # some never left
+            yield f"{life.node} did not number its asks one after another"
         for ask in life.frames("sent", "Ask"):
             lease_s = ask["message"][4]
             if not (lease_s == math.ceil(job.lease_s) if job.lease_s else 10 <= lease_s <= 3600):
@@ -459,8 +455,8 @@ def memory(evidence: Evidence, *_):
         for talk in life.conversations():
             if grant := talk.frame("Grant"):
                 is_step = talk.opening[0] == "Ask"
-                size = evidence.place(talk.peer, talk.opening[1][1])[2] if is_step else 0
-                held_mib = size or talk.opening[2]  # half a MiB a study, twice
+                # Half a MiB a study, twice. A step of any size may take a grant.
+                held_mib = evidence.job.batch_size if is_step else talk.opening[2]
                 last = [frame for frame in talk.frames if frame["size"]] or [grant]
                 changes += [(grant["at_s"], held_mib), (last[-1]["at_s"] + 1e-9, -held_mib)]
         held_mib = 0

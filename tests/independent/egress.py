@@ -56,8 +56,10 @@ def _ends(record: bytes) -> dict[Departure, list[int]]:
 
 def _departures(life: Life) -> Iterator[tuple[Departure, dict]]:
     for talk in life.conversations():
-        step = "/".join(map(str, talk.opening[1][0])) if talk.opening[0] == "Ask" else "-"
+        step = "-"
         for frame in (frame for frame in talk.frames if frame["what"] == "sent"):
+            if talk.step and frame["message"][0] == "Activations":
+                step = "/".join(map(str, talk.step[0]))
             content = (frame["size"], frame["digest"]) if frame["size"] else frame["body"]
             yield Departure(talk.peer, frame["message"][0], *content, step), frame
 

@@ -101,6 +101,13 @@ class Conversation:
     frames: list[dict]
     closed_s: float | None = None
 
+    @property
+    def step(self) -> list | None:
+        """The step that took the grant of this `Ask`, if one did. Its activations name it."""
+        activations = self.frame("Activations")
+        submission = activations and activations["message"][2]
+        return submission[0] if self.opening[0] == "Ask" and submission else None
+
     def frame(self, name: str) -> dict | None:
         return next((frame for frame in self.frames if frame["message"][0] == name), None)
 

@@ -89,7 +89,7 @@ class Stream:
         message, size = msgspec.msgpack.decode(body), self._lengths()[1]
         details |= {"body": [len(body), blake3(body).digest(16)]}
         self._notebook.note(what, line=self._line, message=message, size=size, **details)
-        if message == ["Grant"]:
+        if message[0] == "Grant":
             self._notebook.note("memory", **resident_mib())
 
 

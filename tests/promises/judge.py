@@ -15,6 +15,7 @@ GAPS_S = {"L1": 5.0, "L9": 5.0, "L10": 10.0, "Z3": 10.0}  # by the row that a st
 LOSSES = ("wipe", "rollback", "damage", "rewind", "stranded", "scratch", "destroy")
 SMALL = {
     "Ask",
+    "Listen",
     "Recompute",
     "Vote",
     "Follow",
@@ -188,9 +189,7 @@ def steps(job):
                 len(job.machines(save["shard"])) > 1,
                 f"{name} is saved on one machine: {save['shard']}",
             )
-        has_lines = all(
-            (name, kind) in sent for kind in ("Ask", "Activations", "FeatureGradient", "Vote")
-        )
+        has_lines = all((name, kind) in sent for kind in ("Activations", "FeatureGradient", "Vote"))
         yield "B3", has_lines, f"{name} is saved, but lacks a line in the egress record"
         if (
             has_lines and "lease_s" in job.spec

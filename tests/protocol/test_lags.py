@@ -175,7 +175,7 @@ def test_it_takes_two_sites_at_work_for_one_to_be_slow() -> None:
 def test_a_site_that_waits_for_a_credit_is_at_work() -> None:
     lags = Lags(Slowness(0.2, ["a"]), SITES)
     assert lags.judge(SITES, 0.0) == Slowness()
-    waiting = [Request(1, StepId(name, 1, 1), True) for name in "aq"]
+    waiting = [Request(1, name, True) for name in "aq"]
     lags.note(Report(Health(0, True), 1, waiting, [], [], []), 0.0)
     assert lags.judge(SITES, 0.0).quickest_s == 0.2
 

@@ -24,7 +24,7 @@ from splitledger.protocol.scheduler import (
     schedule,
 )
 from splitledger.protocol.state import State
-from splitledger.protocol.steps import StepId, microseconds
+from splitledger.protocol.steps import microseconds
 from tests.protocol.scripts import DIGEST, A, land, save, step
 
 NOW_S, CYCLE_S, STEP_S = 100.0, 0.1, 0.3
@@ -37,11 +37,11 @@ _tickets = itertools.count()
 
 def request(hospital: str, may_move: bool = True) -> Request:
     ticket = next(_tickets)
-    return Request(ticket, StepId(hospital, 1, ticket), may_move)
+    return Request(ticket, hospital, may_move)
 
 
 def runs(hospital: str, since_s: float) -> Running:
-    return Running("here", request(hospital).step, since_s)
+    return Running("here", hospital, since_s)
 
 
 def situation(batches: dict[str, Batches], waited_s: float = 50, **changes) -> Situation:
@@ -61,7 +61,7 @@ def situation(batches: dict[str, Batches], waited_s: float = 50, **changes) -> S
 
 
 def starting(now: Situation, now_s: float = NOW_S) -> list[str]:
-    return [step.request.step.hospital for step in schedule(now, now_s)]
+    return [step.request.hospital for step in schedule(now, now_s)]
 
 
 # Few steps run at once.
@@ -84,7 +84,7 @@ def test_an_overdue_step_holds_no_credit() -> None:
 
 def test_no_site_runs_more_than_in_flight_over_all_servers_and_incarnations() -> None:
     credits = {f"server-{number}": 100 for number in range(4)} | {"here": 100}
-    running = [Running(f"server-{n}", StepId(A, n, 0), NOW_S - 9) for n in range(4)]
+    running = [Running(f"server-{n}", A, NOW_S - 9) for n in range(4)]
     assert A in starting(situation(EQUALS, running=running[:3], credits=credits))
     assert A not in starting(situation(EQUALS, running=running, credits=credits))
 

@@ -22,7 +22,7 @@ from splitledger.protocol.entries import (
     Seal,
     Voucher,
 )
-from splitledger.protocol.messages import Ask
+from splitledger.protocol.messages import Submission
 from splitledger.protocol.signatures import Signer, vouches_for
 from splitledger.protocol.state import State
 from tests.protocol.scripts import DIGEST, A, B, kinds, land, prepare, save, sealed, step
@@ -56,7 +56,7 @@ def test_a_forgery_neither_counts_nor_takes_the_true_entrys_place(
 
 
 def test_a_step_that_was_not_voted_for_is_not_saved(state: State) -> None:
-    asked = signer_of(A).signed(Ask(step(0), 0)).signature
+    asked = signer_of(A).signed(Submission(step(0), 0)).signature
     for forged in (THIEF.signed(prepare(step(0))), replace(prepare(step(0)), signature=asked)):
         assert kinds(state, sealed(forged)) == []
     assert kinds(state, save(step(0))) == ["Saved"]

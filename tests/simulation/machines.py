@@ -30,7 +30,7 @@ from tests.simulation.disk import Disk, FakeBlobFiles, FakeMirror, FakeParts, Fa
 from tests.simulation.exposure import Exposure
 from tests.simulation.ledger import FakeLedger
 from tests.simulation.members import Member, members_in
-from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
+from tests.simulation.model import STRIPE_BYTES, HospitalHashes, Overflows, TrunkHashes
 from tests.simulation.network import FakeNetwork, Wires
 from tests.simulation.oracle import RUN, Oracle
 from tests.simulation.raft import Log
@@ -294,6 +294,7 @@ class Machine:
             disk=lambda: messages.Disk(0, self.free_bytes),
             can_be_dialled=lambda: self.has_a_valid_certificate,
             zones=self.zones,
+            stripe_bytes=STRIPE_BYTES,
         )
         model = TrunkHashes(alliance.overflows)
         hosts = {server: shape.host_of(server) for server in shape.job.servers}

@@ -13,6 +13,7 @@ from splitledger.protocol.models import Buffer, Cut, Measure, NonFiniteError, Ro
 from tests.simulation.world import World
 
 CUT = Cut(activation_bytes=64, feature_bytes=16)
+STRIPE_BYTES = 1024  # that a server needs for each stripe of a pass
 PRIVATE = b"<private>"
 ACTIVATIONS, HELD_OUT, FEATURE_GRADIENT = b"ACTS", b"HELD", b"GRAD"
 SETTLED_BATCHES = 5  # more than go forward at once
@@ -28,7 +29,9 @@ def _tensor(tag: bytes, study_bytes: int, studies: int, *parts: object) -> bytes
 
 
 def _value(tensor: Buffer) -> bytes:
-    return bytes(tensor[:16])
+    """A tensor repeats one value, so one with a stripe of another's has a value of its own."""
+    first = bytes(tensor[:16])
+    return first if tensor == first * (len(tensor) // 16) else mix(bytes(tensor))
 
 
 class Overflows:

@@ -56,6 +56,7 @@ class End:
     """One end of a conversation: a `Channel`."""
 
     other: "End"
+    is_local = False
 
     def __init__(self, wires: Wires, process: Process, peer: str, patience_s: float) -> None:
         self.process = process
@@ -65,7 +66,7 @@ class End:
         self.opening: Message | None = None
         self.on_first_frame: Callable[[End], None] | None = None
         self._wires, self._world = wires, wires.world
-        self._patience_s = patience_s
+        self._patience_s = self._least_patience_s = patience_s
         self._inbox: collections.deque[Frame] = collections.deque()
         self._outbox: collections.deque[Frame] = collections.deque()
         self._held_back = 0
@@ -75,6 +76,10 @@ class End:
         self._blocked_since_s: float | None = None  # by a cut, or by a pause at the other end
         self._sends_keepalives = self._mid_send = self._closed = False
 
+    @property
+    def unread_bytes(self) -> int:
+        return len(self._payload)
+
     def silent_s(self) -> float:
         if self._quiet_since_s is None or (self._inbox and self._inbox[0]):
             return 0.0
@@ -82,7 +87,7 @@ class End:
 
     def pace(self, bytes_s: int, queue_s: float = 0.0) -> None:
         """Payloads have no weight on these wires, so there is no rate to limit."""
-        self._patience_s += queue_s
+        self._patience_s = self._least_patience_s + queue_s
 
     async def send(self, message: Message, payload: Buffer = b"") -> None:
         if self._mid_send or not self.process.alive:
@@ -137,7 +142,10 @@ class End:
             raise LinkError(f"{self.peer} sent {len(self._payload)} bytes, not {size}")
         payload, self._payload = self._payload, b""
         self.payload_bytes_received += len(payload)
-        return memoryview(payload)
+        if into is None:
+            return memoryview(payload)
+        into[:] = payload
+        return into
 
     def open(self) -> None:
         self._sends_keepalives = True
@@ -236,7 +244,7 @@ class FakeNetwork:
         self.servers += [server for server in addresses if server not in self.servers]
 
     @contextlib.asynccontextmanager
-    async def dial(self, peer: str) -> AsyncIterator[End]:
+    async def dial(self, peer: str, purpose: str = "") -> AsyncIterator[End]:
         if peer not in self.servers:
             raise LinkError(f"no address is known for {peer}")
         wires, process = self._wires, self._process

@@ -33,11 +33,11 @@ from splitledger.protocol.entries import (
 from splitledger.protocol.messages import Ask, Message, News, Recompute, Status
 from splitledger.protocol.models import Scores
 from splitledger.protocol.ports import Row
-from splitledger.protocol.steps import Blob, StepId, first_chain_hash, next_chain_hash
+from splitledger.protocol.steps import Blob, Step, StepId, first_chain_hash, next_chain_hash
 from splitledger.trunk.log.archive import Logged
 from tests.simulation.disk import Contents, Disk
 from tests.simulation.exposure import Exposure
-from tests.simulation.model import ACTIVATIONS, FEATURE_GRADIENT, HELD_OUT, PRIVATE
+from tests.simulation.model import ACTIVATIONS, FEATURE_GRADIENT, HELD_OUT, PRIVATE, STRIPE_BYTES
 from tests.simulation.network import End
 from tests.simulation.replay import Replay
 from tests.simulation.world import Process, World
@@ -51,6 +51,7 @@ _DECLARED: dict[type, tuple[bytes, ...]] = {
     **dict.fromkeys(
         (Ask, Recompute, messages.Vote, messages.Follow, messages.Propose, messages.Failure), (b"",)
     ),
+    messages.Listen: (b"",),
 }
 _CHATTER = (messages.Heartbeat, messages.Report, messages.Follow, messages.Inspect, Status)
 
@@ -82,6 +83,9 @@ class Oracle:
         self.trimmed_through = 0  # the furthest position that the ledger has given up
         self._epochs: dict[int, int | None] = {}  # by cluster, in the order of their first leaders
         self._grants: dict[StepId, tuple[Process, float]] = {}
+        self._unused_grants: dict[End, float] = {}  # when each one's lease ends
+        # Of each step that has stripes, by its process and ticket: how many, and those that left.
+        self._stripes: dict[tuple[Process, messages.Ticket], tuple[int, dict[int, bytes]]] = {}
         self._in_time: set[StepId] = set()  # whose Save the ledger took while the lease ran
         self._dismissed: set[str] = set()  # by the operator
         self.has_statistics = False  # the trunk has running statistics
@@ -103,7 +107,7 @@ class Oracle:
         if self._world.trace is not None and not isinstance(message, _CHATTER):
             self._world.note(end.process.host, "to", end.peer, message)
         if role_of(end.process.name) == "hospital":
-            self._left_hospital(end.process.name, message, payload)
+            self._left_hospital(end, message, payload)
             self._check_submitted(message)
         match message:
             case messages.Heartbeat() | messages.Report():
@@ -111,7 +115,9 @@ class Oracle:
             case News():
                 self._told(end.process.name, message)
             case messages.Grant():
-                self._granted(end)
+                self._granted(end, message)
+            case messages.Activations(submission=messages.Submission(step=step)):
+                self._took_grant(end.other, step)
             case messages.Redirect():
                 self._world.seen["step redirected"] += message.server is not None
             case messages.ActivationGradient():
@@ -129,30 +135,52 @@ class Oracle:
             case Status():
                 self._check_snapshots(message)
 
-    def _left_hospital(self, name: str, message: Message, payload: bytes) -> None:
+    def _left_hospital(self, end: End, message: Message, payload: bytes) -> None:
         self._require(
-            payload[:4] in _DECLARED.get(type(message), ())
-            and PRIVATE not in encode(message) + payload,
-            f"boundary: {name} sent {type(message).__name__} with something of its own",
+            PRIVATE not in encode(message) + payload and self._is_declared(end, message, payload),
+            f"boundary: {end.process.name} sent {type(message).__name__} with something of its own",
         )
+
+    def _is_declared(self, end: End, message: Message, payload: bytes) -> bool:
+        """Stripes must each leave once, and together be the activations of a granted step."""
+        ask = end.other.opening
+        if isinstance(message, messages.Stripe):
+            count, left = self._stripes.get((end.process, message.ticket), (0, {}))
+            if message.index >= count or message.index in left:
+                return False
+            left[message.index] = payload
+            self._world.seen["stripe uploaded"] += 1
+            whole = b"".join(left[index] for index in sorted(left))
+            return len(left) < count or whole == (ACTIVATIONS + whole[4:16]) * (len(whole) // 16)
+        is_striped = isinstance(ask, Ask) and (end.process, ask.ticket) in self._stripes
+        if is_striped and isinstance(message, messages.Activations):
+            return not payload
+        return payload[:4] in _DECLARED.get(type(message), ())
 
     def _check_submitted(self, message: Message) -> None:
         match message:
-            case Ask(step=step) | messages.Propose(entry=Refuse(step=step)):
+            case (
+                messages.Activations(submission=messages.Submission(step=step))
+                | messages.Propose(entry=Refuse(step=step))
+            ):
                 is_submitted = step.id in self.histories[step.id.hospital].submitted
                 self._require(is_submitted, f"history: {step.id} leaves before it is in there")
 
-    def _granted(self, end: End) -> None:
+    def _took_grant(self, servers_end: End, step: Step) -> None:
+        self._require(step.id not in self._grants, f"leases: {step} is granted twice")
+        self._grants[step.id] = servers_end.process, self._unused_grants.pop(servers_end)
+
+    def _granted(self, end: End, grant: messages.Grant) -> None:
         server, request = end.process, end.opening
         if isinstance(request, Ask):
-            step = request.step
-            self._require(step.id not in self._grants, f"leases: {step} is granted twice")
-            self._grants[step.id] = server, server.time() + (self._job.lease_s or request.lease_s)
-            studies = self._job.batch_studies(end.peer, step.batch)
+            self._unused_grants[end] = server.time() + (self._job.lease_s or request.lease_s)
+            studies = self._job.batch_size  # as any step may take it
+            if grant.stripes:
+                self._stripes[end.other.process, request.ticket] = grant.stripes, {}
         else:
             studies = request.studies
         held = self._held_bytes[server]
-        held[end] = self.replay.trunk.held_bytes(studies)
+        held[end] = self.replay.trunk.held_bytes(studies) + grant.stripes * STRIPE_BYTES
         self._require(
             sum(held.values()) <= self._job.trunk_memory_mib << 20,
             f"memory: {server.name} holds more than its budget",

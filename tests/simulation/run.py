@@ -36,6 +36,7 @@ CLOSED_SEEDS = range(140_000_000, 150_000_000)  # whose faults go on after the j
 STANDBY_SEEDS = range(190_000_000, 200_000_000)  # whose standby applies every round. Half prune.
 FAILED_SEEDS = CLOSED_SEEDS[3::4]  # before it has finished
 ZONED = 1_000_000_000  # a seed that is this much higher is of the same kind, and has zones
+STRIPED_SEEDS = range(450_000_000, 460_000_000)  # whose payloads travel in stripes
 STALL_COST_S = {"hospital": 2.0, "trunk": 5.0}
 RESUME_S = 15.0  # from the end of the last fault to the next saved step
 FINISH_S = 90.0  # and to the end of the job
@@ -92,6 +93,8 @@ def simulate(whole_seed: int, tracing: bool = False) -> Result:
         as_if_large = "states.STANDBY_BYTES", "versions._WORTH_A_THREAD_BYTES"
         always = {f"trunk.aggregation.{name}": 1 for name in as_if_large}
         shape = dataclasses.replace(shape, constants={**shape.constants, **always})
+    if seed in STRIPED_SEEDS:
+        shape = shape.striped(world.chance)
     world.note("shape", shape)
     alliance = Alliance(world, shape, has_its_ledger=seed % 30 != AGAINST_THE_LEDGER)
     Watchdog(alliance)

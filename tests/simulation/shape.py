@@ -225,6 +225,16 @@ class Shape:
         }
         return dataclasses.replace(self, constants=self.constants | bounds)
 
+    def striped(self, chance: random.Random) -> "Shape":
+        """A batch travels in 2, 3 or 8 stripes, on lanes that often end, if there is room."""
+        stripes = {
+            "hospital.link.STRIPE_WINDOW_BYTES": 1,
+            "hospital.link.LEAST_STRIPE_BYTES": chance.choice([64, 640, 1024]),
+            "trunk.passes.stripes.LANE_S": chance.choice([0.05, 0.5, 10.0]),
+        }
+        job = msgspec.structs.replace(self.job, trunk_memory_mib=chance.choice([3, 4, 64]))
+        return dataclasses.replace(self, job=job, constants=self.constants | stripes)
+
     def host_of(self, server: str) -> str:
         number = int(server.partition("-")[2])
         return self.hosts[number] if number < len(self.hosts) else server

@@ -104,12 +104,12 @@ def test_downloads_take_turns_on_a_thin_link(link: Link) -> None:
 
 def test_a_thin_link_is_probed_by_uploads_alone() -> None:
     async def paces() -> list[tuple[int, int]]:
-        link = hospital_link.Link(in_flight=4)
-        link.note_crossed(link.plan(1000), upload_s=10, download_s=10)
-        crossings = link.plan(1000), link.plan(1000)
-        return [(each.up_pace_bytes_s, each.down_pace_bytes_s) for each in crossings]
+        link = hospital_link.Link(in_flight=4, size_bytes=1000)
+        link.note_crossed(link.plan(), upload_s=10, download_s=10)
+        crossings = [link.plan() for _ in range(4)]
+        return [(each.up_pace.bytes_s, each.down_pace.bytes_s) for each in crossings]
 
-    assert asyncio.run(paces()) == [(119, 95), (95, 95)]
+    assert asyncio.run(paces()) == [(95, 95), (95, 95), (104, 95), (95, 95)]
 
 
 def test_a_server_whose_path_falls_to_half_speed_is_left(link: Link) -> None:
@@ -133,9 +133,13 @@ def test_a_link_that_becomes_faster_is_filled_again(link: Link) -> None:
 
 def test_waiting_for_credits_does_not_lengthen_the_cycle_that_a_hospital_reports() -> None:
     """The scheduler spaces steps by that cycle, so the wait would feed itself."""
-    link, cycles_s = hospital_link.Link(in_flight=4), []
-    for ask_s in [0.02] + [0.7] * 1000:
-        link.note_ask(ask_s)
-        link.note_saved(took_s=0.5, longest_stage_s=0.15, lease_s=10)
-        cycles_s.append(link.plan(1000).cycle_s)
-    assert max(cycles_s) == cycles_s[0]
+
+    async def cycles_s() -> list[float]:
+        link, reported_s = hospital_link.Link(in_flight=4, size_bytes=1000), []
+        for ask_s in [0.02] + [0.7] * 1000:
+            link.note_ask(ask_s)
+            link.note_saved(took_s=0.5, longest_stage_s=0.15, lease_s=10)
+            reported_s.append(link.plan().cycle_s)
+        return reported_s
+
+    assert max(reported_s := asyncio.run(cycles_s())) == reported_s[0]

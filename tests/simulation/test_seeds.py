@@ -21,6 +21,7 @@ from tests.simulation.run import (
     STAND_IN_SEEDS,
     STANDBY_SEEDS,
     STATISTICS_SEEDS,
+    STRIPED_SEEDS,
     TWIN_SEEDS,
     ZONED,
     simulate,
@@ -126,6 +127,12 @@ def test_seeds_whose_standby_applies_every_round_keep_the_promises() -> None:
     results = list(map(simulate, STANDBY_SEEDS[:40]))
     assert {result.seed: result.failure for result in results if result.failure} == {}
     assert any("coordinator elected" in result.seen for result in results)
+
+
+def test_seeds_whose_payloads_travel_in_stripes_keep_the_promises() -> None:
+    results = list(map(simulate, STRIPED_SEEDS[:40]))
+    assert {result.seed: result.failure for result in results if result.failure} == {}
+    assert sum("stripe uploaded" in result.seen for result in results) >= 30
 
 
 def test_seeds_whose_ledger_does_not_wait_for_a_third_machine_keep_the_promises() -> None:

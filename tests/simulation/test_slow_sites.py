@@ -196,14 +196,15 @@ def test_a_small_site_is_not_passed_over_where_each_server_holds_one_step(monkey
     slow, ask, turned_away_s, lost_s = job.hospitals[8], Exchange.ask, {}, [0.0]
 
     async def asking(exchange: Exchange, request: Ask) -> Redirect | None:
+        site = asyncio.get_running_loop().name
         try:
             redirect = await ask(exchange, request)
         except DeclinedError as declined:
-            if declined.reason == "no-room" and request.step.id.hospital != slow:
-                turned_away_s.setdefault(request.step, now_s())
+            if declined.reason == "no-room" and site != slow:
+                turned_away_s.setdefault(asyncio.current_task(), now_s())
             raise
-        if not redirect and request.step in turned_away_s and alliance.world.now_s > 10:
-            lost_s.append(now_s() - turned_away_s[request.step])
+        if not redirect and asyncio.current_task() in turned_away_s and alliance.world.now_s > 10:
+            lost_s.append(now_s() - turned_away_s[asyncio.current_task()])
         return redirect
 
     monkeypatch.setattr(Exchange, "ask", asking)

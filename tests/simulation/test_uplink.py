@@ -29,11 +29,11 @@ def uploads_of(length_s: float, patch: pytest.MonkeyPatch) -> list[Upload]:
         granted_s[self] = now_s()
         return answer
 
-    async def slowly(self, activations, turn):
+    async def slowly(self, activations, turn, submission):
         await turn()
         began_s = now_s()
         await asyncio.sleep(length_s)
-        await upload(self, activations)
+        await upload(self, activations, None, submission)
         uploads.append(Upload(granted_s[self], began_s, now_s()))
 
     patch.setattr(Exchange, "ask", noting_the_grant)

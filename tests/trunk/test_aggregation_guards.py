@@ -478,7 +478,7 @@ async def test_passes_whose_versions_were_pushed_out_do_not_queue_with_their_mem
     admission, can_fetch = Admission(Budget(12, 1.0, 1), 10.0), asyncio.Event()
     model, shares = mock.Mock(held_bytes=lambda _: 1), mock.MagicMock()
     parts = admission, versions, mock.Mock(), mock.Mock(), shares, mock.AsyncMock(), mock.Mock()
-    passes = Passes(T0, model, server.archive, mock.Mock(), *parts, None)
+    passes = Passes(T0, model, server.archive, mock.Mock(), *parts, mock.Mock(), None)
     passes._pass_again = passes._infer = computed = mock.AsyncMock()
     passes._require_caught_up = versions.prepare = mock.AsyncMock()  # and so none is at hand
 

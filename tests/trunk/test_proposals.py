@@ -12,7 +12,7 @@ from splitledger.config.timing import PROPOSE_AGAIN_S
 from splitledger.protocol import points
 from splitledger.protocol.entries import Join, Refuse, Seal
 from splitledger.protocol.lease import Lease
-from splitledger.protocol.messages import Ask
+from splitledger.protocol.messages import Submission
 from splitledger.protocol.ports import DeclinedError
 from splitledger.trunk.passes.proposals import Proposals
 from tests.protocol.scripts import DIGEST, A, prepare, step
@@ -24,7 +24,7 @@ def opened(server: Lone, hand_in: mock.Mock, *sequences: int) -> Proposals:
     server.reads(*OPENING)
     proposals = Proposals(server.archive, server.reader, hand_in, asyncio)
     for sequence in sequences:
-        proposals.open(signer_of(A).signed(Ask(step(sequence), 0)))
+        proposals.open(signer_of(A).signed(Submission(step(sequence), 0)))
     return proposals
 
 
@@ -34,7 +34,7 @@ async def test_an_id_is_granted_once_and_only_while_the_log_has_it_open(server: 
     server.reads(Refuse(step(0), "no-room"))
     for sequence in 0, 1:
         with pytest.raises(DeclinedError, match="fenced"):
-            proposals.open(Ask(step(sequence), 0))
+            proposals.open(Submission(step(sequence), 0))
 
 
 @alone

@@ -1,7 +1,8 @@
 """The hospital. Start with `node.py`, which submits steps and applies those that the log saves.
 
 * One step: `attempt.py` takes it through a trunk server, which `servers.py` chooses.
-  `link.py` says when it may use the link, and how fast.
+  `grants.py` has that server's grant ready. `link.py` says when it may use the link, how fast, and
+  in how many stripes, which `stripes.py` moves.
 * Steps that keep failing: `refusals.py` says why, and `overruns.py` deals with a short lease.
 * All that leaves: `boundary.py` checks it, and `egress.py` records it.
 * What it knows: `state.py`, which `store.py` keeps on disk and `rebuilding.py` computes again.

@@ -5,28 +5,27 @@ a request to refuse the step. Either way the hospital acts only on what the feed
 """
 
 import asyncio
-import contextlib
 import functools
 import traceback
 from dataclasses import dataclass, field
 
 from splitledger.concurrency import Signal, Waits, now_s
 from splitledger.config.job import Job
-from splitledger.config.timing import RETRY_SOON_S, timing
-from splitledger.hospital.boundary import Boundary, Exchange, Parcel, begin_pass
+from splitledger.config.timing import timing
+from splitledger.hospital.boundary import Exchange, Parcel, begin_pass
+from splitledger.hospital.grants import Granted, Grants
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.link import Crossing, Link
 from splitledger.hospital.servers import Servers
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Refuse
-from splitledger.protocol.lease import as_asked
-from splitledger.protocol.messages import Ask, Redirect, Vote
+from splitledger.protocol.messages import Submission, Vote
 from splitledger.protocol.models import HospitalModel, HospitalPass
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import DeclinedError, LinkError, Workers, declined_if_non_finite
-from splitledger.protocol.steps import Reason, Step, microseconds
+from splitledger.protocol.steps import Reason, Step
 
-# A step that is declined for one of these is better tried at another server.
+# After a step is declined for one of these, the next is better tried at another server.
 _SERVERS_FAULT: tuple[Reason, ...] = (
     "not-ready",
     "not-durable",
@@ -42,13 +41,12 @@ class Attempt:
     stamp: bytes  # stands for the studies that it reads
     weights: bytes  # the hospital's, when it was submitted
     private_version: int  # how many saved steps those hold
-    lease_s: float
+    lease_s: float  # until it has a grant, which may have been asked for with another
     loss: float = 0.0
     granted_s: float = 0.0
     longest_stage_s: float = 0.0  # of its upload, its download, and its computing here
     is_decided: bool = False
-    # Steps ask one at a time, in order. Then none holds a lease while an earlier one waits for a
-    # credit.
+    # Steps queue for grants in order, so that none holds a lease while an earlier one has none.
     next_may_ask: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -58,22 +56,21 @@ class Attempts:
     _model: HospitalModel
     _workers: Workers
     _store: Store
-    _boundary: Boundary
     _link: Link
     _servers: Servers
+    _grants: Grants
     _home: HomeServer
     _changed: Signal
     _waits: Waits
 
     async def make(self, attempt: Attempt, its_turn: asyncio.Event) -> None:
-        """`its_turn` is set once the attempt before no longer asks."""
+        """`its_turn` is set once the attempt before has queued for a grant, or never will."""
         try:
             with declined_if_non_finite():
                 begun = await self._workers.run(
                     begin_pass, self._model, attempt.weights, attempt.step.batch
                 )
             await its_turn.wait()
-            await self._link.until_time_to_ask()
             await self._through_trunk(attempt, *begun)
             del begun
             # Its server says that the step is decided, but only the feed is believed.
@@ -95,58 +92,30 @@ class Attempts:
     async def _through_trunk(
         self, attempt: Attempt, own: HospitalPass, activations: Parcel
     ) -> None:
-        """Until it is granted a step has not begun, and may ask at one server after another."""
-        server, may_move = self._servers.choose(), True
-        with contextlib.ExitStack() as wait:
-            wait.enter_context(self._waits.on("a trunk server to accept a step"))
-            while redirect := await self._try(server, may_move, attempt, own, activations, wait):
-                server, may_move = self._servers.choose(redirect.server), not redirect.server
-                if server != redirect.server:
-                    await asyncio.sleep(RETRY_SOON_S)
+        attempt.next_may_ask.set()  # which takes effect only once this step is in the queue
+        async with self._grants.taken(attempt.step.id.sequence) as granted:
+            attempt.granted_s, attempt.lease_s = granted.granted_s, granted.lease_s
+            try:
+                await self._until_decided(attempt, own, activations, granted)
+            except LinkError as error:
+                if not isinstance(error, DeclinedError) or error.reason in _SERVERS_FAULT:
+                    self._servers.failed(granted.server, error)
+                raise
 
-    async def _try(
-        self,
-        server: str,
-        may_move: bool,
-        attempt: Attempt,
-        own: HospitalPass,
-        activations: Parcel,
-        wait: contextlib.ExitStack,
-    ) -> Redirect | None:
-        step, exchange = attempt.step, None
-        studies = self._job.batch_studies(step.id.hospital, step.batch)
-        crossing = self._link.plan(len(activations.data))
-        terms = (
-            as_asked(attempt.lease_s),
-            microseconds(crossing.cycle_s),
-            crossing.down_pace_bytes_s,
-        )
-        ask = self._store.signer.signed(Ask(step, self._store.state.position, may_move, *terms))
+    async def _until_decided(
+        self, attempt: Attempt, own: HospitalPass, activations: Parcel, granted: Granted
+    ) -> None:
+        exchange, crossing = granted.exchange, granted.crossing
         try:
-            async with self._boundary.exchange(server, studies, attempt.lease_s) as exchange:
-                exchange.pace(crossing.up_pace_bytes_s, self._link.queue_s)
-                asked_s = now_s()
-                if redirect := await exchange.ask(ask):
-                    return redirect
-                attempt.granted_s = now_s()
-                self._link.note_ask(attempt.granted_s - asked_s)
-                wait.close()
-                try:
-                    async with asyncio.timeout(attempt.lease_s + timing().silence_s):
-                        await self._compute_and_vote(attempt, own, activations, exchange, crossing)
-                except TimeoutError:
-                    raise DeclinedError("lease-expired") from None
-                with self._waits.on("the ledger to decide a step"):
-                    await exchange.until_decided()
-        except LinkError as error:
-            is_declined = isinstance(error, DeclinedError) and error.reason in _SERVERS_FAULT
-            if is_declined or not isinstance(error, DeclinedError):
-                self._servers.failed(server, error)
-            if exchange is None or (is_declined and not exchange.is_granted):
-                return Redirect(None)
-            raise
-        self._servers.vacate(server, crossing.were_slow)
-        return None
+            async with asyncio.timeout_at(attempt.granted_s + attempt.lease_s + timing().silence_s):
+                await self._compute_and_vote(attempt, own, activations, exchange, crossing)
+        except TimeoutError:
+            raise DeclinedError("lease-expired") from None
+        self._servers.vacate(granted.server, crossing.were_slow)
+        self._grants.note_vote(attempt.step.id.sequence)
+        with self._waits.on("the ledger to decide a step"):
+            async with exchange.bounded(attempt.lease_s):
+                await exchange.until_decided()
 
     async def _compute_and_vote(
         self,
@@ -156,12 +125,17 @@ class Attempts:
         exchange: Exchange,
         crossing: Crossing,
     ) -> None:
-        with self._link.queued(crossing):
-            attempt.next_may_ask.set()
-            turn = functools.partial(self._link.until_its_turn, crossing)
-            await exchange.upload(activations, turn)
-            self._link.note_sent(crossing)
-            features = await exchange.features()
+        step, link = attempt.step, self._link
+        exchange.of_studies(self._job.batch_studies(step.id.hospital, step.batch))
+        crossing.size_bytes = len(activations.data)
+        await exchange.upload(
+            activations,
+            functools.partial(link.until_its_turn, crossing),
+            self._store.signer.signed(Submission(step, self._store.state.position)),
+        )
+        link.note_sent(crossing)
+        features = await exchange.features()
+        link.dequeue(crossing)
         with declined_if_non_finite():
             turning_s = now_s()
             feature_gradient = await self._workers.run(own.turn, features)

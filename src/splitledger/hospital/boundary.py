@@ -1,24 +1,29 @@
-"""The hospital's conversations with trunk servers. No other hospital code touches the network.
+"""The hospital's conversations with trunk servers. Only this and `stripes.py` touch the network.
 
 All that leaves goes through `Outlet.send`. That lets out only the messages in `Outgoing`, which
 hold small numbers, digests, signatures, reasons from a closed list and the hospital's own name and
 certificate, so there is no place in them for a text. Only two have a payload: once in a pass each,
 and of the size that the cut and its bitmaps give. Every message is in the egress record, and on
 the disk, before it is on the wire.
+
+A payload may then travel in stripes, which count as parts of its message: see `stripes.py`.
 """
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from dataclasses import dataclass
-from typing import Self
+from typing import Self, TypeVar
 
 import msgspec
 
+from splitledger.buffers import aligned_buffer
 from splitledger.concurrency import now_s
 from splitledger.config.policy import Policy
-from splitledger.config.timing import HANDSHAKE_S, LONGEST_CONVERSATION_S
+from splitledger.config.timing import HANDSHAKE_S, LONGEST_CONVERSATION_S, RETRY_SOON_S
 from splitledger.errors import FatalError
+from splitledger.hospital.stripes import Lanes, Striping
 from splitledger.protocol.entries import (
     ROUNDED_TO,
     Evaluation,
@@ -43,6 +48,7 @@ from splitledger.protocol.messages import (
     FetchCode,
     Follow,
     Grant,
+    Listen,
     Measured,
     News,
     Propose,
@@ -51,6 +57,8 @@ from splitledger.protocol.messages import (
     Revoked,
     Snapshots,
     Stranded,
+    Submission,
+    Ticket,
     Vote,
 )
 from splitledger.protocol.models import Buffer, Cut, HospitalModel, HospitalPass
@@ -61,11 +69,14 @@ from splitledger.protocol.rights import may_propose
 from splitledger.protocol.signatures import vouches_for
 from splitledger.protocol.steps import StepId, digest, first_chain_hash
 
+T = TypeVar("T")
+
 Outgoing = (
     Ask
     | Recompute
     | Activations
     | FeatureGradient
+    | Listen
     | Vote
     | Follow
     | Propose
@@ -109,28 +120,35 @@ class Outlet:
         self._hospital = hospital
         self._channel = channel
         self._egress = egress
-        self._payload_bytes = payload_bytes  # of the payloads that may yet be sent
+        self.payload_bytes = payload_bytes  # of the payloads that may yet be sent
         self._step = "-"
 
     async def send(
-        self, message: Outgoing, parcel: Parcel | None = None, turn: Turn | None = None
+        self,
+        message: Outgoing,
+        parcel: Parcel | None = None,
+        turn: Turn | None = None,
+        is_striped: bool = False,
     ) -> None:
-        """It is recorded before it waits for its turn, so the link never waits for the disk."""
+        """It is recorded before it waits for its turn, so the link never waits for the disk.
+
+        A payload that `is_striped` is checked and recorded, and is then the caller's to send.
+        """
         message, kind = self._declared(message), type(message)
         size_bytes = memoryview(parcel.data).nbytes if parcel else None
         if size_bytes is not None and isinstance(message, Activations):
             size_bytes += message.spared_bytes  # which `Exchange.upload` has held to the bitmaps
-        if size_bytes != self._payload_bytes.pop(kind, None):
+        if size_bytes != self.payload_bytes.pop(kind, None):
             raise _stopped(kind)
-        if isinstance(message, Ask):
-            self._step = message.step.id.local_text
+        if isinstance(message, Activations) and message.submission:
+            self._step = message.submission.step.id.local_text
         content = parcel or Parcel.of(encode(message))
         peer, name = self._channel.peer, kind.__name__
         departure = Departure(peer, name, self._step, len(content.data), content.digest)
         await self._egress.note(departure)
         if turn:
             await turn()
-        await self._channel.send(message, parcel.data if parcel else b"")
+        await self._channel.send(message, parcel.data if parcel and not is_striped else b"")
 
     def _declared(self, message: Outgoing) -> Outgoing:
         """Encodes it and decodes it again, because only decoding checks its types and bounds."""
@@ -173,42 +191,87 @@ def _stopped(kind: type) -> FatalError:
 class Exchange:
     """One pass through the trunk. Its methods are called in this order."""
 
-    def __init__(self, outlet: Outlet, channel: Channel, cut: Cut, studies: int) -> None:
-        self._outlet = outlet
-        self._channel = channel
-        self._cut, self._studies = cut, studies
-        self._gradient_bytes = 0  # known once the activations are
-        self._feature_bytes = studies * cut.feature_bytes
-        self.pace = channel.pace
-        self.is_granted = False
+    def __init__(
+        self, outlet: Outlet, channel: Channel, lanes: Lanes, cut: Cut, longest_s: float
+    ) -> None:
+        self._outlet, self._channel, self._lanes = outlet, channel, lanes
+        self._cut, self._longest_s = cut, longest_s
+        self._studies = self._gradient_bytes = 0  # known once the activations are
+        self._pace = 0, 0.0
+        self._striping: Striping | None = None
         self.upload_s = self.download_s = 0.0  # as their receivers timed them
         # What the server says that it read and computed, once the pass has turned back.
         self.said = ActivationGradient(0, b"")
 
+    @property
+    def is_local(self) -> bool:
+        return self._channel.is_local
+
+    def pace(self, bytes_s: int, queue_s: float) -> None:
+        """See `Channel.pace`. Stripes share the rate."""
+        self._pace = bytes_s, queue_s
+        self._channel.pace(bytes_s, queue_s)
+
+    def of_studies(self, studies: int) -> None:
+        """Lets out the two payloads of a batch of this size."""
+        assert not self._studies, "a pass has one batch"
+        self._studies = studies
+        self._outlet.payload_bytes = {
+            Activations: studies * self._cut.activation_bytes,
+            FeatureGradient: studies * self._cut.feature_bytes,
+        }
+
+    def bounded(self, lease_s: float) -> contextlib.AbstractAsyncContextManager[None]:
+        """Limits the time of a stage of a step, which may be in a task of its own."""
+        return _within(self._longest_s + lease_s, self._channel.peer)
+
     async def ask(self, request: Ask | Recompute) -> Redirect | None:
         await self._outlet.send(request)
         reach("hospital.asked")
-        answer = await self._channel.receive_any()
+        answer, server = await self._channel.receive_any(), self._channel.peer
         if isinstance(answer, Redirect) and isinstance(request, Ask):
             return answer
         if not isinstance(answer, Grant):
-            raise LinkError(f"{self._channel.peer} sent {type(answer).__name__}, not Grant")
-        self.is_granted = True
-        reach("hospital.granted")
+            raise LinkError(f"{server} sent {type(answer).__name__}, not Grant")
+        if answer.stripes:
+            if not isinstance(request, Ask) or answer.stripes > request.stripes:
+                raise LinkError(f"{server} has granted more stripes than were asked for")
+            self._striping = Striping(server, request.ticket, answer.stripes, *self._pace)
         return None
 
-    async def upload(self, activations: Parcel, turn: Turn | None = None) -> None:
+    async def upload(
+        self,
+        activations: Parcel,
+        turn: Turn | None = None,
+        submission: Submission | None = None,
+    ) -> None:
+        """Sends the activations, and returns once the kernel has taken all of them."""
+        reach("hospital.granted")
         cut, sent_bytes = self._cut, memoryview(activations.data).nbytes
         if len(cut.split(activations.data)) != self._studies:
             raise _stopped(Activations)
         self._gradient_bytes = cut.gradient_bytes(self._studies, sent_bytes)
-        spared_bytes = self._studies * cut.activation_bytes - sent_bytes
-        await self._outlet.send(Activations(spared_bytes), activations, turn)
+        message = Activations(self._studies * cut.activation_bytes - sent_bytes, submission)
+        await self._outlet.send(message, activations, turn, bool(self._striping))
+        if self._striping:
+            await self._explained(self._lanes.upload(self._striping, activations.data))
         reach("hospital.uploaded")
+
+    async def _explained(self, moving: Awaitable[T]) -> T:
+        """Moves stripes. If the server has ended the step meanwhile, this raises its reason."""
+        try:
+            return await moving
+        except DeclinedError:
+            raise
+        except LinkError:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(RETRY_SOON_S):
+                    await self._channel.receive_any()
+            raise
 
     async def features(self) -> memoryview:
         self.upload_s = (await self._channel.receive(Features)).upload_us / 1e6
-        return await self._channel.receive_payload(self._feature_bytes)
+        return await self._channel.receive_payload(self._studies * self._cut.feature_bytes)
 
     async def measured(self) -> bytes:
         """Comes in place of the features, and ends the pass."""
@@ -216,12 +279,23 @@ class Exchange:
 
     async def turn_back(self, feature_gradient: bytes) -> memoryview:
         """Has the trunk run backward, and returns the activations' gradient."""
-        await self._outlet.send(FeatureGradient(), Parcel.of(feature_gradient))
-        reach("hospital.turned")
-        self.said = await self._channel.receive(ActivationGradient)
-        began_s = now_s()
-        activation_gradient = await self._channel.receive_payload(self._gradient_bytes)
-        self.download_s = now_s() - began_s
+
+        async def turn_back(lanes: Ticket | None = None) -> None:
+            await self._outlet.send(FeatureGradient(lanes), Parcel.of(feature_gradient))
+            reach("hospital.turned")
+            self.said = await self._channel.receive(ActivationGradient)
+
+        if self._striping:
+            activation_gradient = aligned_buffer(self._gradient_bytes)
+            # Nothing else may come before the vote, and a `Failure` raises.
+            hear = functools.partial(self._channel.receive, Failure)
+            downloading = self._lanes.download(self._striping, activation_gradient, turn_back, hear)
+            self.download_s = await self._explained(downloading)
+        else:
+            await turn_back()
+            began_s = now_s()
+            activation_gradient = await self._channel.receive_payload(self._gradient_bytes)
+            self.download_s = now_s() - began_s
         reach("hospital.downloaded")
         return activation_gradient
 
@@ -242,6 +316,7 @@ class Boundary:
         cut: Cut,
         usual_lease_s: float,
         policy: Policy,
+        batch_size: int = 0,
     ) -> None:
         self._hospital = hospital
         self._network = network
@@ -250,24 +325,53 @@ class Boundary:
         self._policy = policy
         self._longest_s = usual_lease_s + LONGEST_CONVERSATION_S
         self._longest_unleased_s = self._longest_s + usual_lease_s
+        self.lanes = Lanes(
+            network,
+            lambda lane, listen: Outlet(hospital, lane, egress, {}).send(listen),
+            batch_size * cut.activation_bytes,
+        )
 
     @contextlib.asynccontextmanager
-    async def exchange(
-        self, server: str, studies: int, lease_s: float | None = None
-    ) -> AsyncIterator[Exchange]:
-        """Only a step has `lease_s`."""
-        payload_bytes: dict[type, int] = {
-            Activations: studies * self._cut.activation_bytes,
-            FeatureGradient: studies * self._cut.feature_bytes,
-        }
-        async with self._dial(server, payload_bytes, lease_s) as (outlet, channel):
-            try:
-                yield Exchange(outlet, channel, self._cut, studies)
-            except DeclinedError as declined:
-                if declined.reason == "non-finite":  # so that the log gets the true reason
-                    with contextlib.suppress(LinkError):
-                        await outlet.send(Failure(declined.reason))
-                raise
+    async def step_at(self, server: str) -> AsyncIterator[Exchange]:
+        """Holds a step's conversation, which may begin in one task and end in another.
+
+        So it has no time limit, and each stage must be `Exchange.bounded`.
+        """
+        async with contextlib.AsyncExitStack() as conversation:
+            async with _within(self._longest_s, server):
+                channel = await conversation.enter_async_context(self._network.dial(server))
+            yield await conversation.enter_async_context(self._pass_on(channel))
+
+    @contextlib.asynccontextmanager
+    async def exchange(self, server: str, studies: int) -> AsyncIterator[Exchange]:
+        """Holds the conversation of a pass that is no step, and so has no lease.
+
+        Nothing says how long that should take, so after one that is given up the next gets twice as
+        long.
+        """
+        longest_s = self._longest_unleased_s
+        try:
+            async with (
+                asyncio.timeout(longest_s),
+                self._network.dial(server) as channel,
+                self._pass_on(channel) as exchange,
+            ):
+                exchange.of_studies(studies)
+                yield exchange
+        except TimeoutError:
+            self._longest_unleased_s = max(self._longest_unleased_s, 2 * longest_s)
+            raise _unfinished(server, longest_s) from None
+
+    @contextlib.asynccontextmanager
+    async def _pass_on(self, channel: Channel) -> AsyncIterator[Exchange]:
+        outlet = Outlet(self._hospital, channel, self._egress, {})
+        try:
+            yield Exchange(outlet, channel, self.lanes, self._cut, self._longest_s)
+        except DeclinedError as declined:
+            if declined.reason == "non-finite":  # so that the log gets the true reason
+                with contextlib.suppress(LinkError):
+                    await outlet.send(Failure(declined.reason))
+            raise
 
     async def infer(
         self, server: str, version: int, activations: Parcel, statistics: bytes | None = None
@@ -297,7 +401,7 @@ class Boundary:
         note_earlier: Callable[[News], None] = lambda _: None,
     ) -> News:
         """Returns the conversation's last news. If the hospital `stays`, there may be earlier."""
-        async with self._dial(server, {}) as (outlet, channel):
+        async with self._dial(server) as (outlet, channel):
             await outlet.send(follow)
             if isinstance(said := await channel.receive_any(), Stranded):
                 note(said)
@@ -317,7 +421,7 @@ class Boundary:
             raise _stopped(type(entry))
         if isinstance(entry, Evaluation) and not self._may_share(entry):
             raise _stopped(Evaluation)
-        async with self._dial(server, {}) as (outlet, channel):
+        async with self._dial(server) as (outlet, channel):
             await outlet.send(Propose(entry))
             await channel.receive(Done)
 
@@ -329,39 +433,41 @@ class Boundary:
         return self._policy.share_evaluation and are_coarse
 
     async def snapshots(self, server: str) -> Snapshots:
-        async with self._dial(server, {}) as (outlet, channel):
+        async with self._dial(server) as (outlet, channel):
             await outlet.send(AskSnapshots())
             return await channel.receive(Snapshots)
 
     async def revoked(self, server: str) -> Revoked:
-        async with self._dial(server, {}) as (outlet, channel):
+        async with self._dial(server) as (outlet, channel):
             await outlet.send(AskRevoked())
             return await channel.receive(Revoked)
 
     @contextlib.asynccontextmanager
-    async def _dial(
-        self, server: str, payload_bytes: dict[type, int], lease_s: float | None = None
-    ) -> AsyncIterator[tuple[Outlet, Channel]]:
-        """Every conversation ends, even with a server that sends only keepalives for ever.
-
-        Nothing says how long a pass without a lease should take, so the next gets twice as long.
-        """
-        is_pass = bool(payload_bytes)
-        is_unleased = is_pass and not lease_s
-        longest_s = self._longest_unleased_s if is_unleased else self._longest_s + (lease_s or 0)
+    async def _dial(self, server: str) -> AsyncIterator[tuple[Outlet, Channel]]:
+        """Holds a conversation that is no pass."""
         try:
-            async with asyncio.timeout(longest_s), self._network.dial(server) as channel:
-                yield Outlet(self._hospital, channel, self._egress, payload_bytes), channel
-        except TimeoutError:
-            if is_unleased:
-                self._longest_unleased_s = max(self._longest_unleased_s, 2 * longest_s)
-            raise LinkError(f"{server} has not finished in {longest_s:g} s") from None
+            async with _within(self._longest_s, server), self._network.dial(server) as channel:
+                yield Outlet(self._hospital, channel, self._egress, {}), channel
         except DeclinedError as declined:
-            if declined.reason in ("non-finite", "pruned") and not is_pass:
+            if declined.reason in ("non-finite", "pruned"):
                 raise LinkError(
                     f"{server} answered {declined.reason} to a request that is not a pass"
                 ) from None
             raise
+
+
+@contextlib.asynccontextmanager
+async def _within(longest_s: float, server: str) -> AsyncIterator[None]:
+    """Ends a conversation in time, even with a server that sends only keepalives for ever."""
+    try:
+        async with asyncio.timeout(longest_s):
+            yield
+    except TimeoutError:
+        raise _unfinished(server, longest_s) from None
+
+
+def _unfinished(server: str, longest_s: float) -> LinkError:
+    return LinkError(f"{server} has not finished in {longest_s:g} s")
 
 
 async def show_itself(

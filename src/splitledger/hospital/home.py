@@ -80,6 +80,8 @@ class HomeServer:
         def pass_on(news: News) -> None:
             nonlocal has_heard
             has_heard = True
+            if news.goes_on:  # which a server that is stranded does not say
+                self._stranded = ""
             hear(news)
 
         async def ask(server: str) -> None:

@@ -5,35 +5,48 @@ the payloads of the other, so both run in fits and starts, and every small messa
 too. This keeps the queues short instead (journal/flow-control.md):
 
 - Whoever receives a payload times it. The best recent rates of a direction give its speed.
-- Payloads are *paced* just below that speed. Now and then one goes faster, to find any more.
+- Payloads are *paced* just below that speed. Every fourth is a *probe*, and goes just above it.
+  While probes arrive as fast as they were sent, all payloads are probes, and ever bolder ones.
 - Uploads follow a timetable: each begins as the last byte of the one before is due to leave.
 - On a thin link downloads take turns too, or they lose packets until their servers seem silent.
 - A step asks when the bytes ahead of it will last only until its grant has come.
+- A payload has as many stripes as it takes to keep the path full with small windows.
 - No more steps are open than can finish within their leases, judging by the last that was saved.
 """
 
 import collections
 import contextlib
 import math
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from splitledger.concurrency import Signal, now_s
-from splitledger.config.timing import LONGEST_QUEUE_S, PROBE_EVERY_S, timing
+from splitledger.config.timing import LONGEST_QUEUE_S, WARM_PAYLOAD_S, timing
 from splitledger.protocol.steps import MOST_NUMBER
 
 PACE = 0.95  # of the measured speed
-GENTLE_PROBE = 1.25  # times the pace
+# How far above the pace a probe goes. A gentle one is too short of a queue to lose a packet, after
+# which TCP would be slow for seconds.
+GENTLEST_PROBE, BOLDEST_PROBE = 0.09, 0.6
+KEPT_UP = 0.975  # of its pace: a payload that arrives so fast was held back by nothing else
 SLOW = 0.65  # of the rate of a good payload: one below that met a narrower place than this link
 ASKS_AHEAD = 3  # times the quickest ask, as most take longer
 HITCHES = 1.1  # times the best case is how long a step takes a site that runs flat out
 LONGEST_TURN = 1.1  # times a download. The next step's backward pass may overlap what is left.
 LEASE_SHARE = 0.75  # that steps are planned to use. The rest is for a link that falters.
+STRIPE_WINDOW_BYTES = 1 << 18  # that a stripe is to keep on its way. Any kernel allows far more.
+LEAST_STRIPE_BYTES = 1 << 19
 _REMEMBERED = 256  # payloads. So many, since too high a pace costs less than too low a one.
 _LATELY = 64  # payloads
-_PACED_IN_A_ROW = 8  # payloads at least, between two that look for more speed
+_PROBE_EVERY = 4  # payloads
 _QUEUED_BYTES = 3 << 20  # in both directions together, at worst
 _LEAST_S = 1e-4
+
+
+class Pace(NamedTuple):
+    bytes_s: int  # or 0 for no limit
+    is_probe: bool
 
 
 class _Direction:
@@ -41,17 +54,21 @@ class _Direction:
 
     def __init__(self) -> None:
         self._rates = collections.deque[float](maxlen=_REMEMBERED)  # in bytes a second
-        self._measured_s = 0.0  # the time that those took, and all before them
-        self._probed_s, self._paced = -math.inf, _PACED_IN_A_ROW  # the first may have stalled
+        self._probe, self._planned = BOLDEST_PROBE, 0
 
-    def note(self, size_bytes: int, took_s: float) -> bool:
-        """Returns whether this payload was slow."""
-        bytes_s = size_bytes / max(took_s, _LEAST_S)
-        if took_s > PROBE_EVERY_S / 8 and bytes_s > 1.15 * self.bytes_s:
-            self._rates.clear()  # so long a payload is no error of measurement: the link has grown
-            self._measured_s = -took_s
+    def note(self, size_bytes: int, took_s: float, pace: Pace) -> bool:
+        """Takes note of a payload that was sent at this pace, and returns whether it was slow."""
+        # A receiver that begins to read late finds too high a rate.
+        bytes_s = min(size_bytes / max(took_s, _LEAST_S), pace.bytes_s or math.inf)
+        if pace.is_probe:
+            has_kept_up = bytes_s >= KEPT_UP * pace.bytes_s
+            probe = 2 * self._probe if has_kept_up else self._probe / 2
+            self._probe = min(max(probe, GENTLEST_PROBE), BOLDEST_PROBE)
+        elif took_s > WARM_PAYLOAD_S:
+            self._probe = GENTLEST_PROBE
+        if bytes_s > 1.15 * self.bytes_s:  # so the link has grown, or a connection has got warm
+            self._rates.clear()
         self._rates.append(bytes_s)
-        self._measured_s += took_s
         lately = sorted(list(self._rates)[-_LATELY:])
         return bytes_s < SLOW * lately[len(lately) * 3 // 4]
 
@@ -64,18 +81,13 @@ class _Direction:
     def last_bytes_s(self) -> float:
         return self._rates[-1] if self._rates else math.inf
 
-    def paced(self, bytes_s: float, probe: float) -> int:
-        """The limit for the next payload, or 0 for none. Now and then it is `probe` times as high.
-
-        The first payloads have none, and say little, as their connections are new.
-        """
-        if self._measured_s < PROBE_EVERY_S:
-            return 0
-        self._paced += 1
-        if self._paced > _PACED_IN_A_ROW and now_s() - self._probed_s >= PROBE_EVERY_S:
-            self._probed_s, self._paced = now_s(), 0
-            bytes_s *= probe
-        return math.ceil(bytes_s) if bytes_s < MOST_NUMBER else 0
+    def paced(self, bytes_s: float, may_probe: bool = True) -> Pace:
+        """Returns the limit for the next payload, which is `bytes_s` unless that is a probe."""
+        self._planned += 1
+        is_due = self._probe > GENTLEST_PROBE or not self._planned % _PROBE_EVERY
+        if is_probe := may_probe and is_due:
+            bytes_s *= 1 + self._probe
+        return Pace(math.ceil(bytes_s), is_probe) if bytes_s < MOST_NUMBER else Pace(0, False)
 
 
 @dataclass(eq=False)
@@ -83,9 +95,10 @@ class Crossing:
     """One step's use of the link. About as many bytes come down as go up."""
 
     size_bytes: int
-    up_pace_bytes_s: int
-    down_pace_bytes_s: int
-    upload_s: float  # how long that should take
+    up_pace: Pace
+    down_pace: Pace
+    stripes: int
+    up_bytes_s: float  # at which the upload should go
     cycle_s: float  # how often this hospital could start such a step, if nothing held it back
     began_s: float | None = None
     is_sent: bool = False  # the kernel has taken all of the upload, but may still hold its end
@@ -93,16 +106,21 @@ class Crossing:
 
     @property
     def left_s(self) -> float:
-        return max(0.0, self.upload_s - (0 if self.began_s is None else now_s() - self.began_s))
+        spent_s = 0 if self.began_s is None else now_s() - self.began_s
+        return max(0.0, self.size_bytes / self.up_bytes_s - spent_s)
 
 
 class Link:
-    def __init__(self, in_flight: int) -> None:
-        self._in_flight = in_flight
+    def __init__(self, in_flight: int, size_bytes: int) -> None:
+        """`size_bytes` is what a payload is taken to weigh, until one has crossed."""
+        self._in_flight, self._size_bytes = in_flight, size_bytes
         self.most_steps = 1  # that may be open
         self.crossing_s = 0.0  # for which the last step's two payloads were on the link
         self._up, self._down = _Direction(), _Direction()
-        self._ask_s = 0.0  # the quickest ever, since all recent ones may have waited for credits
+        self.ask_s = 0.0  # the quickest ever, since all recent ones may have waited for credits
+        self.most_asks = 1  # that may await their answers
+        self.has_waited = False  # the last ask took so long that others must have come first
+        self._saved_s = collections.deque([-math.inf], maxlen=in_flight)  # when the last steps were
         self._is_thin = False  # the last upload was too long for another step to wait out
         self._step_s = 0.0  # what a step takes, by the last that was saved, if credits are free
         self._queue: list[Crossing] = []  # of the open steps, from their grants to their features
@@ -110,26 +128,54 @@ class Link:
         self._next_upload_s = self._next_download_s = -math.inf
         self._changed = Signal()
 
-    async def until_time_to_ask(self) -> None:
-        """A grant that comes early holds a server's memory, which may be reclaimed."""
-        if self._is_thin:  # so the upload under way may end long after it is due
-            await self._changed.until(lambda: all(each.is_sent for each in self._queue))
-        ahead_s = min(ASKS_AHEAD * self._ask_s, timing().reclaim_s / 2)
-        await self._wait_out(lambda: self._busy_s(self._queue) - ahead_s)
+    async def until_time_to_ask(self, asks: Callable[[], int]) -> None:
+        """Waits until the uplink will be free once a grant has come, beside those of `asks`.
 
-    def plan(self, size_bytes: int) -> Crossing:
+        A grant that comes early holds a server's memory, which may be reclaimed.
+        """
+        if self._is_thin:  # so the upload under way may end long after it is due
+            await self._changed.until(lambda: not asks() and all(e.is_sent for e in self._queue))
+        ahead_s = min(ASKS_AHEAD * self.ask_s, timing().reclaim_s / 2)
+        upload_s = self._size_bytes / self._up.bytes_s
+        await self._wait_out(lambda: self._busy_s(self._queue) + asks() * upload_s - ahead_s)
+
+    def note_fewer_asks(self) -> None:
+        self._changed.notify()
+
+    def plan(self, most_stripes: int = 0) -> Crossing:
         """Downloads begin as often as uploads do, so a slower pace would only make them overlap.
 
-        On a thin link, a payload without a limit would fill the queue for seconds. A download there
-        does not probe at all, as it would crowd out the keepalives of the step that is uploading.
+        On a thin link a download is never a probe, as it would crowd out the keepalives of the step
+        that is uploading.
         """
         up_bytes_s, down_bytes_s = self._up.bytes_s, self._down.bytes_s
-        up_probe, down_probe = (GENTLE_PROBE, 1.0) if self._is_thin else (math.inf, math.inf)
-        up_pace = self._up.paced(up_bytes_s, up_probe)
-        down_pace = self._down.paced(max(up_bytes_s, down_bytes_s), down_probe)
-        upload_s = size_bytes / (self._up.last_bytes_s if self._is_thin else up_bytes_s)
-        cycle_s = max(upload_s, size_bytes / down_bytes_s, self._step_s / self._in_flight)
-        return Crossing(size_bytes, up_pace, down_pace, upload_s, cycle_s)
+        up_pace = self._up.paced(up_bytes_s)
+        down_pace = self._down.paced(max(up_bytes_s, down_bytes_s), may_probe=not self._is_thin)
+        size_bytes, bytes_s = self._size_bytes, up_bytes_s
+        if self._is_thin:
+            bytes_s = self._up.last_bytes_s
+        cycle_s = max(size_bytes / min(bytes_s, down_bytes_s), self._step_s / self._in_flight)
+        stripes = self._stripes(most_stripes)
+        return Crossing(size_bytes, up_pace, down_pace, stripes, bytes_s, cycle_s)
+
+    def _stripes(self, most: int) -> int:
+        """Returns how many stripes the path's measured speed calls for, or 0 for a whole payload.
+
+        If windows have limited that speed, they were larger than `STRIPE_WINDOW_BYTES`. So the
+        number grows until something else is the limit.
+        """
+        speeds = (
+            way.last_bytes_s if self._is_thin else way.bytes_s for way in (self._up, self._down)
+        )
+        if (bytes_s := max(speeds)) == math.inf:
+            return 0
+        windows = math.ceil(bytes_s * self.ask_s / STRIPE_WINDOW_BYTES)
+        stripes = min(
+            1 << max(0, windows - 1).bit_length(),  # few changes, as each new lane is slow at first
+            self._size_bytes // LEAST_STRIPE_BYTES,
+            most,
+        )
+        return stripes if stripes > 1 else 0
 
     @property
     def queue_s(self) -> float:
@@ -141,14 +187,16 @@ class Link:
         return min(max(queued_s, self._turn_s), LONGEST_QUEUE_S)
 
     def note_ask(self, took_s: float) -> None:
-        self._ask_s = min(self._ask_s or took_s, took_s)
+        self.ask_s = min(self.ask_s or took_s, took_s)
+        self.has_waited = took_s > ASKS_AHEAD * self.ask_s
 
-    @contextlib.contextmanager
-    def queued(self, crossing: Crossing) -> Iterator[None]:
+    def enqueue(self, crossing: Crossing) -> None:
+        """Gives a step the next place in the uplink's timetable."""
         self._queue.append(crossing)
-        try:
-            yield
-        finally:
+
+    def dequeue(self, crossing: Crossing) -> None:
+        """Takes a step out of the timetable, unless it is out already."""
+        if crossing in self._queue:
             self._queue.remove(crossing)
             self._changed.notify()
 
@@ -193,15 +241,21 @@ class Link:
     def note_crossed(self, crossing: Crossing, upload_s: float, download_s: float) -> None:
         self._is_thin = upload_s > timing().reclaim_s / 2
         self.crossing_s = upload_s + download_s
-        size_bytes = crossing.size_bytes
+        size_bytes = self._size_bytes = crossing.size_bytes
         crossing.were_slow = (
-            self._up.note(size_bytes, upload_s),
-            self._down.note(size_bytes, download_s),
+            self._up.note(size_bytes, upload_s, crossing.up_pace),
+            self._down.note(size_bytes, download_s, crossing.down_pace),
         )
 
     def note_saved(self, took_s: float, longest_stage_s: float, lease_s: float) -> None:
         """Each further step can hold one up for as long as it takes in its busiest stage."""
-        self._step_s = HITCHES * (took_s + self._ask_s)
+        self._step_s = HITCHES * (took_s + self.ask_s)
+        # Asks go one at a time, unless steps follow each other more closely than a round trip.
+        apart_s = (now_s() - self._saved_s[0]) / len(self._saved_s)
+        self._saved_s.append(now_s())
+        self.most_asks = min(
+            self._in_flight, 1 + int(HITCHES * self.ask_s / max(apart_s, _LEAST_S))
+        )
         spare_s = max(0.0, LEASE_SHARE * lease_s - took_s)
         self.most_steps = min(self._in_flight, 1 + int(spare_s / max(longest_stage_s, _LEAST_S)))
 

@@ -25,6 +25,7 @@ from splitledger.config.timing import ANSWER_S, FOLLOW_APART_S, NO_NEWS_S
 from splitledger.errors import FatalError, StartAgainError
 from splitledger.hospital.attempt import Attempt, Attempts
 from splitledger.hospital.boundary import Boundary
+from splitledger.hospital.grants import Grants
 from splitledger.hospital.history import History
 from splitledger.hospital.home import FencedError, HomeServer, PrunedError
 from splitledger.hospital.link import Link
@@ -144,17 +145,18 @@ class Hospital:
         network.learn(state.addresses)
         self._servers = servers = Servers(network, ports.chance)
         self.boundary = boundary = Boundary(
-            name, network, ports.egress, model.cut, job.usual_lease_s, policy
+            name, network, ports.egress, model.cut, job.usual_lease_s, policy, job.batch_size
         )
         self._home = home = HomeServer(boundary, servers, changed, waits, ports.is_served)
         waits.cause = home.missing_machine
-        self._link = link = Link(job.in_flight)
+        self._link = link = Link(job.in_flight, job.batch_size * model.cut.activation_bytes)
+        self._gauge = gauge = LeaseGauge(job.lease_s)
+        self._grants = grants = Grants(boundary, link, servers, state, lambda: gauge.lease_s, waits)
         self._attempts = Attempts(
-            job, model, workers, store, boundary, link, servers, home, changed, waits
+            job, model, workers, store, link, servers, grants, home, changed, waits
         )
         recomputer = Recomputer(name, job, model, workers, boundary, home)
         self._rebuilder = Rebuilder(job, state, recomputer, waits)
-        self._gauge = LeaseGauge(job.lease_s)
         self._overruns = Overruns(job, state, recomputer)
         self._refusals = Refusals(changed, waits, self._overruns)
         measuring = functools.partial(Measurement, model, workers, boundary)
@@ -259,7 +261,12 @@ class Hospital:
         while not self._has_joined:
             await self._join(self.state.incarnation)
         self._ports.accept_studies(self.state.batches)
-        await race(self._submit(), self._parts.keep_filing(), self._mirror.keep_waiving())
+        await race(
+            self._submit(),
+            self._grants.run(),
+            self._parts.keep_filing(),
+            self._mirror.keep_waiving(),
+        )
 
     # Joining.
 

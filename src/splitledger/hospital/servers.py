@@ -35,6 +35,7 @@ class Servers:
         )
         self._left_s: dict[str, float] = {}  # when, for a slow path
         self._vacated: list[str] = []  # one for each step that has ended and has no successor yet
+        self._last: str | None = None  # where a step last voted
         self.home = chance.choice(network.servers)
 
     @property
@@ -68,6 +69,7 @@ class Servers:
             self._left_s[slowest] = now_s()
             self._were_slow.clear()
         self._vacated.append(server)
+        self._last = server
 
     def _share_of_slow_payloads(self, server: str) -> float:
         """A slow path holds up the payloads to other servers too, but not every one of them."""
@@ -75,7 +77,7 @@ class Servers:
         return sum(map(sum, recent)) / max(len(recent), SLOW_STEPS // 2)
 
     def choose(self, named: str | None = None) -> str:
-        wanted = named or (self._vacated.pop() if self._vacated else None)
+        wanted = named or (self._vacated.pop() if self._vacated else self._last)
         acceptable = self._trusted() if named else self._quick(self._apart() or self._trusted())
         if wanted is not None and wanted in acceptable:
             return wanted

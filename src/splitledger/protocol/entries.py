@@ -181,7 +181,7 @@ class GroupCommit(Tagged, frozen=True):
 class Refuse(Tagged, frozen=True):
     step: Step
     reason: Reason
-    signature: Signature = UNSIGNED  # that of the hospital's `Ask`
+    signature: Signature = UNSIGNED  # that of the hospital's `Submission`
 
 
 class Round(Tagged, frozen=True):

@@ -98,7 +98,7 @@ class Lags:
 
     def note(self, report: Report, now_s: float) -> None:
         for request in report.waiting:
-            self._sites[request.step.hospital].active_s = now_s
+            self._sites[request.hospital].active_s = now_s
         for lag in report.memory.lags:
             self._note(lag, now_s)
         self._note_progress(report, now_s)

@@ -7,12 +7,14 @@ is followed by a payload of raw bytes. A step is this conversation:
     hospital                        trunk server
     Ask                 ------->    waits for a credit and for memory; starts the lease
                         <-------    Grant
-    Activations +       ------->
+    Activations +       ------->    names the step
                         <-------    Features +
     FeatureGradient +   ------->
                         <-------    ActivationGradient +
     Vote                ------->    proposes Save, and then Seal
                         <-------    Done
+
+The two large payloads may instead travel in stripes, on other connections: see `stripes.py`.
 
 `Done` is not the outcome. A hospital learns outcomes in one way only, as `News` in log order.
 """
@@ -49,7 +51,6 @@ from splitledger.protocol.steps import (
     Reason,
     Signature,
     Step,
-    StepId,
 )
 
 
@@ -76,15 +77,28 @@ class OtherJob(Tagged, frozen=True):
 # Between a hospital and a trunk server.
 
 
+MOST_STRIPES = 8
+StripeCount = Annotated[int, msgspec.Meta(ge=0, le=MOST_STRIPES)]  # 0 if a payload travels whole
+
+
+class Ticket(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """Names one `Ask` of a hospital, for the stripes that follow its grant."""
+
+    incarnation: Number
+    number: Number  # of the asks that this incarnation has made before
+
+
 class Ask(Tagged, frozen=True):
-    step: Step
+    """Asks for a credit and memory for one step, which need not have been submitted yet."""
+
+    ticket: Ticket
     position: Number  # the server must have read the log this far, as the hospital has
     may_move: bool = True  # not if it has been redirected already
     # What the server is to grant, unless its job sets `lease_s`.
     lease_s: Annotated[int, msgspec.Meta(ge=1, le=LONGEST_LEASE_S)] = USUAL_LEASE_S
     cycle_us: Number = 0  # how often the hospital could start a step, if it knows
     pace_bytes_s: Number = 0  # the most at which the gradient is to be sent, unless this is 0
-    signature: Signature = UNSIGNED
+    stripes: StripeCount = 0
 
 
 class Recompute(Tagged, frozen=True):
@@ -105,7 +119,7 @@ class Measured(Tagged, frozen=True):
 
 
 class Grant(Tagged, frozen=True):
-    pass
+    stripes: StripeCount = 0  # no more than were asked for
 
 
 class Redirect(Tagged, frozen=True):
@@ -114,8 +128,31 @@ class Redirect(Tagged, frozen=True):
     server: str | None  # where, unless it has only waited long
 
 
+class Submission(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """Says which step takes a grant. Its signature lets the server refuse that step."""
+
+    step: Step
+    position: Number  # the server must have read the log this far, as the hospital has
+    signature: Signature = UNSIGNED
+
+
 class Activations(Tagged, frozen=True):
     spared_bytes: Number = 0  # how much less than the most a sparse cut's payload weighs
+    submission: Submission | None = None  # unless the pass is a `Recompute`
+
+
+class Stripe(Tagged, frozen=True):
+    """+ Carries one stripe of the activations, or of their gradient: see `stripes.py`."""
+
+    ticket: Ticket
+    index: StripeCount
+
+
+class Listen(Tagged, frozen=True):
+    """Opens a lane, on which the server sends the stripes that have this index."""
+
+    lanes: Ticket  # names the lanes of all indexes together. It is that of their first step.
+    index: StripeCount
 
 
 class Features(Tagged, frozen=True):
@@ -123,7 +160,7 @@ class Features(Tagged, frozen=True):
 
 
 class FeatureGradient(Tagged, frozen=True):
-    pass
+    lanes: Ticket | None = None  # on which the hospital listens, if the step has stripes
 
 
 class ActivationGradient(Tagged, frozen=True):
@@ -223,7 +260,7 @@ class Request(msgspec.Struct, frozen=True, array_like=True):
     """Asks the coordinator for a credit, on behalf of a hospital's `Ask`."""
 
     ticket: int  # the server's own number for it
-    step: StepId
+    hospital: str
     may_move: bool
     cycle_us: int = 0
 
@@ -599,6 +636,8 @@ Message = (
     | Grant
     | Redirect
     | Activations
+    | Stripe
+    | Listen
     | Features
     | FeatureGradient
     | ActivationGradient

@@ -90,6 +90,14 @@ class Channel(Protocol):
     @property
     def payload_bytes_received(self) -> int: ...
 
+    @property
+    def unread_bytes(self) -> int:
+        """The size of the last message's payload, until that has been received."""
+
+    @property
+    def is_local(self) -> bool:
+        """Whether the peer is known to be on this machine, so that no link lies between."""
+
     def silent_s(self) -> float: ...
 
     def pace(self, bytes_s: int, queue_s: float = 0.0) -> None:
@@ -127,7 +135,11 @@ class Network(Protocol):
     def learn(self, addresses: Mapping[str, str]) -> None:
         """Learns the addresses of added servers. An address in the node's file takes priority."""
 
-    def dial(self, peer: str) -> AbstractAsyncContextManager[Channel]: ...
+    def dial(self, peer: str, purpose: str = "") -> AbstractAsyncContextManager[Channel]:
+        """Holds a conversation, on the connection that was last used for this `purpose` if it can.
+
+        TCP keeps a connection's speed in a direction only while it is often used in that direction.
+        """
 
     async def serve(self, handler: Handler) -> None:
         """Calls `handler` with the first message of each conversation, until cancelled."""

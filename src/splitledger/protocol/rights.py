@@ -30,6 +30,7 @@ from splitledger.protocol.messages import (
     Follow,
     Inspect,
     Inventory,
+    Listen,
     LookAround,
     Message,
     PreVote,
@@ -37,11 +38,12 @@ from splitledger.protocol.messages import (
     Propose,
     Recompute,
     Store,
+    Stripe,
     Version,
 )
 
 _OPENINGS: dict[str, tuple[type[Message], ...]] = {
-    "hospital": (Ask, Recompute, Follow, Propose, AskSnapshots),
+    "hospital": (Ask, Stripe, Listen, Recompute, Follow, Propose, AskSnapshots),
     "trunk": (
         *(Attach, PreVote, Store, Fetch, AddUp, Version, FetchVersion, FetchLog),
         AskHoldings,

@@ -31,7 +31,7 @@ Each server runs `offer`. `Scheduler` keeps the books for `schedule`, from what 
 journal/fewer-rules.md says what each rule is worth. Outside this file, a step can wait for three
 more things:
 
-- before it asks, for its hospital to have fewer than `in_flight` open (`hospital/node.py`);
+- before it asks, for a place among its hospital's `in_flight` to be due (`hospital/grants.py`);
 - for the ledger, as the coordinator hands out no credit while its group commits are backed up;
 - once it has a credit, for memory at its server (`budget.py`). Its lease begins with that.
 """
@@ -47,7 +47,6 @@ from splitledger.protocol.accounts import Batches
 from splitledger.protocol.lags import Lags
 from splitledger.protocol.messages import Report, Request, Slowness
 from splitledger.protocol.state import State
-from splitledger.protocol.steps import StepId
 
 OVERDUE_TIMES = 3  # as long as steps usually take
 FULL = 1.5  # a server runs up to this many steps for each of its credits, before any is sent away
@@ -67,13 +66,9 @@ class Waiting(NamedTuple):
 
 class Running(NamedTuple):
     server: str
-    step: StepId
+    hospital: str
     since_s: float
     before_s: float = -math.inf  # when its site had last started a step
-
-    @property
-    def hospital(self) -> str:
-        return self.step.hospital
 
 
 class Situation(NamedTuple):
@@ -133,7 +128,7 @@ def schedule(now: Situation, now_s: float) -> dict[Waiting, str]:
 
 def _due(now: Situation, slow: set[str], now_s: float) -> list[Waiting]:
     """One step of each site that has waited out its spacing, those that waited most first."""
-    first = {step.request.step.hospital: step for step in reversed(now.waiting)}
+    first = {step.request.hospital: step for step in reversed(now.waiting)}
     # A server that has gone deaf offers no credits, and cannot learn that its steps are over.
     running = collections.Counter(step.hospital for step in now.running if now.credits[step.server])
     active = {*first, *(step.hospital for step in now.running)}
@@ -212,7 +207,7 @@ class Scheduler:
             elif ended and self._started_s.get(ended.hospital) == ended.since_s:
                 self._started_s[ended.hospital] = ended.before_s
         for request in report.running:
-            answered.setdefault(request.ticket, Running(server, request.step, now_s))
+            answered.setdefault(request.ticket, Running(server, request.hospital, now_s))
 
     def forget(self, server: str) -> None:
         self._reports.pop(server, None)
@@ -227,10 +222,10 @@ class Scheduler:
         if slow:
             starts |= schedule(self._of_the_slow(quick, batches), now_s)
         for (asked_at, request), server in starts.items():
-            hospital, running = request.step.hospital, None
+            hospital, running = request.hospital, None
             if server == asked_at:
                 before_s = self._started_s.get(hospital, -math.inf)
-                running = Running(server, request.step, now_s, before_s)
+                running = Running(server, request.hospital, now_s, before_s)
                 self._started_s[hospital] = now_s
                 self._cycles.note(hospital, request.cycle_us / 1e6)
             self._answered[asked_at][request.ticket] = running
@@ -246,7 +241,7 @@ class Scheduler:
 
     def _of_the_quick(self, state: State, batches: Mapping[str, Batches]) -> Situation:
         waiting, running = self._steps_of(batches)
-        asking, on_trial = (each.request.step.hospital for each in waiting), self._lags.on_trial
+        asking, on_trial = (each.request.hospital for each in waiting), self._lags.on_trial
         proven = {name: of for name, of in batches.items() if name not in on_trial}
         # A step starts out stale by those that are in the log, but in no version yet.
         unsummed = len(state.unapplied) + sum(len(of.prepared) for of in state.accounts.values())
@@ -293,7 +288,7 @@ class Scheduler:
             Waiting(server, request)
             for server, report in self._reports.items()
             for request in report.waiting
-            if request.ticket not in self._answered[server] and request.step.hospital in sites
+            if request.ticket not in self._answered[server] and request.hospital in sites
         ]
         answered = (step for steps in self._answered.values() for step in steps.values())
         return waiting, [step for step in answered if step and step.hospital in sites]

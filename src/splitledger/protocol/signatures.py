@@ -2,7 +2,7 @@
 
 Whoever has a trunk server's key can write any entry. So `state.py` ignores a hospital's entry
 unless that hospital has signed it, and every reader of the log ignores the same ones. The signature
-on an `Ask` lets a server refuse that step, and the one on a `Vote` lets it save it.
+on a `Submission` lets a server refuse that step, and the one on a `Vote` lets it save it.
 
 The signing key follows from the hospital's secret and the run, so it outlasts every disk and every
 certificate. The log learns it from the hospital's first `Join`, whose *voucher* shows that the
@@ -23,10 +23,10 @@ from cryptography.x509.oid import NameOID
 from msgspec.structs import replace
 
 from splitledger.protocol.entries import Proposal, Refuse, Save, Voucher, encode
-from splitledger.protocol.messages import Ask, Vote
+from splitledger.protocol.messages import Submission, Vote
 from splitledger.protocol.steps import UNSIGNED, first_chain_hash
 
-Signed = Ask | Vote | Save | Proposal
+Signed = Submission | Vote | Save | Proposal
 S = TypeVar("S", bound=Signed)
 
 _VOUCHING = b"splitledger: this hospital signs with "
@@ -89,7 +89,7 @@ def vouches_for(hospital: str, voucher: Voucher, authority: bytes | None) -> boo
 
 def _statement(signed: Signed) -> bytes:
     match signed:
-        case Ask(step=step) | Refuse(step=step):
+        case Submission(step=step) | Refuse(step=step):
             return encode(("submitted", step))
         case Vote() | Save():  # all that it takes to compute the step again, and to check that
             read = signed.version, signed.private_version

@@ -19,8 +19,8 @@ import time
 from collections.abc import Iterator
 
 import msgspec
-import numpy
 
+from splitledger.buffers import aligned_buffer
 from splitledger.config.timing import KEEPALIVE_S, timing
 from splitledger.identity.certificates import Certificate
 from splitledger.protocol.entries import encode
@@ -53,6 +53,7 @@ class TlsChannel:
     def __init__(self, connection: TlsSocket, patience_s: float) -> None:
         self.peer, self.peer_serial = "", b""  # once the handshake is over
         self.patience_s = patience_s
+        self.is_local = False
         self.most_message_bytes = MAX_MESSAGE_BYTES
         self.payload_bytes_sent = 0
         self.payload_bytes_received = 0
@@ -94,6 +95,10 @@ class TlsChannel:
             return self._socket.shake_hands()
         finally:
             self.handshake_cpu_s += time.thread_time() - began_s
+
+    @property
+    def unread_bytes(self) -> int:
+        return self._unread_bytes
 
     @property
     def is_worn(self) -> bool:
@@ -163,7 +168,9 @@ class TlsChannel:
                 await self._write(head + payload)
             else:
                 # The kernel would take it all at once, and uploads would pile up on a thin link.
-                self._socket.limit_backlog(_BACKLOG_BYTES)
+                self._socket.limit_backlog(
+                    min(_BACKLOG_BYTES, max(PUMPED_BYTES, len(payload) // 4))
+                )
                 await self._write(head + payload[:_SHIFT_BYTES])
                 await self._write(memoryview(payload)[_SHIFT_BYTES:])
         except OSError as error:
@@ -199,7 +206,7 @@ class TlsChannel:
     ) -> memoryview:
         if size is not None and size != self._unread_bytes:
             raise LinkError(f"{self.peer} sent {self._unread_bytes} bytes, not {size}")
-        payload = into or _aligned_buffer(self._unread_bytes)
+        payload = into or aligned_buffer(self._unread_bytes)
         try:
             if len(payload) >= PUMPED_BYTES:
                 self._socket.open_window()
@@ -382,10 +389,3 @@ class TlsChannel:
 def _wake(waiter: asyncio.Future[None]) -> None:
     if not waiter.done():
         waiter.set_result(None)
-
-
-def _aligned_buffer(size: int) -> memoryview:
-    """Not zeroed, and aligned as PyTorch aligns its own, so that it can be a tensor as it is."""
-    block = numpy.empty(size + 64, numpy.uint8)
-    start = -block.ctypes.data % 64
-    return block[start : start + size].data

@@ -27,7 +27,7 @@ log = logging.getLogger(__name__)
 
 MOST_STRANGERS = 256
 FAILED_HANDSHAKES_SHARE = 0.2  # of the event loop's time, for each address
-SITE_CONNECTIONS = 192  # for 64 steps in flight, and as many that a restart has left behind
+SITE_CONNECTIONS = 192  # for 64 steps in flight and their lanes, and what a restart leaves behind
 SITE_MESSAGE_BYTES = 5120  # a hospital's longest is a `Join` with 64 steps, each under its name
 CORE_ANSWER_BYTES = 1 << 27  # a `Status` has about 30 bytes for each party in each snapshot
 MOST_TOLD = 20  # rejections in `REJECTIONS_EVERY_S`

@@ -11,6 +11,7 @@ order to prune deletes, so it also waits for the lists of the members, which it 
 """
 
 import asyncio
+import collections
 import contextlib
 import logging
 import math
@@ -63,7 +64,7 @@ from splitledger.transport.trust import Trust, handshake_failure
 
 log = logging.getLogger(__name__)
 
-_MAX_IDLE = 8  # connections kept to each peer
+_MAX_IDLE = 16  # connections kept to each peer for each purpose
 
 
 class OtherJobError(LinkError):
@@ -99,8 +100,9 @@ class TlsNetwork:
         self.trust = Trust(credentials, job)
         self.sightings = Sightings()
         self._is_of_the_core = role_of(self.trust.own.name) != "hospital"
-        # The connections that are kept for reuse, each with the time since when it has been idle.
-        self._idle: dict[str, list[tuple[TlsChannel, float]]] = {name: [] for name in servers}
+        # The connections that are kept for reuse, by peer and purpose, and since when each is idle.
+        self._idle = collections.defaultdict[tuple[str, str], list[tuple[TlsChannel, float]]](list)
+        self._swept_s = -math.inf
         self._takes_orders = takes_orders
         self._swapping, self._swapped_s = asyncio.Lock(), -math.inf
 
@@ -116,7 +118,6 @@ class TlsNetwork:
         for server, address in addresses.items():
             if re.fullmatch("trunk-[0-9]{1,3}", server):  # so no liar can make these grow for ever
                 self._servers.setdefault(server, address)
-                self._idle.setdefault(server, [])
 
     def move(self, addresses: Mapping[str, str]) -> None:
         """Like `learn`, but these addresses replace those that it has."""
@@ -124,10 +125,10 @@ class TlsNetwork:
         self._servers |= {name: at for name, at in addresses.items() if name in self._servers}
 
     @contextlib.asynccontextmanager
-    async def dial(self, peer: str) -> AsyncIterator[TlsChannel]:
+    async def dial(self, peer: str, purpose: str = "") -> AsyncIterator[TlsChannel]:
         if peer not in self._servers:
             raise LinkError(f"no address is known for {peer}")
-        channel = self._reuse(peer) or await self._connect_once_open(peer)
+        channel = self._reuse(peer, purpose) or await self._connect_once_open(peer)
         try:
             with channel.conversation(is_opened=False):
                 yield channel
@@ -139,10 +140,12 @@ class TlsNetwork:
                 self._close_idle(peer)  # whatever broke this one has likely broken them all
             raise
         self.trust.note_answer()
-        if len(self._idle[peer]) < _MAX_IDLE and not channel.is_worn:
-            self._idle[peer].append((channel, now_s()))
+        # A worn one is not used again, but closing it now could lose the end of a stripe.
+        if len(idle := self._idle[peer, "worn" if channel.is_worn else purpose]) < _MAX_IDLE:
+            idle.append((channel, now_s()))
         else:
             channel.close()
+        self._close_expired()
 
     async def swap_lists(self, server: str) -> Revoked:
         """Returns a server's revocation lists, and gives it this node's."""
@@ -170,16 +173,25 @@ class TlsNetwork:
         revocations.read_again()
 
     def close(self) -> None:
-        for peer in self._idle:
+        for peer in self._servers:
             self._close_idle(peer)
 
     def _close_idle(self, peer: str) -> None:
-        while self._idle[peer]:
-            self._idle[peer].pop()[0].close()
+        for (to, _), idle in self._idle.items():
+            while to == peer and idle:
+                idle.pop()[0].close()
 
-    def _reuse(self, peer: str) -> TlsChannel | None:
-        while self._idle[peer]:
-            channel, since_s = self._idle[peer].pop()
+    def _close_expired(self) -> None:
+        """The newest connection is reused first, so the oldest would keep their descriptors."""
+        if now_s() - self._swept_s > LOOK_S:
+            self._swept_s = now_s()
+            for idle in self._idle.values():
+                while idle and now_s() - idle[0][1] >= REUSE_S:
+                    idle.pop(0)[0].close()
+
+    def _reuse(self, peer: str, purpose: str) -> TlsChannel | None:
+        while idle := self._idle[peer, purpose]:
+            channel, since_s = idle.pop()
             if now_s() - since_s < REUSE_S and self.trust.holds(channel) and channel.is_idle():
                 return channel
             channel.close()
@@ -200,6 +212,7 @@ class TlsNetwork:
                 secure = self._tls.secure(unless_connected.enter_context(plain))
                 channel = TlsChannel(secure, timing().silence_s)
                 unless_connected.callback(channel.close)
+                channel.is_local = self._routes.ends_here(plain)
                 if self._is_of_the_core:
                     channel.most_message_bytes = CORE_ANSWER_BYTES
                 await self._greet(channel, peer)

@@ -44,6 +44,12 @@ class Routes:
             unless_connected.pop_all()
         return plain
 
+    def ends_here(self, plain: socket.socket) -> bool:
+        """Whether this connection's peer is on this machine. Beyond a proxy, that is not known."""
+        with contextlib.suppress(OSError):  # it has been reset, as its first use will show
+            return self._proxy is None and is_local(plain)
+        return False
+
     async def _connect(self, host: str, port: int) -> socket.socket:
         number = await self._resolve(host)
         where = f"{'the proxy at ' if self._proxy else ''}{host}:{port}"

@@ -22,6 +22,7 @@ from splitledger.protocol.models import Buffer
 
 log = logging.getLogger(__name__)
 
+CHUNK_BYTES = 1 << 18  # of records, the most that a session holds on their way: see `session.c`
 _CHUNK_BYTES = 1 << 16  # `ssl` never gives back the room that a connection's largest took
 
 

@@ -6,11 +6,9 @@ node can use many cores. All failures are `OSError`s.
 """
 
 import contextlib
-import functools
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Literal
 
 from splitledger.concurrency import to_the_end
@@ -22,11 +20,8 @@ from splitledger.protocol.release import WIRE_LABEL
 from splitledger.transport.routes import is_local
 from splitledger.transport.session import Session, Sessions, sessions_with
 
-PUMPED_BYTES = 1 << 21  # less is not worth waking a thread for
+PUMPED_BYTES = 3 << 17  # less is not worth waking a thread for, and every stripe is more
 _SO_MAX_PACING_RATE = 47  # from <asm-generic/socket.h>, as `socket` does not name it
-# Of a paced connection, which can then go on while acknowledgements are late. Unpaced, it would
-# only lengthen the link's queue.
-_SEND_BUFFER_BYTES = 8 << 20
 _WINDOW_BYTES = 4 << 20
 _TURN_MS = 100  # then the event loop has the connection back, to send a keepalive or to give up
 # A pump on a thin link mostly sleeps, so there is one for each payload that a budget is likely to
@@ -34,17 +29,6 @@ _TURN_MS = 100  # then the event loop has the connection back, to send a keepali
 _PUMPS = ThreadPoolExecutor(256, "pumps")
 
 Direction = Literal["pump_in", "pump_out"]
-
-
-@functools.cache
-def _may_widen_buffers() -> bool:
-    """Asking for a size ends the kernel's own tuning, so it must give all of it, and gain by it."""
-    try:
-        most_asked_bytes = int(Path("/proc/sys/net/core/wmem_max").read_text())
-        most_tuned_bytes = int(Path("/proc/sys/net/ipv4/tcp_wmem").read_text().split()[-1])
-    except OSError:
-        return False
-    return most_tuned_bytes < _SEND_BUFFER_BYTES <= 2 * most_asked_bytes  # it doubles what is asked
 
 
 class Tls:
@@ -146,8 +130,6 @@ class TlsSocket:
             if is_local(self._plain):  # where there is no queue to keep short
                 return
             self._plain.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, bytes_s or -1)
-            if bytes_s and _may_widen_buffers():
-                self._plain.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES // 2)
 
     def open_window(self) -> None:
         """A new connection lets little come at first, which its sender takes for a slow link.

@@ -73,6 +73,7 @@ class ServerPorts:
     is_under_serve: bool = False
     zones: Zones = NO_ZONES  # of its node file
     sightings: Sightings = field(default_factory=Sightings)
+    stripe_bytes: int = 0  # that a connection takes while it moves a stripe of a payload
 
 
 @dataclass(frozen=True)

@@ -22,6 +22,7 @@ from splitledger.ledger.client import EtcdLedger
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
 from splitledger.protocol.budget import budget_for, holds_a_pass, left_by_rounds
 from splitledger.protocol.machines import FEWEST_ZONES, Machines
+from splitledger.protocol.messages import MOST_STRIPES
 from splitledger.protocol.models import ModelError, TrunkSizes
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
@@ -31,6 +32,7 @@ from splitledger.storage.room import Gauge
 from splitledger.storage.stored_note import StoredNote
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.routes import is_inbox
+from splitledger.transport.session import CHUNK_BYTES
 from splitledger.transport.upkeep import keep_up, watch
 from splitledger.trunk.forks import ForkedTrunk, beside_a_pass, beside_the_rounds
 from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
@@ -55,7 +57,8 @@ def check_budget(job: Job, path: Path, sizes: TrunkSizes) -> None:
     pass_bytes, weights_bytes = sizes.pass_bytes, sizes.weights_bytes
     whole_bytes = pass_bytes + beside_a_pass(weights_bytes)
     rounds = weights_bytes, beside_the_rounds(sizes.frozen_bytes)
-    advised_mib = math.ceil(budget_for(2 * whole_bytes, *rounds) / 2**20)
+    striped_bytes = whole_bytes + MOST_STRIPES * CHUNK_BYTES
+    advised_mib = math.ceil(budget_for(2 * striped_bytes, *rounds) / 2**20)
     setting = f"{path}: `trunk_memory_mib` is {job.trunk_memory_mib}"
     fix = f"Raise it to {advised_mib} or more, which is enough for two steps."
     if pass_bytes > (budget_bytes := job.trunk_memory_mib << 20):
@@ -158,6 +161,7 @@ async def _live(
                 is_under_serve=is_inbox(config.listen or ""),
                 zones=config.zones,
                 sightings=network.sightings,
+                stripe_bytes=CHUNK_BYTES,
             )
             server = make(ports)
             archive = server.archive

@@ -3,6 +3,8 @@
 import asyncio
 import logging
 
+from msgspec.structs import replace
+
 from splitledger.concurrency import race
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
@@ -53,6 +55,7 @@ from splitledger.trunk.passes.proposals import Proposals
 from splitledger.trunk.passes.serving import Passes
 from splitledger.trunk.passes.shares import ENTRY_BYTES, Shares
 from splitledger.trunk.passes.statistics import Statistics
+from splitledger.trunk.passes.stripes import Stripes
 from splitledger.trunk.probes import Probes
 
 log = logging.getLogger(__name__)
@@ -115,6 +118,10 @@ class TrunkServer(Keeper):
         self._shares = shares = Shares(job.in_flight)
         proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)
         self._statistics = Statistics(state, replicas)
+        # Stripes never take the room that a budget has for its first two passes.
+        striped_bytes = pass_bytes + messages.MOST_STRIPES * ports.stripe_bytes
+        has_room = limit_bytes // striped_bytes >= min(2, self._most_passes)
+        self._stripes = Stripes(messages.MOST_STRIPES if has_room else 0, ports.stripe_bytes)
         self._passes = Passes(
             name,
             model,
@@ -126,6 +133,7 @@ class TrunkServer(Keeper):
             proposals,
             shares,
             self._statistics,
+            self._stripes,
             ports.passes,
             job.lease_s,
         )
@@ -133,8 +141,11 @@ class TrunkServer(Keeper):
             archive, reader, peers, lambda: attachment.is_in_touch, shares.entries.take
         )
 
+        def has_steps() -> bool:
+            return proposals.has_open or any(claim.is_step for claim in self._budget.held)
+
         self._lifecycle = Lifecycle(
-            *(archive, peers, reader, replicas, lambda: proposals.has_open, blobs, waits),
+            *(archive, peers, reader, replicas, has_steps, blobs, waits),
             job.lease_s,
             self._census.until_whole,
         )
@@ -209,12 +220,20 @@ class TrunkServer(Keeper):
         )
 
     async def _converse(self, channel: Channel, opening: Message) -> None:
-        if role_of(channel.peer) == "hospital" and not isinstance(opening, messages.Probe):
+        # A stripe that a pass expects costs nothing of its hospital's share, as the `Ask` has.
+        is_paid_for = isinstance(opening, messages.Probe) or (
+            isinstance(opening, messages.Stripe) and self._stripes.expects(channel.peer, opening)
+        )
+        if role_of(channel.peer) == "hospital" and not is_paid_for:
             await self._shares.conversations.take(channel.peer)
             await self._require_admitted(channel.peer)
         match opening:
             case messages.Ask():
                 await self._passes.train(channel, opening)
+            case messages.Stripe():
+                await self._stripes.take(channel, opening)
+            case messages.Listen():
+                await self._stripes.carry(channel, opening)
             case messages.Recompute():
                 with self._attendance.recomputing(channel):
                     await self._passes.recompute(channel, opening)
@@ -223,6 +242,7 @@ class TrunkServer(Keeper):
                 self._attendance.came(channel.peer)
                 if self._stranding.words:
                     await channel.send(messages.Stranded(self._stranding.words))
+                    opening = replace(opening, stays=False)  # as the next news may take that back
                 await self._feeds.answer(channel, opening, is_newcomer)
             case messages.AskSnapshots():
                 await channel.send(await self._feeds.snapshots(channel.peer))
@@ -313,7 +333,7 @@ class TrunkServer(Keeper):
         return self._admission.report()
 
     def _load(self) -> float:
-        return len(self._attachment.steps) / min(self._credits, self._most_passes + 1)
+        return len(self._attachment.askers) / min(self._credits, self._most_passes + 1)
 
     async def _compute_state(self, version: int) -> Buffer:
         return await self._states.part(version)

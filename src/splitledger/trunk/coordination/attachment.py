@@ -29,7 +29,6 @@ from splitledger.protocol.messages import (
     Request,
 )
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
-from splitledger.protocol.steps import StepId
 from splitledger.trunk.coordination.attendance import Attendance
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
@@ -84,15 +83,15 @@ class Attachment:
         return self._reader.ready and not lags and is_heard
 
     @property
-    def steps(self) -> list[StepId]:
-        """Those that have a credit here, or are waiting for one."""
-        return [request.step for request in self._requests.values()]
+    def askers(self) -> list[str]:
+        """Names the hospital of each ask that has a credit here, or is waiting for one."""
+        return [request.hospital for request in self._requests.values()]
 
     @contextlib.contextmanager
-    def credit(self, ask: Ask) -> Iterator[asyncio.Future[str]]:
+    def credit(self, hospital: str, ask: Ask) -> Iterator[asyncio.Future[str]]:
         """Asks for one. Yields the server that the scheduler will name, and then gives it back."""
         ticket = next(self._tickets)
-        self._requests[ticket] = Request(ticket, ask.step.id, ask.may_move, ask.cycle_us)
+        self._requests[ticket] = Request(ticket, hospital, ask.may_move, ask.cycle_us)
         self._answers[ticket] = answer = asyncio.get_running_loop().create_future()
         self.report_soon()
         try:

@@ -18,10 +18,18 @@ from dataclasses import dataclass
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.timing import MEMORY_WAIT_S, timing
 from splitledger.protocol.budget import Budget, Claim
-from splitledger.protocol.messages import ActivationGradient, Grant, Lag, Memory, Slowness
+from splitledger.protocol.messages import (
+    ActivationGradient,
+    Activations,
+    Grant,
+    Lag,
+    Memory,
+    Slowness,
+)
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Channel, DeclinedError
 from splitledger.protocol.steps import Reason
+from splitledger.trunk.passes.stripes import Whole
 
 log = logging.getLogger(__name__)
 
@@ -35,15 +43,18 @@ class Granted:
     channel: Channel
     expires_s: float
     claim: Claim
-    upload_s: float = 0.0  # what its activations took to arrive
+    payloads: Whole
 
-    async def send_grant(self) -> None:
-        await self.channel.send(Grant())
+    async def announced(self, stripes: int = 0) -> Activations:
+        """Sends the grant, and returns the message that precedes the activations."""
+        await self.channel.send(Grant(stripes))
         reach("trunk.granted")
+        with self.hospitals_turn():
+            return await self.channel.receive(Activations)
 
     async def send_last(self, said: ActivationGradient, gradient: memoryview) -> None:
         with self.hospitals_turn():
-            await self.channel.send(said, gradient)
+            await self.payloads.send(said, gradient)
         self.claim.is_answered = True
 
     @contextlib.contextmanager
@@ -120,7 +131,7 @@ class Admission:
                 expires_s = now_s() + (lease_s or math.inf)
                 if claim in self._deadlines and not deadline.expired():
                     deadline.reschedule(expires_s if lease_s else None)
-                yield Granted(channel, expires_s, claim)
+                yield Granted(channel, expires_s, claim, Whole(channel))
         except BaseException as error:
             _free_buffers(error)
             if isinstance(error, TimeoutError):

@@ -1,6 +1,6 @@
 """Proposes entries for each step that this server has granted, until the log decides the step.
 
-A step is *open* here from its grant until the log has decided it, which may be long after its
+A step is *open* here from its submission until the log has decided it, which may be long after its
 hospital has hung up. Its `Save` is proposed until `protocol/lease.py` has a verdict. Once the step
 is its hospital's oldest, that `Seal` or `Refuse` is proposed until the log shows an outcome.
 """
@@ -15,7 +15,7 @@ from splitledger.concurrency import day_ahead_s, now_s
 from splitledger.config.timing import PROPOSE_AGAIN_S
 from splitledger.protocol.entries import Refuse, Save, Seal
 from splitledger.protocol.lease import Lease
-from splitledger.protocol.messages import Ask
+from splitledger.protocol.messages import Submission
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.steps import Reason, Step, StepId
@@ -31,7 +31,7 @@ class Proposals:
     _tasks: asyncio.TaskGroup  # which outlasts any conversation
 
     def __post_init__(self) -> None:
-        self._open: dict[StepId, Ask] = {}
+        self._open: dict[StepId, Submission] = {}
         self._day_ahead_s: dict[StepId, float] = {}  # at the grant
 
     @property
@@ -43,10 +43,14 @@ class Proposals:
         if not self._log.state.may_grant(step) or step.id in self._open:
             raise DeclinedError("fenced")
 
-    def open(self, ask: Ask) -> None:
-        """Whoever opens a step must go on to `save` or `refuse` it."""
-        self.require_untried(ask.step)
-        self._open[ask.step.id], self._day_ahead_s[ask.step.id] = ask, day_ahead_s()
+    def open(self, submission: Submission, granted_ahead_s: float | None = None) -> None:
+        """Whoever opens a step must go on to `save` or `refuse` it.
+
+        `granted_ahead_s` is what `day_ahead_s` was at the grant, unless that is now.
+        """
+        self.require_untried(step := submission.step)
+        self._open[step.id] = submission
+        self._day_ahead_s[step.id] = day_ahead_s() if granted_ahead_s is None else granted_ahead_s
 
     def save(self, lease: Lease, save: Save) -> None:
         self._tasks.create_task(self._prepare(lease, save))

@@ -2,8 +2,8 @@
 
 Computing changes nothing: the pass reads one version of the trunk, and leaves a gradient on three
 disks (two, if no more are in reach). Only then, and only with the hospital's vote, which says that
-its own gradients are durable, is `Save` proposed. Whatever else happens after the grant ends in
-`Refuse`, and the log decides between the two.
+its own gradients are durable, is `Save` proposed. Whatever else happens once the hospital has named
+the step ends in `Refuse`, and the log decides between the two.
 
 `train` follows the diagram in `protocol/messages.py` from top to bottom. `recompute` runs the same
 pass for a hospital that is scoring, measuring or rebuilding its weights, and saves nothing.
@@ -16,7 +16,7 @@ from collections.abc import Callable, Collection, Coroutine
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, NoReturn
 
-from splitledger.concurrency import both, now_s, race
+from splitledger.concurrency import both, day_ahead_s, now_s, race
 from splitledger.config.job import studies_in
 from splitledger.config.timing import (
     ANSWER_S,
@@ -37,6 +37,7 @@ from splitledger.protocol.messages import (
     Measured,
     Recompute,
     Redirect,
+    Submission,
     Vote,
 )
 from splitledger.protocol.models import Buffer, ModelError, TrunkModel, TrunkPass
@@ -49,7 +50,7 @@ from splitledger.protocol.ports import (
     Workers,
     declined_if_non_finite,
 )
-from splitledger.protocol.steps import Blob, Step, StepId, digest, microseconds
+from splitledger.protocol.steps import MOST_NUMBER, Blob, Step, StepId, digest, microseconds
 from splitledger.trunk.aggregation.versions import Served, Versions
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.log.archive import LogView
@@ -57,6 +58,7 @@ from splitledger.trunk.passes.admission import Admission, Granted
 from splitledger.trunk.passes.proposals import Proposals
 from splitledger.trunk.passes.shares import Shares
 from splitledger.trunk.passes.statistics import Statistics
+from splitledger.trunk.passes.stripes import Stripes
 from splitledger.trunk.replicas.placement import Replicas
 
 log = logging.getLogger(__name__)
@@ -86,6 +88,7 @@ class Passes:
     _proposals: Proposals
     _shares: Shares
     _statistics: Statistics
+    _stripes: Stripes
     _workers: Workers
     _lease_s: float | None  # the job's
     computing_s: float = 0.0  # what going forward or backward has lately taken, queueing included
@@ -95,59 +98,62 @@ class Passes:
 
     async def train(self, channel: Channel, ask: Ask) -> None:
         reach("trunk.asked")
-        step, state = ask.step, self._log.state
-        await self._check(channel.peer, ask)
-        with self._attachment.credit(ask) as credit:
-            if (server := await self._until_scheduled(step.id, credit)) != self._name:
+        hospital, state = channel.peer, self._log.state
+        await self._check_ask(hospital, ask)
+        with self._attachment.credit(hospital, ask) as credit:
+            if (server := await self._until_scheduled(hospital, ask, credit)) != self._name:
                 return await channel.send(Redirect(server))
-            channel.pace(ask.pace_bytes_s)
-            await self._compute_and_propose(channel, ask)
+            step = await self._compute_and_propose(channel, ask)
         # While this conversation lasts, the hospital knows that its step is in good hands.
         while not await self._log.until(lambda: state.is_over(step.id), KEEPALIVE_S):
             self._require_in_touch()
-        if state.accounts[channel.peer].batches.needs(step.batch):  # after a false vote, say
-            self._shares.entries.spend(channel.peer)
+        if state.accounts[hospital].batches.needs(step.batch):  # after a false vote, say
+            self._shares.entries.spend(hospital)
         return await channel.send(Done())
 
-    async def _check(self, hospital: str, ask: Ask) -> None:
+    async def _check_ask(self, hospital: str, ask: Ask) -> None:
         state = self._log.state
-        if ask.step.id.hospital != hospital:
-            raise DeclinedError("forbidden")
         await self._shares.entries.until_some_is_left(hospital)  # for the `Refuse` it may cost
         await self._require_caught_up(lambda: state.position >= ask.position)
-        self._proposals.require_untried(ask.step)
-        if ask.step.id in self._attachment.steps:
+        if state.steps_before(_last_step_of(hospital, ask)) is None:
             raise DeclinedError("fenced")
-        if not state.is_from(hospital, ask):  # or it could never be refused
-            raise DeclinedError("forbidden")
+        if self._attachment.askers.count(hospital) >= 2 * state.in_flight:
+            raise DeclinedError("no-room")
 
-    async def _until_scheduled(self, step: StepId, credit: asyncio.Future[str]) -> str | None:
-        """The step has read nothing yet, and has no lease, so waiting costs it nothing."""
+    async def _check_submission(self, hospital: str, submission: Submission) -> None:
+        state = self._log.state
+        # Without the hospital's signature, the step could never be refused.
+        if submission.step.id.hospital != hospital or not state.is_from(hospital, submission):
+            raise DeclinedError("forbidden")
+        await self._require_caught_up(lambda: state.position >= submission.position)
+
+    async def _until_scheduled(
+        self, hospital: str, ask: Ask, credit: asyncio.Future[str]
+    ) -> str | None:
+        """Nothing has been read yet, and there is no lease, so waiting costs the step nothing."""
         until_s = now_s() + LONGEST_ASK_S
         while not credit.done() and now_s() < until_s:
             self._require_in_touch()
-            if self._log.state.is_over(step):
+            if self._log.state.is_over(_last_step_of(hospital, ask)):
                 raise DeclinedError("fenced")
             await asyncio.wait([credit], timeout=KEEPALIVE_S)
         return credit.result() if credit.done() else None
 
-    async def _compute_and_propose(self, channel: Channel, ask: Ask) -> None:
-        step, hospital, state = ask.step, channel.peer, self._log.state
-        studies = studies_in(step.batch, state.accounts[hospital].studies, state.batch_size)
+    async def _compute_and_propose(self, channel: Channel, ask: Ask) -> Step:
+        hospital, state = channel.peer, self._log.state
         async with contextlib.AsyncExitStack() as memory:
-            held_bytes, lease_s = self._model.held_bytes(studies), self._lease_s or ask.lease_s
-            admitting = self._admission.admit(channel, held_bytes, lease_s)
-            granted = await memory.enter_async_context(admitting)
-            self._require_in_touch()
-            self._proposals.open(ask)
+            granted, announced, submission = await self._open(channel, ask, memory)
+            step = submission.step
             try:
+                studies = studies_in(step.batch, state.accounts[hospital].studies, state.batch_size)
                 async with memory.pop_all():
-                    kept = await self._while_open(step, self._pass(granted, step, studies))
+                    computing = self._pass(granted, announced, step, studies)
+                    kept = await self._while_open(step.id, computing)
                 reach("trunk.recorded")
                 lease = Lease(step, granted.expires_s)
                 with self._admission.awaiting_vote(granted):
-                    vote = await self._while_open(step, _receive_vote(channel, lease))
-                save = self._save_of(channel, studies, kept, vote)
+                    vote = await self._while_open(step.id, _receive_vote(channel, lease))
+                save = self._save_of(granted, kept, vote)
                 if not self._log.state.is_from(hospital, save):
                     raise DeclinedError("forbidden")
             except Exception as error:  # of any kind, or the step would stay open for good
@@ -156,19 +162,44 @@ class Passes:
                 self._proposals.refuse(step, reason)
                 raise
         self._proposals.save(lease, save)
+        return step
 
-    async def _while_open(self, step: Step, work: Coroutine[Any, Any, R]) -> R:
+    async def _open(
+        self, channel: Channel, ask: Ask, memory: contextlib.AsyncExitStack
+    ) -> tuple[Granted, Activations, Submission]:
+        """Grants `memory` and the lease, and opens the step that the hospital then names.
+
+        A hospital may hang up instead, if it has no step for the grant. That costs no entry.
+        """
+        hospital, stripes = channel.peer, min(ask.stripes, self._stripes.most)
+        held_bytes = self._model.held_bytes(self._log.state.batch_size)
+        held_bytes += stripes * self._stripes.each_bytes
+        admitting = self._admission.admit(channel, held_bytes, self._lease_s or ask.lease_s)
+        granted = await memory.enter_async_context(admitting)
+        granted_ahead_s = day_ahead_s()
+        self._require_in_touch()
+        granted.payloads = memory.enter_context(self._stripes.expected(channel, ask, stripes))
+        announced = await self._while_open(_last_step_of(hospital, ask), granted.announced(stripes))
+        if not (submission := announced.submission):
+            raise DeclinedError("forbidden")
+        await self._check_submission(hospital, submission)
+        self._proposals.open(submission, granted_ahead_s)
+        return granted, announced, submission
+
+    async def _while_open(self, step: StepId, work: Coroutine[Any, Any, R]) -> R:
         """A hospital that has lost power never hangs up, and its next self needs the credit."""
 
         async def until_over() -> R:
-            await self._log.until(lambda: self._log.state.is_over(step.id))
+            await self._log.until(lambda: self._log.state.is_over(step))
             raise DeclinedError("fenced")
 
         return await race(work, until_over())
 
-    async def _pass(self, granted: Granted, step: Step, studies: int) -> _Kept:
+    async def _pass(
+        self, granted: Granted, announced: Activations, step: Step, studies: int
+    ) -> _Kept:
         """The large buffers are this function's locals, so they are gone before their grant is."""
-        activations = await self._receive_activations(granted, studies)
+        activations = await self._receive_activations(granted, studies, announced)
         served = self._versions.newest  # chosen as late as can be, to be the least stale
         trunk_pass = await self._forward(granted, served, activations)
         del activations  # so that going backward frees them
@@ -181,8 +212,7 @@ class Passes:
         )
         return _Kept(served.version, served.steps, blob, trunk_pass.gradient_norm, shard)
 
-    def _save_of(self, channel: Channel, studies: int, kept: _Kept, vote: Vote) -> Save:
-        features_bytes = studies * self._model.cut.feature_bytes
+    def _save_of(self, granted: Granted, kept: _Kept, vote: Vote) -> Save:
         return Save(
             step=vote.step,
             server=self._name,
@@ -192,8 +222,8 @@ class Passes:
             private_version=vote.private_version,
             trunk_digest=kept.gradient.digest,
             private_digest=vote.private_digest,
-            activation_bytes=channel.payload_bytes_received - features_bytes,
-            gradient_bytes=channel.payload_bytes_sent - features_bytes,
+            activation_bytes=granted.payloads.received_bytes,
+            gradient_bytes=granted.payloads.sent_bytes,
             gradient_norm=kept.gradient_norm,
             signature=vote.signature,
         )
@@ -262,17 +292,17 @@ class Passes:
         with granted.hospitals_turn():
             await granted.channel.send(Features(), features)
 
-    async def _receive_activations(self, granted: Granted, studies: int) -> Buffer:
-        await granted.send_grant()
-        with granted.hospitals_turn():
-            cut, announced = self._model.cut, await granted.channel.receive(Activations)
+    async def _receive_activations(
+        self, granted: Granted, studies: int, announced: Activations | None = None
+    ) -> Buffer:
+        """Sends the grant first, unless the activations have been `announced` already."""
+        cut, announced = self._model.cut, announced or await granted.announced()
         size_bytes = studies * cut.activation_bytes - announced.spared_bytes
         if not cut.may_weigh(studies, size_bytes):
             raise DeclinedError("forbidden")
-        room, began_s = self._model.room(size_bytes), now_s()
+        room = self._model.room(size_bytes)
         with granted.hospitals_turn():
-            activations = await granted.channel.receive_payload(size_bytes, into=room)
-        granted.upload_s = now_s() - began_s
+            activations = await granted.payloads.receive(size_bytes, room)
         if len(cut.split(activations)) != studies:
             raise DeclinedError("forbidden")
         reach("trunk.received")
@@ -280,7 +310,7 @@ class Passes:
 
     async def _forward(self, granted: Granted, served: Served, activations: Buffer) -> TrunkPass:
         trunk_pass = await self._compute(self._model.forward, served.weights, activations)
-        said = Features(microseconds(granted.upload_s))
+        said = Features(microseconds(granted.payloads.upload_s))
         with granted.hospitals_turn():
             await granted.channel.send(said, trunk_pass.features)
         reach("trunk.forwarded")
@@ -297,7 +327,7 @@ class Passes:
 
         size_bytes = studies * self._model.cut.feature_bytes
         with granted.hospitals_turn():
-            await granted.channel.receive(FeatureGradient)
+            granted.payloads.lanes = (await granted.channel.receive(FeatureGradient)).lanes
             feature_gradient = await granted.channel.receive_payload(size_bytes)
         gradients = await self._compute(backward, feature_gradient)
         reach("trunk.backwarded")
@@ -350,6 +380,11 @@ class Passes:
         """Declines if this server is cut off, so that the hospital tries another server."""
         if not self._attachment.is_in_touch:
             raise DeclinedError("not-ready")
+
+
+def _last_step_of(hospital: str, ask: Ask) -> StepId:
+    """Returns a step that is over only once the process that has asked is fenced or retired."""
+    return StepId(hospital, ask.ticket.incarnation, MOST_NUMBER)
 
 
 async def _receive_vote(channel: Channel, lease: Lease) -> Vote:
