@@ -230,14 +230,20 @@ class Budget:
             return len(claims) <= self.is_for_the_slow
         return len(claims) <= 1 or size_bytes <= self.limit_bytes // 2
 
-    def _next(self, now_s: float) -> Claim | None:
-        def waited_s(claim: Claim) -> float:
-            asked_s = self._unserved_since_s.get(claim.hospital, claim.asked_s)
-            since_s = max(asked_s, self._granted_s[claim.hospital])
-            lag_s = 0.0 if self._is_slow(claim) else self._lag_s[claim.hospital]  # it has its half
-            return (now_s - since_s) / turns_for(lag_s, self.slowness)
+    def next_of_the_slow(self, now_s: float) -> Claim | None:
+        """Returns the slow sites' claim whose turn comes when their half has room."""
+        slow = (each for each in self.waiting if self._is_slow(each) and not each.is_silent)
+        return max(slow, key=lambda claim: self._waited_s(claim, now_s), default=None)
 
-        return max(filter(self._may_hold, self.waiting), key=waited_s, default=None)
+    def _next(self, now_s: float) -> Claim | None:
+        allowed = filter(self._may_hold, self.waiting)
+        return max(allowed, key=lambda claim: self._waited_s(claim, now_s), default=None)
+
+    def _waited_s(self, claim: Claim, now_s: float) -> float:
+        asked_s = self._unserved_since_s.get(claim.hospital, claim.asked_s)
+        since_s = max(asked_s, self._granted_s[claim.hospital])
+        lag_s = 0.0 if self._is_slow(claim) else self._lag_s[claim.hospital]  # it has its half
+        return (now_s - since_s) / turns_for(lag_s, self.slowness)
 
     def _fits(self, claim: Claim) -> bool:
         return self.held_bytes + claim.size_bytes <= self.limit_bytes

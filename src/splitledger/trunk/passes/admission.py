@@ -97,6 +97,7 @@ class Admission:
             await self._changed.until(lambda: budget.waiting)
             await asyncio.sleep(timing().reclaim_s / 8)
             self._grant()
+            self._keep_the_next_in_line()
             dropped = budget.to_reclaim(now_s()) or budget.overstayed(now_s(), self._usual_lease_s)
             dropped += budget.to_turn_away(now_s())
             for claim in dropped:
@@ -109,6 +110,17 @@ class Admission:
                         )
                     deadline.reschedule(now_s())
 
+    def _keep_the_next_in_line(self) -> None:
+        """Lets it wait twice as long. If it asked again, it would lack a credit in its turn."""
+        claim = self.budget.next_of_the_slow(now_s())
+        if claim and (deadline := self._deadlines.get(claim)) and not deadline.expired():
+            deadline.reschedule(claim.asked_s + 2 * self._patience_s)
+
+    @property
+    def _patience_s(self) -> float:
+        """Is over a lease, or a claim could give up just before its turn comes."""
+        return max(self._usual_lease_s + timing().reclaim_s, MEMORY_WAIT_S)
+
     @contextlib.asynccontextmanager
     async def admit(
         self, channel: Channel, size_bytes: int, lease_s: float | None = None
@@ -119,10 +131,8 @@ class Admission:
         if not budget.may_ask(channel.peer, now_s()):
             raise DeclinedError("no-room")
         budget.waiting.append(claim)
-        # Beyond a lease, or it could give up just before its turn, and the holder go again.
-        patience_s = max(self._usual_lease_s + timing().reclaim_s, MEMORY_WAIT_S)
         try:
-            async with asyncio.timeout(patience_s) as deadline:
+            async with asyncio.timeout(self._patience_s) as deadline:
                 self._deadlines[claim] = deadline
                 self._grant()
                 await self._changed.until(lambda: claim in budget.held)
