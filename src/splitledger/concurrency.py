@@ -2,13 +2,16 @@
 
 import asyncio
 import contextlib
+import functools
+import selectors
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
-from concurrent.futures import Future
 from typing import Any, TypeVar
 
 T = TypeVar("T")
 U = TypeVar("U")
+
+_boot_time_s = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)
 
 
 def now_s() -> float:
@@ -16,11 +19,31 @@ def now_s() -> float:
     return asyncio.get_running_loop().time()
 
 
+class _SparingSelector(selectors.DefaultSelector):
+    """Lets tasks that wake each other run on for a moment before it looks at the sockets again.
+
+    Each look is a system call, and lets another thread take the interpreter from the event loop.
+    """
+
+    _APART_S = 0.001  # so a node that was paused still reads what has come before any timer runs
+    _looked_s = 0.0
+
+    def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
+        if timeout == 0 and _boot_time_s() < self._looked_s + self._APART_S:
+            return []
+        ready = super().select(timeout)
+        self._looked_s = _boot_time_s() if ready else 0.0
+        return ready
+
+
 class WakefulLoop(asyncio.SelectorEventLoop):
     """Unlike asyncio's own, its clock counts the time for which the machine was suspended."""
 
+    def __init__(self) -> None:
+        super().__init__(_SparingSelector())
+
     def time(self) -> float:
-        return time.clock_gettime(time.CLOCK_BOOTTIME)
+        return _boot_time_s()
 
 
 def day_ahead_s() -> float:
@@ -99,18 +122,6 @@ async def stop(*tasks: asyncio.Future[Any]) -> None:
     for task in tasks:
         if not task.cancelled():
             task.exception()  # marks it as seen
-
-
-async def to_the_end(work: Future[T], give_up: Callable[[], None] = lambda: None) -> T:
-    """Waits for a thread's work. Cancelled, it returns only once that has let go of everything."""
-    try:
-        return await asyncio.wrap_future(work)
-    except asyncio.CancelledError:
-        give_up()
-        while not work.cancel() and not work.done():
-            with contextlib.suppress(asyncio.CancelledError):
-                await asyncio.sleep(0.005)
-        raise
 
 
 def first_cause(error: BaseException) -> BaseException:

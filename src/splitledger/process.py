@@ -9,11 +9,10 @@ import os
 import signal
 import threading
 from collections.abc import Callable, Coroutine
-from concurrent.futures import CancelledError, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from splitledger.concurrency import Waits, first_cause, race, to_the_end
+from splitledger.concurrency import Waits, first_cause, race
 from splitledger.config.timing import LOOK_S
 from splitledger.errors import StartAgainError, is_passing
 from splitledger.protocol.ports import Args, DamagedError, R
@@ -21,6 +20,7 @@ from splitledger.storage import room
 from splitledger.storage.blobs import blob_folder
 from splitledger.storage.files import exclusive, identity_of, lock_path, part_path
 from splitledger.storage.records import MalformedError, is_malformed, records_path, set_aside
+from splitledger.threads import Threads
 
 log = logging.getLogger(__name__)
 
@@ -34,26 +34,19 @@ given_up = contextvars.ContextVar[threading.Event | None]("given_up", default=No
 
 class ThreadWorkers:
     def __init__(self, threads: int, name: str, niceness: int = 0) -> None:
-        self._pool = ThreadPoolExecutor(threads, name, _yield_by, (niceness,))
+        self._threads = Threads(threads, name, lambda: _yield_by(niceness))
 
     async def run(self, function: Callable[[*Args], R], *args: *Args) -> R:
         def call() -> R:
-            if event.is_set():
-                raise CancelledError
             given_up.set(event)
             return function(*args)
 
         event = threading.Event()
-        try:
-            work = self._pool.submit(call)
-        except (RuntimeError, MemoryError):  # no thread could be started, but the work is queued
-            event.set()
-            raise
-        return await to_the_end(work, event.set)
+        return await self._threads.run(call, give_up=event.set)
 
 
 def _yield_by(niceness: int) -> None:
-    """If it raised, the pool would refuse all work from then on."""
+    """Lowers the calling thread's priority, if the system allows that."""
     thread = threading.get_native_id()
     with contextlib.suppress(OSError):
         os.setpriority(os.PRIO_PROCESS, thread, os.getpriority(os.PRIO_PROCESS, thread) + niceness)
@@ -95,11 +88,19 @@ async def _keep_watching_for_loss(state: Path) -> None:
     """A node makes its files and folders as it starts, and from then on counts on having them."""
     paths = lock_path(state), records_path(state), blob_folder(state), part_path(state, 0).parent
     seen: dict[Path, object] = {}
+    thread = Threads(1, "folder")
+
+    def look() -> dict[Path, object]:
+        found: dict[Path, object] = {}
+        for path in paths:
+            with contextlib.suppress(OSError):  # which says nothing about a loss
+                found[path] = identity_of(path)
+        return found
+
     while True:
         await asyncio.sleep(LOOK_S)
-        for path in paths:
-            with contextlib.suppress(OSError, RuntimeError):  # the latter for want of a thread
-                found = await asyncio.to_thread(identity_of, path)
+        with contextlib.suppress(RuntimeError):  # for want of a thread
+            for path, found in (await thread.start(look)).items():
                 if seen.get(path) not in (None, found):
                     raise StartAgainError(f"{path} has been deleted or replaced")
                 seen[path] = found

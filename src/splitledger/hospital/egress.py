@@ -21,7 +21,6 @@ import os
 import re
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -30,6 +29,7 @@ from splitledger.errors import BadInputError, FatalError
 from splitledger.protocol.ports import DamagedError, Departure
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import insist, make_folder, write_again, write_durably
+from splitledger.threads import Threads
 
 log = logging.getLogger(__name__)
 
@@ -78,7 +78,7 @@ class EgressFile:
             self._end = self._recover(path)
             write_durably(anchor_path(path), _anchor(secret, self._end))
             self._anchor = files.enter_context(anchor_path(path).open("r+b", 0))
-            self._writer = files.enter_context(ThreadPoolExecutor(1, "egress"))
+            self._writer = files.enter_context(contextlib.closing(Threads(1, "egress")))
             self._files = files.pop_all()
 
     async def note(self, departure: Departure) -> None:
@@ -104,7 +104,7 @@ class EgressFile:
 
     async def _sync(self) -> None:
         lines = self._unsynced
-        await asyncio.wrap_future(self._writer.submit(self._write_through, lines, self._end))
+        await self._writer.start(self._write_through, lines, self._end)
         self._unsynced = self._unsynced[len(lines) :]
 
     def _write_through(self, lines: bytes, end: End) -> None:

@@ -14,22 +14,21 @@ those last lines read, as they say which steps are open.
 import collections
 import contextlib
 import fcntl
-import functools
 import logging
 import os
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 
-from splitledger.concurrency import Waits, to_the_end
+from splitledger.concurrency import Waits
 from splitledger.errors import BadInputError
 from splitledger.hospital.history import caught_up
 from splitledger.protocol.entries import encode
 from splitledger.protocol.ports import HistoryLine
 from splitledger.protocol.steps import digest
 from splitledger.storage.files import insist, make_folder, sync_folder
+from splitledger.threads import Threads
 
 log = logging.getLogger(__name__)
 
@@ -53,20 +52,19 @@ class HistoryWriter:
 
     def __init__(self, path: Path, waits: Waits) -> None:
         self._file, self._waits = HistoryFile(path, caught_up), waits
-        self._thread = ThreadPoolExecutor(1, "history")
+        self._thread = Threads(1, "history")
         self.told: collections.Counter[str] = collections.Counter()
 
     async def resume(self) -> bytes:
-        return await insist(lambda: to_the_end(self._thread.submit(self._file.resume)), self._waits)
+        return await insist(lambda: self._thread.run(self._file.resume), self._waits)
 
     async def tell(self, lines: Sequence[HistoryLine], open_steps: bytes) -> None:
         text = b"".join(msgspec.json.encode(line) + b"\n" for line in lines)
-        append = functools.partial(self._thread.submit, self._file.append, text, open_steps)
-        await insist(lambda: to_the_end(append()), self._waits)
+        await insist(lambda: self._thread.run(self._file.append, text, open_steps), self._waits)
         self.told.update(line.event for line in lines)
 
     def close(self) -> None:
-        self._thread.shutdown()
+        self._thread.close()
         self._file.close()
 
 

@@ -12,7 +12,6 @@ import logging
 import os
 import sqlite3
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
@@ -34,6 +33,7 @@ from splitledger.storage.files import (
     sync_folder,
     write_again,
 )
+from splitledger.threads import Threads
 
 log = logging.getLogger(__name__)
 
@@ -214,7 +214,7 @@ class SqliteRecords(RecordReader):
 
     def __init__(self, state: Path, waits: Waits) -> None:
         self._waits = waits
-        self._thread = ThreadPoolExecutor(1, "records")
+        self._thread = Threads(1, "records")
         path, journal = records_path(state), Path(f"{records_path(state)}-wal")
         with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
             if file.read(_WRITE_VERSION_AT + 1)[_WRITE_VERSION_AT:] not in _WRITE_VERSIONS:
@@ -237,8 +237,7 @@ class SqliteRecords(RecordReader):
             unless_opened.pop_all()
 
     async def write(self, rows: Sequence[Row], drop_below: tuple[str, int] | None = None) -> None:
-        run = asyncio.get_running_loop().run_in_executor
-        await insist(lambda: run(self._thread, self._commit, rows, drop_below), self._waits)
+        await insist(lambda: self._thread.start(self._commit, rows, drop_below), self._waits)
 
     def _commit(self, rows: Sequence[Row], drop_below: tuple[str, int] | None) -> None:
         checked = [(table, key, _checksum(table, key, value), value) for table, key, value in rows]
@@ -303,7 +302,7 @@ class SqliteRecords(RecordReader):
 
     def close(self) -> None:
         """The connection that closes last empties the journal, unless it can only read."""
-        self._thread.shutdown()
+        self._thread.close()
         if self._must_keep_journal:
             self._writer.close()
         super().close()

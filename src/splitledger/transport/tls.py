@@ -8,15 +8,14 @@ node can use many cores. All failures are `OSError`s.
 import contextlib
 import socket
 import threading
-from concurrent.futures import ThreadPoolExecutor
 from typing import Literal
 
-from splitledger.concurrency import to_the_end
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, copied_to_memory
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.release import WIRE_LABEL
+from splitledger.threads import Threads
 from splitledger.transport.routes import is_local
 from splitledger.transport.session import Session, Sessions, sessions_with
 
@@ -26,7 +25,7 @@ _WINDOW_BYTES = 4 << 20
 _TURN_MS = 100  # then the event loop has the connection back, to send a keepalive or to give up
 # A pump on a thin link mostly sleeps, so there is one for each payload that a budget is likely to
 # admit, however few the cores. They are started as they are needed.
-_PUMPS = ThreadPoolExecutor(256, "pumps")
+_PUMPS = Threads(256, "pumps")
 
 Direction = Literal["pump_in", "pump_out"]
 
@@ -116,7 +115,7 @@ class TlsSocket:
             raise OSError("a large payload is on its way in the other direction")
         self.is_pumping = True
         try:
-            return await to_the_end(_PUMPS.submit(self._pump, direction, buffer))
+            return await _PUMPS.run(self._pump, direction, buffer)
         finally:
             self.is_pumping = False
 
