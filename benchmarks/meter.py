@@ -33,7 +33,7 @@ def read(pids: list[int], probes: Path) -> Spent:
     spent["loopback", "", ""] = psutil.net_io_counters(pernic=True)["lo"].bytes_sent
     for process in family(pids):
         with contextlib.suppress(OSError, psutil.Error):
-            role, home = _role(process.cmdline()), Path(f"/proc/{process.pid}")
+            role, home = role_of(process.cmdline()), Path(f"/proc/{process.pid}")
             for mode, seconds in _times(home)[1].items():
                 spent["thread", role, ENDED, mode] += seconds
             for thread in (home / "task").iterdir():
@@ -56,7 +56,8 @@ def peak_rss_mib(pids: list[int]) -> dict[str, float]:
     peaks: dict[str, float] = collections.defaultdict(float)
     for process in family(pids):
         with contextlib.suppress(OSError, psutil.Error):
-            role, status = _role(process.cmdline()), Path(f"/proc/{process.pid}/status").read_text()
+            role = role_of(process.cmdline())
+            status = Path(f"/proc/{process.pid}/status").read_text()
             if peak := re.search(r"VmHWM:\s*(\d+) kB", status):  # one that has ended has none
                 peaks[role] = max(peaks[role], int(peak[1]) / 1024)
     return dict(peaks)
@@ -93,7 +94,7 @@ def by_stage(spent: Spent) -> dict[str, float]:
     return dict(stages)
 
 
-def _role(command: list[str]) -> str:
+def role_of(command: list[str]) -> str:
     if command and Path(command[0]).name == "etcd":
         return "ledger"
     if "splitledger.trunk.fork_server" in command:

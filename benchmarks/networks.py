@@ -1,169 +1,258 @@
-"""Studies a second with DenseNet-121 or a small ViT, on a running cluster or with PyTorch's DDP.
+"""Studies a second with a real network, beside what the same cores make of its passes alone.
 
-    python -m benchmarks.networks densenet --trunk native --servers 8 [--replay]
-    python -m benchmarks.networks vit --trunk native --ddp
+    python -m benchmarks.networks resnet50 --seconds 600 --measure cluster passes ddp
+    python -m benchmarks.networks vit-b16 --side 32 --batch 4 --set training.round_steps=3
 
-Either has all the cores of this machine. DDP has a rank for every `--threads-a-pass` cores, AdamW,
-and the same batch at every step. The cluster is timed while all its hospitals have steps left.
-On a machine that has other work, compare the processor time that a study takes.
+The job names only the network and the studies, unless `--set` adds a line to it. A study counts
+once it is in a round. The cluster is timed from the end of one round to the end of another, and is
+then stopped. `benchmarks.ceilings` measures the passes alone, and PyTorch's DDP. On a machine that
+has other work, compare the processor times.
 """
 
 import argparse
+import asyncio
+import collections
 import contextlib
-import importlib
+import itertools
 import json
-import multiprocessing
 import os
 import statistics
 import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any, NamedTuple
 
-import numpy as np
 import psutil
 
 from benchmarks import meter, processor
 from splitledger.allocator import preloading_tcmalloc
+from splitledger.audit.log import Log, read_facts
+from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.config.node import NodeConfig
+from splitledger.operations.operator import Operator
+from splitledger.protocol.entries import Closed, Refused, Saved
 
 NETWORKS = Path(__file__).parents[1] / "examples" / "networks"
-CUTS = {"densenet": 'cut_after = ["features.pool0", "class_layers.flatten"]', "vit": ""}
-BATCH, FINDINGS, HOSPITALS = 32, 14, 8
-CORES = len(os.sched_getaffinity(0))
-_DDP_WARM_STEPS, _DDP_TIMED_S = 2, 15.0
+MODELS = {  # the function that builds each, its options, and its cuts
+    "densenet121": ("densenet", "", '["features.pool0", "class_layers.flatten"]'),
+    "resnet50": ("resnet", ", depth = 50", '["maxpool", "avgpool"]'),
+    "vit-b16": ("vit", ", patch = 16, layers = 12, width = 768", None),
+}
+_COMMAND = (sys.executable, "-P", "-m", "splitledger")
+_LOOK_S, _MEMORY_LOOK_S = 0.1, 20
+
+Figures = dict[str, Any]
+
+
+class Look(NamedTuple):
+    """How far the log had come at one moment."""
+
+    time_s: float
+    saved: int
+    version: int
 
 
 def job_text(asked: argparse.Namespace) -> str:
-    """Rounds are as large as a long job's. Without `[numerics]` an old version can run it too."""
-    numerics = f'[numerics]\ntrunk = "{asked.trunk}"\nthreads_a_pass = {asked.threads_a_pass}'
-    return f"""
-        studies = {[(asked.waves + 2) * CORES // HOSPITALS * BATCH] * HOSPITALS}
-        in_flight = 8
-        lease_s = 120
-        trunk_servers = {asked.servers}
-        trunk_memory_mib = {2048 + 3072 * CORES // asked.servers}
-        [network]
-        build = "{asked.network}:build"
-        path = "{NETWORKS}"
-        {CUTS[asked.network]}
-        [training]
-        round_steps = 24
-        [data]
-        held_out = 2
-        {"" if (asked.trunk, asked.threads_a_pass) == ("portable", 1) else numerics}
+    """Returns the job file. As in the main job, the largest site has nine times the smallest's."""
+    sizes = [1 + 8 * (n / max(1, asked.hospitals - 1)) ** 1.7 for n in range(asked.hospitals)]
+    studies = [asked.batch * max(1, round(asked.steps * size / sum(sizes))) for size in sizes]
+    module, options, cuts = MODELS[asked.network]
+    lines = [
+        f"studies = {studies}",
+        f"batch_size = {asked.batch}",
+        f"trunk_servers = {asked.servers}",
+        f"data.held_out = {asked.batch}",
+        f'network.build = "{module}:build"',
+        f'network.path = "{NETWORKS}"',
+        f"network.options = {{ side = {asked.side}{options} }}",
+        f"network.cut_after = {cuts}" if cuts else "",
+    ]
+    return "\n".join([*lines, *asked.set, ""])
+
+
+async def watch(config: NodeConfig, is_enough: Callable[[list[Look]], bool]) -> list[Look]:
+    """Asks a server how far the log has come, again and again, and another if that one fails."""
+    looks: list[Look] = []
+    with contextlib.closing(Operator(config)) as operator:
+        servers = itertools.cycle(config.servers)
+        server = next(servers)
+        while not is_enough(looks):
+            if status := await operator.inspect(server):
+                looks.append(Look(time.time(), status.saved, status.version))
+            else:
+                server = next(servers)
+            await asyncio.sleep(_LOOK_S)
+    return looks
+
+
+def progress(log: Log, looks: list[Look], first: int) -> Figures:
+    """Returns the figures of the rounds that follow round `first`.
+
+    Steps end in waves, so the rate is the slope through the ends of all those rounds.
     """
-
-
-def on_a_cluster(asked: argparse.Namespace, home: Path) -> dict[str, object]:
-    """Steps end in waves of one a core. So it times from the first wave to the last, as wholes."""
-    (home / "job.toml").write_text(job_text(asked))
-    command, run = [sys.executable, "-P", "-m", "splitledger"], home / "run"
-    wanted, readings = asked.waves * CORES, []
-    with (home / "said").open("w") as said:
-        running = [*command, "run", home / "job.toml", "--dir", run]
-        with subprocess.Popen(running, stdout=said, stderr=said) as training:
-            while len(saved_s := _times_of("saved", run)) < wanted and training.poll() is None:
-                readings.append((time.time(), _cpu_s(training.pid)))
-                time.sleep(0.5)
-            if not asked.replay:
-                training.terminate()
-    if len(saved_s) < wanted:
-        sys.exit((home / "said").read_text()[-500:])
-    ends_s = [statistics.fmean(saved_s[end - CORES : end]) for end in (CORES, wanted)]
-    [span_s], [cpu_s] = np.diff(ends_s), np.diff(np.interp(ends_s, *np.transpose(readings)))
-    studies = BATCH * (wanted - CORES)
-    log = subprocess.check_output([*command, "log", run, "--json"], text=True).splitlines()
-    stale = [each.get("staleness", 0) for each in map(json.loads, log)][-CORES:]
-    if asked.replay:
-        subprocess.run([*command, "replay", run], check=True, stdout=subprocess.DEVNULL)
+    ended_s = {look.version: look.time_s for look in reversed(looks)}
+    steps = {each.round.version: each.round.steps for each in log.facts(Closed)}
+    timed = sorted(version for version in ended_s.keys() & steps.keys() if version >= first)
+    if len(timed) < 2:
+        sys.exit("The job ended before two rounds could be timed. Raise `--steps`.")
+    rate = statistics.linear_regression([*map(ended_s.get, timed)], [*map(steps.get, timed)]).slope
+    rounds_s = [
+        ended_s[version]
+        - max(ended_s[before], next(look.time_s for look in looks if look.saved >= steps[version]))
+        for before, version in itertools.pairwise(timed)
+    ]
+    staleness = [step.staleness for step in log.facts(Saved)[steps[timed[0]] : steps[timed[-1]]]]
+    saved_s = sorted({look.saved: look.time_s for look in reversed(looks) if look.saved}.values())
     return {
-        "studies_per_s": round(studies / span_s),
-        "cpu_ms_a_study": round(1000 * cpu_s / studies),
-        "staleness": round(statistics.median(stale)),
-        "refused": len(_times_of("refused", run)),
-    } | ({"replay": "identical"} if asked.replay else {})
+        "studies_per_s": round(rate * log.job.batch_size, 2),
+        "timed_s": round(ended_s[timed[-1]] - ended_s[timed[0]]),
+        "steps": len(staleness),
+        "rounds": timed[-1] - timed[0],
+        "round_s": _spread(rounds_s),
+        "staleness": _spread(staleness),
+        "longest_gap_s": round(max(b - a for a, b in itertools.pairwise(saved_s)), 1),
+        "elections": log.state.elections,
+        "refused": len(log.facts(Refused)),
+    }
 
 
-def _cpu_s(pid: int) -> float:
-    total_s = 0.0
-    for process in meter.family([pid]):
-        with contextlib.suppress(psutil.Error):
-            total_s += sum(process.cpu_times()[:2])
-    return total_s
+class _Costs:
+    """Reads what the processes of a `run` spend during the steady part, and says when that ends."""
+
+    def __init__(self, asked: argparse.Namespace, training: subprocess.Popen[bytes]) -> None:
+        self._asked, self._training = asked, training
+        self.readings: list[tuple[Look, meter.Spent]] = []  # at the ends of the timed rounds
+        self._memory_bytes: collections.Counter[str] = collections.Counter()
+        self._weighed_s = 0.0
+
+    def is_enough(self, looks: list[Look]) -> bool:
+        if self._training.poll() is not None:
+            return True
+        if not looks or looks[-1].version < self._asked.warm_rounds:
+            return False
+        if not self.readings or looks[-1].version > self.readings[-1][0].version:
+            self.readings.append((looks[-1], self._spent()))
+            if time.time() - self._weighed_s > _MEMORY_LOOK_S:
+                self._weigh()
+        return self.readings[-1][0].time_s - self.readings[0][0].time_s >= self._asked.seconds
+
+    def figures(self, steps_per_s: float) -> Figures:
+        (first, before), (last, after) = self.readings[0], self.readings[-1]
+        cores: collections.Counter[str] = collections.Counter()
+        for (_, work, mode), spent_s in (after - before).items():
+            cores[work] += (share := spent_s / (last.time_s - first.time_s))
+            cores["of all that, in the kernel"] += share if mode == "system" else 0
+        beside_passes = cores["rounds"] + cores["servers' other work"]
+        return {
+            "cores": {work: round(share, 2) for work, share in sorted(cores.items())},
+            "cpu_s_a_pass": round(cores["passes"] / steps_per_s, 3),
+            "servers_cpu_s_beside_a_pass": round(beside_passes / steps_per_s, 3),
+            "pss_mib": {name: size >> 20 for name, size in sorted(self._memory_bytes.items())},
+        }
+
+    def _spent(self) -> meter.Spent:
+        spent: meter.Spent = collections.Counter()
+        for process in meter.family([self._training.pid]):
+            with contextlib.suppress(psutil.Error):  # it has just ended
+                name, role = process.name(), meter.role_of(process.cmdline())
+                work = name if name in ("passes", "rounds") else "servers' other work"
+                for mode in "user", "system":
+                    key = str(process.pid), work if role == "trunk" else role, mode
+                    spent[key] = getattr(process.cpu_times(), mode)
+        return spent
+
+    def _weigh(self) -> None:
+        sizes: collections.Counter[str] = collections.Counter()
+        for node in psutil.Process(self._training.pid).children():
+            with contextlib.suppress(psutil.Error):  # a process that has ended takes nothing
+                size = sum(each.memory_full_info().pss for each in meter.family([node.pid]))
+                sizes |= {f"largest {meter.role_of(node.cmdline())}": size}
+                sizes["all"] += size
+        self._memory_bytes |= sizes
+        self._weighed_s = time.time()
 
 
-def _times_of(event: str, run: Path) -> list[float]:
-    texts = (path.read_text() for path in run.glob("history/*.jsonl"))
-    lines = (json.loads(line) for text in texts for line in text.split("\n")[:-1])
-    return sorted(line["time"] for line in lines if line["event"] == event)
+def on_a_cluster(asked: argparse.Namespace, job_file: Path) -> Figures:
+    folder, said = RunFolder(job_file.with_name("run")), job_file.with_name("said")
+    running = [*_COMMAND, "run", job_file, "--dir", folder.root]
+    with said.open("w") as out, subprocess.Popen(running, stdout=out, stderr=out) as training:
+        try:
+            while not folder.node_file(OPERATOR).exists() and training.poll() is None:
+                time.sleep(_LOOK_S)
+            costs = _Costs(asked, training)
+            if not training.poll():
+                looks = asyncio.run(watch(folder.node(OPERATOR), costs.is_enough))
+            if training.poll():
+                sys.exit(said.read_text()[-1000:])
+        finally:
+            training.terminate()
+    log = read_facts(folder)
+    figures = progress(log, looks, asked.warm_rounds)
+    figures |= costs.figures(figures["studies_per_s"] / asked.batch)
+    files = (path for path in folder.root.rglob("*") if path.is_file())
+    figures["disk_mib"] = sum(path.stat().st_blocks for path in files) * 512 >> 20
+    figures["settings"] = {
+        "in_flight": log.job.in_flight,
+        "threads_a_pass": log.job.numerics.threads_a_pass,
+        "trunk_memory_mib": log.job.trunk_memory_mib,
+    }
+    if asked.replay:
+        subprocess.run([*_COMMAND, "replay", folder.root], check=True, stdout=subprocess.DEVNULL)
+        figures["replay"] = "identical"
+    return figures
 
 
-def with_ddp(asked: argparse.Namespace, home: Path) -> dict[str, object]:
-    """With PyTorch's own choice of kernels."""
-    os.environ["OMP_NUM_THREADS"] = str(asked.threads_a_pass)
-    sys.path.append(str(NETWORKS))
-    importlib.import_module(asked.network)
-    fork = multiprocessing.get_context("fork")
-    count, result = CORES // asked.threads_a_pass, fork.Array("d", 2)
-    ranks = [fork.Process(target=_rank, args=(asked, n, count, home, result)) for n in range(count)]
-    for action in ("start", "join"):
-        for rank in ranks:
-            getattr(rank, action)()
-    return {"studies_per_s": round(result[0]), "cpu_ms_a_study": round(result[1])}
+def ceiling(kind: str, asked: argparse.Namespace, job_file: Path) -> Figures:
+    """Runs `benchmarks.ceilings` with the allocator that our nodes have."""
+    command = [sys.executable, "-m", "benchmarks.ceilings", kind, job_file]
+    command += ["--memory-gib", str(asked.memory_gib), "--seconds", str(min(20, asked.seconds))]
+    return json.loads(subprocess.check_output(command, env=os.environ | preloading_tcmalloc()))
 
 
-def _rank(asked: argparse.Namespace, rank: int, count: int, home: Path, result) -> None:
-    import torch
-    from torch import distributed, nn
+def _spread(values: list[Any]) -> Figures:
+    return {"p50": round(statistics.median(values), 2), "max": round(max(values), 2)}
 
-    from splitledger import Setting
 
-    distributed.init_process_group("gloo", f"file://{home}/store", rank=rank, world_size=count)
-    network = sys.modules[asked.network].build(Setting(FINDINGS, (0,)))
-    whole = network.model or nn.Sequential(*network.parts.values())
-    model = nn.parallel.DistributedDataParallel(
-        whole.to(memory_format=torch.channels_last), gradient_as_bucket_view=True
-    )
-    optimiser = torch.optim.AdamW(model.parameters(), fused=True)
-    scans = torch.empty(BATCH, *network.input_shape, memory_format=torch.channels_last).normal_()
-    labels = torch.rand(BATCH, FINDINGS).round()
-    ends_s, cpu_s, is_over = [], [], torch.zeros(1)
-    while not is_over:
-        optimiser.zero_grad()
-        with torch.autocast("cpu", enabled=asked.trunk == "bfloat16"):
-            logits = model(scans)
-        nn.functional.binary_cross_entropy_with_logits(logits.float(), labels).backward()
-        optimiser.step()
-        ends_s.append(time.monotonic())
-        cpu_s.append(time.process_time())
-        timed_s = ends_s[_DDP_WARM_STEPS - 1 :]
-        is_over[0] = len(timed_s) > 3 and timed_s[-1] - timed_s[0] > _DDP_TIMED_S
-        distributed.broadcast(is_over, 0)
-    studies = count * BATCH * (len(timed_s) - 1)
-    with result.get_lock():
-        result[0] = studies / (timed_s[-1] - timed_s[0])
-        result[1] += 1000 * (cpu_s[-1] - cpu_s[_DDP_WARM_STEPS - 1]) / studies
+def job_options(description: str) -> argparse.ArgumentParser:
+    """Returns a parser of what `job_text` needs, and of how long the job is timed."""
+    parser = argparse.ArgumentParser(description=description.partition("\n")[0])
+    parser.add_argument("network", choices=MODELS)
+    parser.add_argument("--side", type=int, default=224, help="of a scan, in pixels")
+    parser.add_argument("--batch", type=int, default=32)
+    parser.add_argument("--hospitals", type=int, default=8)
+    parser.add_argument("--servers", type=int, default=3)
+    parser.add_argument("--steps", type=int, default=4800, help="of the job, which need not end")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--warm-rounds", type=int, default=2, help="that are not timed")
+    parser.add_argument("--seconds", type=float, default=600, help="that are timed")
+    return parser
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
-    parser.add_argument("network", choices=CUTS)
-    parser.add_argument("--trunk", choices=["portable", "native", "bfloat16"], default="native")
-    parser.add_argument("--threads-a-pass", type=int, default=1)
-    parser.add_argument("--servers", type=int, default=1)
-    parser.add_argument("--waves", type=int, default=6)
-    parser.add_argument("--ddp", action="store_true")
+    parser = job_options(__doc__)
+    kinds = ["cluster", "passes", "ddp"]
+    parser.add_argument("--measure", nargs="+", choices=kinds, default=kinds[:2])
+    parser.add_argument("--memory-gib", type=float, default=0, help="for the passes alone, or DDP")
     parser.add_argument("--replay", action="store_true")
+    parser.add_argument("--dir", type=Path, help="a new folder, in which the run is kept")
     asked, began_s = parser.parse_args(), time.monotonic()
-    if asked.ddp and (preloading := preloading_tcmalloc()):  # the allocator that our nodes have
-        os.execve(sys.executable, sys.orig_argv, os.environ | preloading)
-    print(processor.described(), flush=True)
+    print(processor.described(), *sys.argv[1:], flush=True)
     (build := NETWORKS.parents[1] / "build").mkdir(exist_ok=True)  # as /tmp may be in memory
-    with tempfile.TemporaryDirectory(dir=build) as home:
-        figures = (with_ddp if asked.ddp else on_a_cluster)(asked, Path(home))
-    figures["took_s"] = round(time.monotonic() - began_s)
-    print(*sys.argv[1:], ":", *(f"{name}={value}" for name, value in figures.items()), flush=True)
+    rates = {}
+    with tempfile.TemporaryDirectory(dir=build) as scratch:
+        (home := asked.dir or Path(scratch)).mkdir(parents=True, exist_ok=not asked.dir)
+        (job_file := home / "job.toml").write_text(job_text(asked))
+        for kind in asked.measure:
+            is_ours = kind == "cluster"
+            figures = on_a_cluster(asked, job_file) if is_ours else ceiling(kind, asked, job_file)
+            rates[kind] = figures["studies_per_s"]
+            took_s = time.monotonic() - began_s
+            print(f"{kind}, after {took_s:.0f} s: {json.dumps(figures)}", flush=True)
+    if {"cluster", "passes"} <= rates.keys():
+        print(f"{100 * rates['cluster'] / rates['passes']:.1f}% of the passes alone")
 
 
 if __name__ == "__main__":
