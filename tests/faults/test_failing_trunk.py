@@ -198,7 +198,7 @@ def test_a_round_outlasts_an_optimiser_that_fails_for_a_while(
         begun = model.forward(model.served(before), bytes(2 * model.cut.activation_bytes))
         _, total = begun.backward(bytes(2 * model.cut.feature_bytes))
         facts, failures_left["optimiser"] = RoundFacts(1, 1, 1.0, 0.0, 0.0), 2
-        after, *_ = await bench.server._states.advance(before, total, facts)
+        after, *_ = await bench.server._states.advance(total, facts)
         assert not failures_left["optimiser"]
         assert after == model.advance(before, total, facts)
 

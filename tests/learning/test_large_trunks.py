@@ -1,5 +1,7 @@
 """What keeps a large trunk cheap changes no bit: owners, shared memory, and frozen weights."""
 
+import contextlib
+import errno
 import gc
 import os
 from pathlib import Path
@@ -22,12 +24,14 @@ from splitledger.learning.adding import MISSING
 from splitledger.learning.network.building import network_of
 from splitledger.learning.tensors import decode, encode, in_place
 from splitledger.learning.trunk import Trunk, sizes_of
-from splitledger.protocol.models import RoundFacts
+from splitledger.protocol.budget import SMALL_BYTES
+from splitledger.protocol.models import NonFiniteError, RoundFacts
 from splitledger.protocol.rounds import rounds_within
 from splitledger.storage.files import part_path
 from splitledger.trunk import shared_memory
 from splitledger.trunk.aggregation.states import States
 from splitledger.trunk.aggregation.versions import Versions
+from splitledger.trunk.forks import ForkedTrunk
 from splitledger.trunk.membership.reserve import Reserve
 from tests.clusters import Run, event, splitledger, train, without_descriptors, write_job
 from tests.learning import partly_frozen
@@ -82,7 +86,7 @@ def test_the_bits_do_not_depend_on_the_number_of_owners(optimiser) -> None:
 def test_only_a_large_trunk_gets_several_owners() -> None:
     with mock.patch.object(os, "sched_getaffinity", return_value=range(32)):
         assert owners.owners_for([1 << 18] * 4, 1) == owners.owners_for([], 1) == 1
-        assert owners.owners_for([9 << 20] * 36, 1) == 18
+        assert owners.owners_for([9 << 20] * 36, 1) == 14
         assert owners.owners_for([9 << 20] * 36, 4) == 8
 
 
@@ -104,6 +108,41 @@ def test_a_process_without_descriptors_keeps_its_weights_in_private_memory() -> 
     with without_descriptors(os.getpid()):
         kept = shared_memory.shared(b"weights")
     assert kept == b"weights" and shared_memory.file_of(kept) is None
+
+
+def test_rounds_in_place_give_the_bits_of_rounds_that_copy(tmp_path: Path) -> None:
+    job = Job(studies=(3200,), network=PARTLY_FROZEN)
+    with contextlib.closing(ForkedTrunk(job, aside=tmp_path)) as forked:
+        made, copies = [forked.initial_state()], [Trunk(job).initial_state()]
+        for number in 1, 2, 4, 5:
+            given = made_up_sum(job, number), RoundFacts(number, 2, 2.0, 3.0, number / 10)
+            kept = forked.set_aside(made[-1])
+            made.append(forked.advance_in_place(made[-1], *given))
+            copies.append(Trunk(job).advance(copies[-1], *given))
+            assert [kept, made[-1]] == copies[-2:]
+        assert made[-1] is made[-2]
+        with pytest.raises(NonFiniteError):
+            forked.advance_in_place(made[-1], made_up_sum(job, 3), given[1])
+
+
+def test_a_large_buffer_is_set_aside_on_a_disk_unless_that_is_full(tmp_path: Path) -> None:
+    def is_on_the_disk(buffer) -> bool:
+        return os.fstat(shared_memory.file_of(buffer)).st_dev == tmp_path.stat().st_dev
+
+    data = os.urandom(SMALL_BYTES + 1)
+    kept = shared_memory.set_aside(str(tmp_path), shared_memory.shared(data))
+    assert kept == data and is_on_the_disk(kept) and not any(tmp_path.iterdir())
+    assert shared_memory.set_aside(str(tmp_path), kept) is kept
+    with mock.patch.object(os, "posix_fallocate", side_effect=OSError(errno.ENOSPC, "full")):
+        kept = shared_memory.set_aside(str(tmp_path), data)
+    assert kept == data and not is_on_the_disk(kept)
+
+
+def test_what_a_disk_has_changed_is_never_used(tmp_path: Path) -> None:
+    kept = shared_memory.set_aside(str(tmp_path), bytes(SMALL_BYTES + 1))
+    os.pwrite(shared_memory.file_of(kept), b"rot", 1000)
+    with mock.patch("signal.raise_signal", side_effect=SystemExit), pytest.raises(SystemExit):
+        shared_memory.set_aside(str(tmp_path), kept)
 
 
 def test_a_node_starts_without_a_round_on_the_trunk() -> None:

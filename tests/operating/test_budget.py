@@ -9,12 +9,13 @@ import pytest
 from splitledger.cluster.launcher import launch
 from splitledger.config.job import MEMBERS, Job
 from splitledger.errors import BadInputError
-from splitledger.protocol.budget import ROUND_COPIES, bytes_for_passes
+from splitledger.protocol.budget import bytes_for_passes, for_rounds
 from splitledger.protocol.models import TrunkSizes
 from splitledger.trunk.forks import FORK_BYTES, beside_a_pass, beside_the_rounds
 from splitledger.trunk.process import check_budget
 from tests.clusters import splitledger, write_job
 
+BESIDE_THE_ROUNDS = beside_the_rounds(TrunkSizes(0, 0, 0))
 WIDE = """
 from torch import nn
 
@@ -24,8 +25,8 @@ from splitledger import SplitNetwork
 def build(setting):
     return SplitNetwork(
         bottom=nn.Sequential(nn.Conv2d(1, 4, 3, stride=2, padding=1), nn.ReLU()),
-        trunk=nn.Sequential(nn.Flatten(), nn.Linear(4 * 32 * 32, 1024), nn.ReLU()),
-        head=nn.Linear(1024, setting.findings),
+        trunk=nn.Sequential(nn.Flatten(), nn.Linear(4 * 32 * 32, 4096), nn.ReLU()),
+        head=nn.Linear(4096, setting.findings),
         input_shape=(1, 64, 64),
     )
 """
@@ -40,12 +41,10 @@ def test_a_job_of_small_sites_needs_room_for_a_later_site_s_full_batch(tmp_path:
 def test_a_budget_of_one_pass_is_told_what_would_hold_two(caplog: pytest.LogCaptureFixture) -> None:
     path, pass_bytes, weights_bytes = Path("job.toml"), 1400 << 20, 16 << 20
     check_budget(
-        Job(studies=(4, 4), trunk_memory_mib=3000), path, TrunkSizes(pass_bytes, weights_bytes, 0)
+        Job(studies=(4, 4), trunk_memory_mib=2800), path, TrunkSizes(pass_bytes, weights_bytes, 0)
     )
     [advised_mib] = map(int, re.findall(r"only one step.*Raise it to (\d+)", caplog.text))
-    for_passes = bytes_for_passes(
-        advised_mib << 20, pass_bytes, weights_bytes, beside_the_rounds(0)
-    )
+    for_passes = bytes_for_passes(advised_mib << 20, pass_bytes, weights_bytes, BESIDE_THE_ROUNDS)
     assert for_passes >= 2 * (pass_bytes + FORK_BYTES)
     caplog.clear()
     check_budget(
@@ -89,14 +88,12 @@ def test_a_budget_covers_the_rounds_of_a_large_trunk_or_is_refused(weights_mib: 
     weights_bytes = weights_mib << 20
     pass_bytes = 4 * weights_bytes + (40 << 20)
     whole_bytes = pass_bytes + beside_a_pass(weights_bytes)
-    rounds_bytes = beside_the_rounds(0) + ROUND_COPIES * weights_bytes
+    rounds_bytes = BESIDE_THE_ROUNDS + for_rounds(weights_bytes)
 
     def check(budget_mib: int) -> None:
         job, budget_bytes = Job(studies=(4, 4), trunk_memory_mib=budget_mib), budget_mib << 20
         check_budget(job, Path("job.toml"), TrunkSizes(pass_bytes, weights_bytes, 0))
-        for_passes = bytes_for_passes(
-            budget_bytes, whole_bytes, weights_bytes, beside_the_rounds(0)
-        )
+        for_passes = bytes_for_passes(budget_bytes, whole_bytes, weights_bytes, BESIDE_THE_ROUNDS)
         assert for_passes + rounds_bytes <= 1.25 * budget_bytes
 
     for budget_mib in 512, *range(32, 100 * weights_mib, weights_mib):
@@ -111,7 +108,7 @@ def test_a_budget_covers_the_rounds_of_a_large_trunk_or_is_refused(weights_mib: 
 def test_no_site_is_asked_to_take_part_in_a_job_whose_budget_every_server_would_refuse(
     tmp_path: Path, command: str
 ) -> None:
-    """The default budget is too small for a trunk of 16 MiB."""
+    """The default budget is too small for a trunk of 64 MiB."""
     (tmp_path / "code").mkdir()
     (tmp_path / "code" / "wide.py").write_text(WIDE)
     wide = '[network]\nbuild = "wide:build"\npath = "code"'

@@ -162,7 +162,7 @@ class TrunkHashes:
         return mix("trunk")
 
     def served(self, state: bytes) -> bytes:
-        return mix("served", state)
+        return mix("served", bytes(state))
 
     def whole(self, state: bytes) -> bytes:
         return state
@@ -186,4 +186,16 @@ class TrunkHashes:
         return total
 
     def advance(self, state: bytes, total: bytes, facts: RoundFacts) -> bytes:
-        return mix(state, total, facts)
+        return mix(bytes(state), total, facts)
+
+    def advance_in_place(self, state: Buffer, total: bytes, facts: RoundFacts) -> bytearray:
+        """One round in thirty spoils the state, as a round does that has to be skipped."""
+        own = state if isinstance(state, bytearray) else bytearray(state)
+        own[:] = self.advance(own, total, facts)
+        if own[0] < 8:
+            own.reverse()
+            raise NonFiniteError
+        return own
+
+    def set_aside(self, data: Buffer) -> bytes:
+        return bytes(data)

@@ -16,6 +16,7 @@ from splitledger.protocol import points
 from splitledger.protocol.budget import Budget
 from splitledger.protocol.entries import TRUNK, Mark, Part, Round, Saved
 from splitledger.protocol.messages import AddUp, Content, Recompute, Version
+from splitledger.protocol.models import ModelError, NonFiniteError
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
 from splitledger.protocol.steps import Blob, digest
@@ -154,7 +155,7 @@ async def test_a_round_is_proposed_only_once_its_sum_and_checkpoint_are_on_two_d
     entry = server.state.newest
     assert server.archive.closed(1).round.state_blob is None
     assert len(server.holders(entry.sum_blob)) == len(server.holders(entry.state_blob)) == 3
-    versions.states.latest.assert_called_once_with(0)  # each round was built on the one before
+    versions.states.catch_up.assert_called_once_with(0)  # each round was built on the one before
 
 
 @alone
@@ -317,7 +318,7 @@ async def test_a_successor_is_not_blamed_while_it_makes_earlier_rounds_again(ser
     rounds = Rounds(1, *parts, versions_of(server), states, sums)
     await started(rounds.watch())
     await started(rounds.run())
-    while not states.at_hand(CHECKPOINT_ROUNDS - 1):
+    while CHECKPOINT_ROUNDS - 1 not in states._latest:
         assert rounds.keeps_up
         await asyncio.sleep(0.1)
     await asyncio.sleep(10)  # in which it only waits for the sum of its own round
@@ -352,11 +353,61 @@ async def test_a_standby_outlives_a_round_that_it_cannot_make(server: Lone, trou
     if "away" in trouble:
         server.others[T1].blobs.clear()
     standing_by = await started(states.stand_by(lambda: True, STANDBY_BYTES), 5)
-    assert not standing_by.done() and not states.at_hand(1)
+    assert not standing_by.done() and not states.at_hand(1) and 1 not in states._latest
     for _ in range(CHECKPOINT_ROUNDS):
         state = another_closes(server, state)
     await asyncio.sleep(5)
-    assert states.at_hand(CHECKPOINT_ROUNDS + 1) == state
+    assert states._latest == {CHECKPOINT_ROUNDS + 1: state}
+
+
+# A large state, which is changed in place.
+
+
+async def large_states_at(server: Lone, version: int) -> tuple[States, list[bytes]]:
+    """The log then has three more rounds. Returns every version's state too."""
+    server.reads(*OPENING)
+    made, states = [INITIAL], states_of(server)
+    states.state_bytes = 1 << 30
+    for _ in range(version + 3):
+        made.append(another_closes(server, made[-1]))
+    await states.catch_up(version)
+    return states, made
+
+
+@alone
+async def test_later_rounds_do_not_change_a_state_that_was_given_out(server: Lone) -> None:
+    states, made = await large_states_at(server, 2)
+    with mock.patch.object(states, "_remake", side_effect=AssertionError):
+        given = await states.at(2)
+    latest = states._latest[2]
+    await states.catch_up(5)
+    assert given == made[2] and latest == made[5]
+
+
+@alone
+async def test_a_copy_that_a_round_has_overtaken_is_not_used(server: Lone) -> None:
+    async def copying_slowly(function, *args):
+        await asyncio.sleep(1 if function == MODEL.set_aside else 0.001)
+        return function(*args)
+
+    states, made = await large_states_at(server, 2)
+    states._workers = mock.Mock(run=copying_slowly)
+    asking = await started(states.at(2), 0.1)
+    await states.catch_up(5)
+    assert await asking == made[2]
+
+
+@pytest.mark.parametrize("error", [ModelError, NonFiniteError])
+@alone
+async def test_a_spoilt_state_is_made_again_once(server: Lone, error) -> None:
+    def spoil(state, *_):
+        state.reverse()
+        raise error
+
+    states, made = await large_states_at(server, 9)
+    states._model = model = mock.Mock(wraps=MODEL, advance_in_place=spoil)
+    await states.catch_up(12)
+    assert states._latest == {12: made[12]} and model.advance.call_count == 12
 
 
 # Snapshots.

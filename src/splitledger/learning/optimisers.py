@@ -30,6 +30,7 @@ from splitledger.learning.tensors import Tensors, decode, encode, is_missing
 
 _UPDATES = f"{KEPT}updates"
 _SKIPPED = f"{KEPT}skipped"  # how many of the updates changed nothing
+COUNTERS = frozenset({_UPDATES, _SKIPPED})
 _PASSED_OVER = "passed_over"  # beside a weight: in how many updates it has had no gradient
 _SQUARE_MOMENTUM = 0.999
 _VECTOR_SHARE = 0.15  # of Muon's learning rate, for the biases and gains that it leaves to Adam

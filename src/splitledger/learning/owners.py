@@ -4,9 +4,8 @@ A built-in optimiser updates a weight from that weight's own gradient and its ow
 the bits do not depend on how many owners there are, or on which of them takes which weight. A
 user's optimiser may look across weights, and is therefore given all of them at once.
 
-An owner copies a weight's tensors out of the old state, updates the copies, and writes them into
-the new state. The old state stays as it was. A round that fails or must be skipped so needs no
-undoing, and a checkpoint can be sent while the next round is computed.
+The state is changed where it lies, because fresh pages for a new one cost more than all of Muon's
+arithmetic. So a round that fails leaves the state spoilt, and the caller must have another.
 """
 
 import collections
@@ -18,7 +17,7 @@ import numpy as np
 import torch
 
 from splitledger.learning.adding import KEPT, ahead
-from splitledger.learning.layout import Allocate, Arrays, empty_like, pack, views
+from splitledger.learning.layout import Allocate, Arrays, pack, views
 from splitledger.learning.tensors import Tensors
 from splitledger.protocol.models import Buffer, NonFiniteError
 
@@ -31,35 +30,41 @@ Update = Callable[[Tensors, Tensors], None]
 def owners_for(weights: Collection[int], threads_each: int) -> int:
     """Returns how many owners suit this machine, and weights of these sizes in bytes.
 
-    The largest weight sets the least time anyway. An owner needs about six times that weight's
-    size, so all of them together need at most three times the trunk's.
+    The largest weight sets the least time anyway. An owner needs about five times that weight's
+    size, so all of them together need at most twice the trunk's.
     """
-    useful = sum(weights) // max(_BYTES_AN_OWNER, 2 * max(weights, default=0))
+    useful = sum(weights) // max(_BYTES_AN_OWNER, 5 * max(weights, default=0) // 2)
     return max(1, min(useful, len(os.sched_getaffinity(0)) // threads_each))
 
 
-def updated(
-    state: Buffer, total: Buffer, update: Update, owners: int | None, allocate: Allocate
+def update_in_place(
+    state: memoryview, total: Buffer, update: Update, owners: int | None, allocate: Allocate
 ) -> memoryview:
-    """Returns the state after `update`. With `owners` of None, one call is given every tensor.
+    """Applies `update`. With `owners` of None, one call is given every tensor.
 
-    Raises `NonFiniteError` with a tensor's name if that tensor, or its served form, is not finite.
+    Returns the same state, or a new one from `allocate` if the update has added tensors. Raises
+    `NonFiniteError` with a tensor's name if that tensor, or its served form, is not finite.
     """
-    before, sums = views(state), views(total)
-    after = empty_like(before, allocate)
-    rooms = views(after)
+    rooms, sums = views(state), views(total)
+    counters = {key: array.copy() for key, array in rooms.items() if not _weight_of(key)}
+
+    def tensor_of(key: str) -> torch.Tensor:
+        """A copy begins on a cache line, on which the bits of a user's optimiser may depend."""
+        if key in counters or owners is None or not rooms[key].flags.aligned:
+            return torch.tensor(counters.get(key, rooms[key]))
+        return torch.from_numpy(rooms[key])
 
     def own(keys: list[str]) -> Arrays:
-        """Returns those results for which the new state has no room, as after a first round."""
-        tensors = {key: torch.tensor(before[key]) for key in keys}  # which aligns them
+        """Returns those results for which the state has no room, as after a first round."""
+        tensors = {key: tensor_of(key) for key in keys}
         update(tensors, {key: torch.tensor(sums[key]) for key in keys if key in sums})
         results = {key: tensor.detach().numpy() for key, tensor in tensors.items()}
         _require_finite(results)
         for key in [key for key in results if _fits(results[key], rooms.get(key))]:
-            np.copyto(rooms[key], results.pop(key))
+            np.copyto(rooms[key], results.pop(key))  # which costs nothing if it lies there
         return results
 
-    shares = [list(before)] if owners is None else _shares(before, sums)
+    shares = [list(rooms)] if owners is None else _shares(rooms, sums)
     if (owners or 1) == 1:
         left_over = list(map(own, shares))
     else:
@@ -67,7 +72,7 @@ def updated(
         with ThreadPoolExecutor(owners, "owners", torch.get_num_threads) as threads:
             left_over = list(threads.map(own, shares))
     new = {key: array for results in left_over for key, array in results.items()}
-    return pack(rooms | new, allocate) if new else after
+    return pack(rooms | new, allocate) if new else state
 
 
 def _shares(state: Arrays, sums: Arrays) -> list[list[str]]:
@@ -77,13 +82,16 @@ def _shares(state: Arrays, sums: Arrays) -> list[list[str]]:
     """
     by_weight = collections.defaultdict(list)
     for key in state:
-        by_weight[key.removeprefix(KEPT).partition(".")[2] if key.startswith(KEPT) else key].append(
-            key
-        )
+        by_weight[_weight_of(key)].append(key)
     counters = by_weight.pop("", [])
     trained = [by_weight.pop(name) for name in sorted(sums, key=lambda name: -sums[name].nbytes)]
     others = [key for keys in by_weight.values() for key in keys]
     return [[*keys, *counters] for keys in (*trained, others)]
+
+
+def _weight_of(key: str) -> str:
+    """Returns the name of the weight to which a tensor belongs. It is empty for a counter."""
+    return key.removeprefix(KEPT).partition(".")[2] if key.startswith(KEPT) else key
 
 
 def _fits(result: np.ndarray, room: np.ndarray | None) -> bool:

@@ -64,6 +64,8 @@ from splitledger.protocol.models import (
 
 log = logging.getLogger(__name__)
 
+# Of the weights. A user's optimiser works on a copy of a state as large as Adam's, and of the sum.
+_OWN_OPTIMISER_COPIES = 6
 _STALE = "stale"  # is kept beside each statistic of a state whose weights have moved on without it
 
 
@@ -154,7 +156,11 @@ class Trunk:
         return {name: torch.tensor(first[name]) for name in self._left_out}
 
     def whole(self, state: Buffer) -> bytes:
-        return encode(self.frozen_weights | decode(state)) if self._left_out else bytes(state)
+        return bytes(self.whole_in(state, private_memory) if self._left_out else state)
+
+    def whole_in(self, state: Buffer, allocate: Allocate) -> memoryview:
+        frozen = {name: weight.numpy() for name, weight in self.frozen_weights.items()}
+        return pack(frozen | views(state), allocate)
 
     def shared(self, served: Buffer) -> bytes:
         return bytes(served)
@@ -165,23 +171,37 @@ class Trunk:
     def advance(self, state: Buffer, total: Buffer, facts: RoundFacts) -> bytes:
         return bytes(self.next_state(state, total, facts, private_memory))
 
-    @_users_code()
+    def advance_in_place(self, state: Buffer, total: Buffer, facts: RoundFacts) -> bytes:
+        return self.advance(state, total, facts)
+
+    def set_aside(self, data: Buffer) -> bytes:
+        return bytes(data)
+
     def next_state(
         self, state: Buffer, total: Buffer, facts: RoundFacts, allocate: Allocate
     ) -> Buffer:
         """As `advance`, into memory that `allocate` gives."""
+        arrays = {name: each for name, each in views(state).items() if name not in self._left_out}
+        try:
+            return self.apply(pack(arrays, allocate), total, facts, allocate)
+        except NonFiniteError as error:
+            log.warning("skips round %d, which would make `%s` not finite", facts.number, error)
+        counters = {key: torch.tensor(arrays[key]) for key in arrays.keys() & optimisers.COUNTERS}
+        optimisers.skip(counters)
+        return pack(arrays | {key: each.numpy() for key, each in counters.items()}, allocate)
+
+    @_users_code()
+    def apply(
+        self, state: memoryview, total: Buffer, facts: RoundFacts, allocate: Allocate
+    ) -> memoryview:
+        """Applies a round to a writable state, and returns that unless its layout must change."""
         rule = hyperparameters.trunk_rule(self._job, facts, self._network.schedule)
         update = functools.partial(
             self._update, facts, self._fine_tuning.rules(rule), self._anchors
         )
         if self._left_out and not self._left_out.isdisjoint(arrays := views(state)):
             state = pack({name: arrays[name] for name in arrays.keys() - self._left_out}, allocate)
-        try:
-            return owners.updated(state, total, update, self._owners, allocate)
-        except NonFiniteError as error:
-            log.warning("skips round %d, which would make `%s` not finite", facts.number, error)
-        optimisers.skip(tensors := decode(state))
-        return encode(tensors)
+        return owners.update_in_place(state, total, update, self._owners, allocate)
 
     @functools.cached_property
     def _owners(self) -> int | None:
@@ -200,14 +220,15 @@ class Trunk:
     ) -> None:
         """Updates one owner's share of the state, in place."""
         trunk = self._network.trunk
-        before = {name: tensors[name].clone() for name in sums}
+        # The old lead is not needed any more, so its room keeps the old weight meanwhile.
+        leads = {name: optimisers.kept(tensors, "lead", name).copy_(tensors[name]) for name in sums}
         gradients = {name: total.div_(self._job.round_steps) for name, total in sums.items()}
         optimisers.update(tensors, gradients, [trunk], rules, self._network.optimisers, anchors)
         for name in (trunk.momenta.keys() - self._frozen) & tensors.keys():
             optimisers.kept(tensors, _STALE, name)
         rounds = hyperparameters.rounds_ahead(self._job, facts)
-        for name, old in before.items():
-            torch.sub(tensors[name], old, out=optimisers.kept(tensors, "lead", name)).mul_(rounds)
+        for name, lead in leads.items():
+            torch.sub(tensors[name], lead, out=lead).mul_(rounds)
 
     def _matrices_to_anchor(self) -> list[str]:
         if self._job.versions.arithmetic == FIRST.arithmetic:
@@ -238,7 +259,10 @@ def sizes_of(job: Job) -> TrunkSizes:
     network = network_of(job)
     frozen_bytes = sum(network.trunk.initial[name].nbytes for name in _left_out_of_versions(job))
     weights_bytes = network.trunk.weights_bytes - frozen_bytes
-    return TrunkSizes(network.held_bytes(job.batch_size), weights_bytes, frozen_bytes)
+    is_adam = job.training.optimiser == "adam"
+    copies = _OWN_OPTIMISER_COPIES if "trunk" in network.optimisers else int(is_adam)
+    pass_bytes = network.held_bytes(job.batch_size)
+    return TrunkSizes(pass_bytes, weights_bytes, frozen_bytes, copies * weights_bytes)
 
 
 def _left_out_of_versions(job: Job) -> frozenset[str]:

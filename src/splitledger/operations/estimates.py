@@ -26,7 +26,8 @@ from splitledger.learning.numerics import slowness_of
 from splitledger.learning.stopwatch import time_trunk
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import sizes_of
-from splitledger.protocol.budget import bytes_for_passes
+from splitledger.protocol.budget import SMALL_BYTES, bytes_for_passes
+from splitledger.protocol.models import TrunkSizes
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, history_bytes, rounds_within
 from splitledger.trunk.aggregation.versions import LATELY_KEPT, SCORERS_KEPT
 from splitledger.trunk.forks import beside_a_pass, beside_the_rounds
@@ -83,8 +84,8 @@ class Estimate:
         busiest = math.ceil(_UNEVEN * self._open_steps / job.trunk_servers)
         passes = min(limit_bytes // pass_bytes, busiest, self._open_steps)
         rounds_bytes = _ROUND_STATES * self._state_bytes + _ROUND_SUMS * self._weights_bytes
-        rounds_bytes += beside_the_rounds(self._frozen_bytes) - beside_the_rounds(0)
-        if job.epochs > 1:
+        rounds_bytes += beside_the_rounds(sizes_of(job)) - beside_the_rounds(TrunkSizes(0, 0, 0))
+        if job.epochs > 1 and self._weights_bytes <= SMALL_BYTES:
             scorers = min(SCORERS_KEPT, math.ceil(len(job.hospitals) / job.trunk_servers))
             rounds_bytes += (LATELY_KEPT + scorers) * self._weights_bytes
         _, fork_server_bytes = self._start

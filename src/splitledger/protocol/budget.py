@@ -25,8 +25,17 @@ from splitledger.config.timing import FIRST_LEASE_S, timing
 from splitledger.protocol.lags import longest_lag_s, turns_for
 from splitledger.protocol.messages import Slowness
 
-ROUND_COPIES = 80  # of the trunk's weights: what rounds, and making old versions, hold at once
+# Of the trunk's weights: one as they were built, three in the latest state, two for its owners,
+# three versions, and three for sums and replicas.
+ROUND_COPIES = 12
+SMALL_BYTES = 6 << 20  # an old state or version of up to this size is not worth a file
+_SMALL_COPIES, _MOST_SMALL_BYTES = 68, 96 << 20  # for those, and for adding many gradients at once
 _SMALL_ROUNDS_BYTES = 160 << 20  # those of a trunk of about 1 MiB
+
+
+def for_rounds(weights_bytes: int) -> int:
+    """Returns what the copies of the trained weights take at a server, beyond its passes."""
+    return ROUND_COPIES * weights_bytes + min(_SMALL_COPIES * weights_bytes, _MOST_SMALL_BYTES)
 
 
 def left_by_rounds(budget_bytes: int, weights_bytes: int, rounds_bytes: int = 0) -> int:
@@ -34,7 +43,7 @@ def left_by_rounds(budget_bytes: int, weights_bytes: int, rounds_bytes: int = 0)
 
     A small trunk's rounds take at most a quarter out of it, so that a small budget is of some use.
     """
-    quarter, needed_bytes = budget_bytes // 4, rounds_bytes + ROUND_COPIES * weights_bytes
+    quarter, needed_bytes = budget_bytes // 4, rounds_bytes + for_rounds(weights_bytes)
     given_up = max(0, needed_bytes - quarter)
     is_small = needed_bytes <= _SMALL_ROUNDS_BYTES
     return budget_bytes - (min(quarter, given_up) if is_small else given_up)
@@ -48,14 +57,14 @@ def bytes_for_passes(
 
 
 def holds_a_pass(budget_bytes: int, pass_bytes: int, weights_bytes: int, rounds_bytes: int) -> bool:
-    is_small = rounds_bytes + ROUND_COPIES * weights_bytes <= _SMALL_ROUNDS_BYTES
+    is_small = rounds_bytes + for_rounds(weights_bytes) <= _SMALL_ROUNDS_BYTES
     left_bytes = left_by_rounds(budget_bytes, weights_bytes, rounds_bytes)
     return pass_bytes <= (budget_bytes if is_small else left_bytes)
 
 
 def budget_for(passes_bytes: int, weights_bytes: int, rounds_bytes: int) -> int:
     """A budget of which rounds leave so much for passes."""
-    needed_bytes = rounds_bytes + ROUND_COPIES * weights_bytes
+    needed_bytes = rounds_bytes + for_rounds(weights_bytes)
     if needed_bytes <= _SMALL_ROUNDS_BYTES:
         return math.ceil(passes_bytes * 4 / 3)
     return max(passes_bytes, math.ceil((passes_bytes + needed_bytes + 1) * 4 / 5))

@@ -1,8 +1,8 @@
 """What the protocol asks of the neural network: pure functions from bytes to bytes.
 
-Nothing here changes anything. A pass is a function of the weights that it was given, and new
-weights are a function of the old ones and the log, so any of it can be done again, anywhere, with
-the same bits. `learning/` implements this with PyTorch, and the simulator with hashes.
+A pass is a function of the weights that it was given, and new weights are a function of the old
+ones and the log, so any of it can be done again, anywhere, with the same bits.
+`learning/` implements this with PyTorch, and the simulator with hashes.
 
 Every call may block for as long as it computes, and calls may come from several threads at once.
 """
@@ -67,6 +67,7 @@ class TrunkSizes(msgspec.Struct, frozen=True):
     pass_bytes: int  # what the pass of a full batch holds
     weights_bytes: int  # of the weights that are in every version
     frozen_bytes: int  # of those that versions leave out, because no round changes them
+    optimiser_bytes: int = 0  # what the job's optimiser needs beyond what Muon would
 
 
 class RoundFacts(msgspec.Struct, frozen=True):
@@ -234,3 +235,12 @@ class TrunkModel(Protocol):
 
     def advance(self, state: Buffer, total: Buffer, facts: RoundFacts) -> Buffer:
         """The state after a round whose gradients sum to `total`."""
+
+    def advance_in_place(self, state: Buffer, total: Buffer, facts: RoundFacts) -> Buffer:
+        """As `advance`, but a `state` that this method has returned is used up, even on failure.
+
+        It may raise `NonFiniteError` for a round that `advance` would skip.
+        """
+
+    def set_aside(self, data: Buffer) -> Buffer:
+        """The same bytes, which nothing will change. If they are many, they may lie on a disk."""

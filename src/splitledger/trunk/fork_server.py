@@ -7,6 +7,7 @@ all its forks share its PyTorch. A fork obeys one order after another, until its
 
 import contextlib
 import errno
+import functools
 import gc
 import logging
 import mmap
@@ -52,6 +53,7 @@ class Setup(msgspec.Struct):
 
     job: Job
     log_as: list[tuple[str, LogFormat]]
+    aside: str | None  # the folder for what is set aside
 
 
 class Built(msgspec.Struct, tag=True):
@@ -137,7 +139,7 @@ def _serve_forks(server: socket.socket) -> None:
         start_logging(node, form)
     try:
         trunk, built = _build(setup.job, bytes(start) or None)
-        send(server, built, shared_memory.shared(trunk.initial_state()))
+        send(server, built, shared_memory.set_aside(setup.aside, trunk.initial_state()))
     except Exception as error:
         return _tell(server, error)
     give_back_freed_memory()  # the checks have taken several times the trunk's size
@@ -152,7 +154,7 @@ def _serve_forks(server: socket.socket) -> None:
                 with contextlib.suppress(BaseException):
                     die_with_us()
                     server.close()
-                    _Computer(setup.job, trunk, *files).serve(work.decode())
+                    _Computer(setup, trunk, *files).serve(work.decode())
                 os._exit(1)
             with socket.socket(fileno=files.pop(0)) as forks:  # which is silent until asked
                 send(forks, Forked(pid))
@@ -183,8 +185,9 @@ def _build(job: Job, start: bytes | None) -> tuple["Trunk", Built]:
 class _Computer:
     """What a fork holds between orders."""
 
-    def __init__(self, job: Job, trunk: "Trunk", socket_file: int, shared_file: int) -> None:
-        self._job, self._trunk = job, trunk
+    def __init__(self, setup: Setup, trunk: "Trunk", socket_file: int, shared_file: int) -> None:
+        self._job, self._trunk = setup.job, trunk
+        self._allocate_aside = functools.partial(shared_memory.allocate_aside, setup.aside)
         self._socket = socket.socket(fileno=socket_file)
         self._shared = memoryview(mmap.mmap(shared_file, 0))
         self._pass: TrunkPass | None = None
@@ -214,12 +217,9 @@ class _Computer:
             return Answer(len(packed), held.gradient_norm), gradient
         del held  # a pass that was refused on its way
         if order.facts:
-            state, total = blobs
-            return Answer(), self._trunk.next_state(
-                state, total, order.facts, shared_memory.allocate
-            )
+            return Answer(), self._round(order.verb, order.facts, *blobs)
         if order.verb == "whole":
-            return Answer(), self._trunk.whole(blobs[0])
+            return Answer(), self._trunk.whole_in(blobs[0], self._allocate_aside)
         if order.verb == "fingerprint":
             from splitledger.learning.terms import trunk_fingerprint
 
@@ -231,6 +231,17 @@ class _Computer:
             return Answer(), self._trunk.measure(served, activations, bytes(blobs[1]))
         self._pass = self._trunk.forward(served, activations)
         return Answer(), self._pass.features
+
+    def _round(self, verb: str, facts: RoundFacts, state: Buffer, total: Buffer) -> Buffer:
+        """Returns the next state, or nothing if the server's own has been changed."""
+        own = shared_memory.to_change(state) if verb == "apply" else None
+        if own is None:
+            after = self._trunk.next_state(state, total, facts, self._allocate_aside)
+        else:
+            after = self._trunk.apply(own, total, facts, self._allocate_aside)
+        if len(after) > len(state):
+            give_back_freed_memory()  # the optimiser's first tensors were made on the heap
+        return b"" if after is own else after
 
 
 if __name__ == "__main__":

@@ -56,7 +56,7 @@ log = logging.getLogger(__name__)
 
 FORK_BYTES = 12 << 20  # that a fork takes, whatever it computes
 _ROUNDS_FORK_BYTES = 48 << 20  # that the fork for rounds takes, with its sockets' buffers
-_FROZEN_COPIES = 6  # for passes, in the initial state, in version 0, and three for a snapshot
+_FROZEN_COPIES = 4  # as built, for passes, in version 0, and in a snapshot's version
 _LOOKS_OF_GRACE = 4  # for which a fork may go on with work that nobody wants any more
 _ERRORS = {each.__name__: each for each in (ModelError, NonFiniteError, BadInputError, FatalError)}
 
@@ -66,17 +66,17 @@ def beside_a_pass(weights_bytes: int) -> int:
     return max(FORK_BYTES, 2 * weights_bytes)
 
 
-def beside_the_rounds(frozen_bytes: int) -> int:
+def beside_the_rounds(sizes: TrunkSizes) -> int:
     """What a server takes for rounds, apart from its copies of the weights that they change."""
-    return _ROUNDS_FORK_BYTES + _FROZEN_COPIES * frozen_bytes
+    return _ROUNDS_FORK_BYTES + _FROZEN_COPIES * sizes.frozen_bytes + sizes.optimiser_bytes
 
 
 class ForkedTrunk:
     """Implements `TrunkModel` with the job's numerics. Its first use waits for the fork server."""
 
-    def __init__(self, job: Job, start: bytes | None = None) -> None:
-        """The calling thread must outlive it."""
-        self._job = job
+    def __init__(self, job: Job, start: bytes | None = None, aside: Path | None = None) -> None:
+        """The calling thread must outlive it. What it sets aside lies in the folder `aside`."""
+        self._job, self._aside = job, str(aside.absolute()) if aside else None
         self._idle: dict[str, list[_Fork]] = collections.defaultdict(list)
         self._asked: dict[_Fork, threading.Event] = {}  # with the event of `given_up`
         self._fork_server, theirs = socket.socketpair()
@@ -90,7 +90,7 @@ class ForkedTrunk:
         self._fork_server_pid, self._fork_server_status = process.pid, process.poll
         self.close = weakref.finalize(self, _end, process, self._fork_server)
         with contextlib.suppress(ConnectionError):  # which `_built` will find too
-            send(self._fork_server, Setup(job, started_as), start or b"")
+            send(self._fork_server, Setup(job, started_as, self._aside), start or b"")
 
     @property
     def cut(self) -> Cut:
@@ -134,7 +134,7 @@ class ForkedTrunk:
         return self._built[1]
 
     def served(self, state: Buffer) -> Buffer:
-        return served_of(state, shared_memory.allocate)
+        return served_of(shared_memory.checked(state), shared_memory.allocate)
 
     def shared(self, served: Buffer) -> Buffer:
         return shared_memory.shared(served)
@@ -156,15 +156,24 @@ class ForkedTrunk:
     def advance(self, state: Buffer, total: Buffer, facts: RoundFacts) -> Buffer:
         return self._for_rounds(Order("advance", facts=facts), state, total)
 
-    def whole(self, state: Buffer) -> Buffer:
-        return self._for_rounds(Order("whole"), state) if self.sizes.frozen_bytes else state
+    def advance_in_place(self, state: Buffer, total: Buffer, facts: RoundFacts) -> Buffer:
+        own = shared_memory.changeable(state)
+        return self._for_rounds(Order("apply", facts=facts), own, total) or own
 
-    def _for_rounds(self, order: Order, *blobs: Buffer) -> Buffer:
+    def set_aside(self, data: Buffer) -> Buffer:
+        return shared_memory.set_aside(self._aside, data)
+
+    def whole(self, state: Buffer) -> Buffer:
+        if not self.sizes.frozen_bytes:
+            return shared_memory.checked(state)
+        return self._for_rounds(Order("whole"), state)
+
+    def _for_rounds(self, order: Order, state: Buffer, *more: Buffer) -> Buffer:
         fork = self._take("rounds")
         try:
-            return fork.ask(order, *blobs)[1]
+            return shared_memory.checked(fork.ask(order, shared_memory.checked(state), *more)[1])
         finally:
-            self._idle["rounds"].append(fork)
+            self._idle["rounds"] = [fork]  # a second would keep its owners' memory too
 
     async def keep_ending_the_stopped(self) -> NoReturn:
         """A call cannot be cancelled, so a paused or hung fork would keep its credit for good.
@@ -198,7 +207,7 @@ class ForkedTrunk:
         if isinstance(built, Answer):
             self.close()
             raise _error_in(built, state)
-        return built, state
+        return built, shared_memory.checked(state)
 
     def _share(self, size_bytes: int) -> "_Shared":
         """Its fork is idle again once no view of it is left."""

@@ -56,7 +56,7 @@ def check_budget(job: Job, path: Path, sizes: TrunkSizes) -> None:
     """
     pass_bytes, weights_bytes = sizes.pass_bytes, sizes.weights_bytes
     whole_bytes = pass_bytes + beside_a_pass(weights_bytes)
-    rounds = weights_bytes, beside_the_rounds(sizes.frozen_bytes)
+    rounds = weights_bytes, beside_the_rounds(sizes)
     striped_bytes = whole_bytes + MOST_STRIPES * CHUNK_BYTES
     advised_mib = math.ceil(budget_for(2 * striped_bytes, *rounds) / 2**20)
     setting = f"{path}: `trunk_memory_mib` is {job.trunk_memory_mib}"
@@ -102,13 +102,15 @@ async def run_server(config: NodeConfig, closing: Closing | None = None) -> None
             work = server.run_closed(closing) if closing else server.run()
             return race(work, model.keep_ending_the_stopped())
 
-        rounds_bytes = beside_the_rounds(model.sizes.frozen_bytes)
+        rounds_bytes = beside_the_rounds(model.sizes)
         await _live(config, job, make, run, not closing, rounds_bytes)
 
     try:
         if config.policy:
             require_code(job, config.policy)
-        with contextlib.closing(ForkedTrunk(job, credentials.starting_weights())) as model:
+        start = credentials.starting_weights()
+        with contextlib.closing(ForkedTrunk(job, start, Path(config.state))) as model:
+            del start  # which the fork server has now
             await compute(model)
     except (BadInputError, FatalError, ModelError, MemoryError) as error:
         if closing is None:

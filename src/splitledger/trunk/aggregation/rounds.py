@@ -13,10 +13,11 @@ import asyncio
 import collections
 import itertools
 from dataclasses import dataclass
-from typing import NamedTuple, NoReturn
+from typing import Literal, NamedTuple, NoReturn
 
 from splitledger.concurrency import Signal, now_s, race, stop
 from splitledger.config.timing import ROUND_S, SLOW_S
+from splitledger.protocol.budget import SMALL_BYTES
 from splitledger.protocol.entries import Round, Saved
 from splitledger.protocol.messages import Version
 from splitledger.protocol.models import Buffer
@@ -32,7 +33,7 @@ from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.placement import Replicas, patience_s
 
-SUMS_AT_ONCE = 3
+SUMS_AT_ONCE = 3  # of a small trunk. A large one has room for one, beside the one that is applied.
 
 
 class _Summing(NamedTuple):
@@ -120,6 +121,7 @@ class Rounds:
     async def _sum_from(self, start: int, summing: collections.deque[_Summing]) -> NoReturn:
         """Begins to add up each round as soon as it is due."""
         state, (fewest, most) = self._state, round_span(self._round_steps)
+        at_once = SUMS_AT_ONCE if self._versions.weights_bytes <= SMALL_BYTES else 1
 
         def end_at(steps: int) -> int:
             return min(start + steps, state.snapshot_after(start))
@@ -127,7 +129,7 @@ class Rounds:
         def is_due() -> bool:
             is_busy = self._is_computing or any(each.total.done() for each in summing)
             is_full = state.saved >= end_at(most if is_busy else fewest)
-            return is_full and state.applied <= start and len(summing) < SUMS_AT_ONCE
+            return is_full and state.applied <= start and len(summing) < at_once
 
         while True:
             await self._moved.until(is_due)
@@ -138,40 +140,46 @@ class Rounds:
 
     async def _close_from(self, first: int, summing: collections.deque[_Summing]) -> None:
         """Returns once the log has taken another server's round in place of its own."""
-        trunk = await self._states.latest(first - 1)
+        await self._states.catch_up(first - 1)
         for version in itertools.count(first):
             await self._moved.until(lambda: summing)
             await summing[0].total
             self._is_computing = True
-            trunk = await self._close(version, summing.popleft(), trunk)
+            trunk = await self._close(version, summing.popleft())
             if self._state.newest != self._proposed:
                 break
             self._built_on = self._proposed
             self._states.keep_as_latest(version, trunk)
 
-    async def _close(self, version: int, summed: _Summing, before: Buffer) -> Buffer:
+    async def _close(self, version: int, summed: _Summing) -> Buffer:
         """Returns the state that it proposed, once the log has a round of this number."""
         reach("trunk.round-summed")
         steps, total = summed.steps, summed.total.result()
         facts = self._state.round_facts(version, steps)
-        sum_blob = Blob("sum", str(version), await digest_by_chunks(total))
+        checkpoint = None
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._replicas.keep_for_good(sum_blob, total))
-            trunk, served, served_digest = await self._states.advance(before, total, facts)
+            of_sum = group.create_task(self._keep("sum", version, total))
+            trunk, served, served_digest = await self._states.advance(total, facts)
             self._versions.offer(Version(version, tuple(self._others())), served, served_digest)
-            checkpoint = None if version % CHECKPOINT_ROUNDS else await digest_by_chunks(trunk)
-            if checkpoint:
-                await self._replicas.keep_for_good(Blob("state", str(version), checkpoint), trunk)
+            if version % CHECKPOINT_ROUNDS == 0:
+                # A write that is overdue goes on while the next round changes the state.
+                checkpoint = await self._keep("state", version, await self._states.set_aside(trunk))
         reach("trunk.round-recorded")
         through = steps[-1].index + 1
         self._proposed = Round(
-            version, through, self._peers.name, sum_blob.digest, served_digest, checkpoint
+            version, through, self._peers.name, of_sum.result(), served_digest, checkpoint
         )
         self._is_computing = False
         self._moved.notify()
         while self._state.version < version:
             await self._reader.propose(self._proposed, reached="trunk.round-proposed")
         return trunk
+
+    async def _keep(self, kind: Literal["sum", "state"], version: int, data: Buffer) -> bytes:
+        """Stores a blob's replicas, and returns its digest."""
+        blob = Blob(kind, str(version), await digest_by_chunks(data))
+        await self._replicas.keep_for_good(blob, data)
+        return blob.digest
 
     def _others(self) -> list[str]:
         return list(filter(self._peers.is_live, self._peers.ring(self._peers.name)[1:]))

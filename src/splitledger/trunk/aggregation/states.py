@@ -1,7 +1,10 @@
 """Makes the trunk's *states*, which hold the optimiser's tensors as well as the weights.
 
 Any state can be made from the last checkpoint before it and the sums of the rounds since. The
-coordinator keeps the *latest*, and applies each new round to it.
+coordinator keeps the *latest*, and applies each new round to it in place. Whoever else wants that
+state is given a copy. If a round fails, is skipped or does not reach the log, the latest state is
+spoilt, and is made again like any other. A small state is not changed in place, as it is worth
+keeping for hospitals that ask for a recent version.
 
 A successor that began from the checkpoint would have up to 15 rounds to compute while every
 hospital waits. So the server that is next in line is a *standby*: it applies the rounds as they
@@ -10,16 +13,19 @@ a failover to be slow, which with a small trunk is never.
 """
 
 import asyncio
+import contextlib
 import logging
 import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple, NoReturn, TypeVar
 
 from splitledger.concurrency import Waits, now_s
 from splitledger.config.timing import LOOK_S, REPAIR_S
 from splitledger.errors import FatalError
-from splitledger.protocol.models import Buffer, ModelError, RoundFacts, TrunkModel
+from splitledger.protocol.budget import SMALL_BYTES
+from splitledger.protocol.models import Buffer, ModelError, NonFiniteError, RoundFacts, TrunkModel
 from splitledger.protocol.ports import Workers
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob, digest
@@ -29,12 +35,11 @@ from splitledger.trunk.replicas.placement import Replicas
 log = logging.getLogger(__name__)
 
 STANDBY_BYTES = 32 << 20  # of sums, which a successor applies in about a second
-_SMALL_STATE_BYTES = 16 << 20
 _SMALL_STATES_KEPT, _LARGE_STATES_KEPT = 4, 2  # beside the latest
 
 T = TypeVar("T")
 Fetch = Callable[[Blob], Awaitable[Buffer]]
-_Keep = Callable[[int, Buffer], None]
+_Advance = Callable[[Buffer, Buffer, RoundFacts], Buffer]
 
 
 class AwayError(Exception):
@@ -63,43 +68,51 @@ class States:
         self.caught_up_s = -math.inf  # when `latest` last came a round nearer to the log's version
         self._latest: dict[int, Buffer] = {}  # of one version at most
         self._older: dict[int, Buffer] = {}  # of a few versions, the last used last
+        # Once a round has spoilt a state, no other after the same checkpoint is tried in place.
+        self._spoilt_after: int | None = None
         self._catching_up = asyncio.Lock()
+        self._computing = asyncio.Lock()  # the budget has room for the owners of one round
 
     def at_hand(self, version: int) -> Buffer | None:
-        return self._latest.get(version) or self._older.get(version)
+        return self._older.get(version)
 
     def remember(self, version: int, state: Buffer) -> None:
         """Keeps an old state for a while, as a hospital that rebuilds asks for each in turn."""
         self._older.pop(version, None)
-        most = _SMALL_STATES_KEPT if len(state) <= _SMALL_STATE_BYTES else _LARGE_STATES_KEPT
+        most = _SMALL_STATES_KEPT if len(state) <= SMALL_BYTES else _LARGE_STATES_KEPT
         self._older = dict([*self._older.items(), (version, state)][-most:])
 
     def keep_as_latest(self, version: int, state: Buffer) -> None:
         self._latest = {version: state}
-        snapshots = reversed(self._state.snapshots)  # whose part may be filed some rounds later
-        if len(state) <= _SMALL_STATE_BYTES or any(each.version == version for each in snapshots):
+        if self._is_small:
             self.remember(version, state)
 
     async def at(self, version: int, fetch: Fetch | None = None) -> Buffer:
         """Returns any version's state. By default it waits for as long as a blob is away."""
-        return await self._make(version, fetch or self._replicas.until_fetched, self.remember)
+        fetch = fetch or self._replicas.until_fetched
+        await self._copy_latest_for(version)
+        start, state = await self._nearest(version, fetch)
+        self.remember(start, state)
+        for number in range(start + 1, version + 1):
+            self.remember(number, state := await self._remake(number, state, fetch))
+        return state
+
+    async def set_aside(self, data: Buffer) -> Buffer:
+        """Returns the same bytes, which no round will change, outside the budget's memory."""
+        if self._is_small and len(data) <= SMALL_BYTES:
+            return data
+        return await self._workers.run(self._model.set_aside, data)
 
     async def part(self, version: int) -> Buffer:
         """Returns a version's state as a snapshot keeps it."""
         state = await self.at(version)
         return await self._insist("a snapshot", lambda: self._model.whole(state))
 
-    async def latest(self, version: int, fetch: Fetch | None = None) -> Buffer:
-        """As `at`, for the state to which this server will apply the next round."""
-
-        def keep(number: int, state: Buffer) -> None:
-            if number not in self._latest:
-                self.caught_up_s = now_s()
-            self.keep_as_latest(number, state)
-
+    async def catch_up(self, version: int, fetch: Fetch | None = None) -> None:
+        """Makes this version's state the latest, to which the next round will be applied."""
         # A standby that has just been elected finishes its round, and does not begin it again.
         async with self._catching_up:
-            return await self._make(version, fetch or self._replicas.until_fetched, keep)
+            await self._latest_at(version, fetch or self._replicas.until_fetched)
 
     async def stand_by(self, is_next: Callable[[], bool], weights_bytes: int) -> NoReturn:
         """Keeps a latest state whenever this server is next in line to be the coordinator."""
@@ -109,14 +122,14 @@ class States:
             if not is_next():
                 self._latest = self._latest if state.coordinator == self._name else {}
             elif self._rounds_behind() * weights_bytes >= STANDBY_BYTES:
-                await self._catch_up(version)
+                await self._try_to_catch_up(version)
             await self._log.until(lambda: state.version > version, LOOK_S)  # noqa: B023
 
     def _rounds_behind(self) -> int:
         version = self._state.version
         return version - max(checkpoint_of(version), *self._latest, 0)
 
-    async def _catch_up(self, version: int) -> None:
+    async def _try_to_catch_up(self, version: int) -> None:
         """A standby only saves time, so it never waits for a blob, and never ends the server."""
 
         async def fetch(blob: Blob) -> Buffer:
@@ -125,59 +138,108 @@ class States:
             raise AwayError
 
         try:
-            await self.latest(version, fetch)
+            await self.catch_up(version, fetch)
         except AwayError:
             await asyncio.sleep(REPAIR_S)
-        except (
-            FatalError
-        ) as error:  # the fault may be the coordinator's, and would end every server
+        except FatalError as error:  # it may be the coordinator's fault, and would end every server
             log.error("stands by no longer until the next checkpoint. %s", error)
             self._latest = {}
             await self._log.until(lambda: checkpoint_of(self._state.version) > version)
 
-    async def advance(self, before: Buffer, total: Buffer, facts: RoundFacts) -> Advanced:
-        """Applies a round to a state. A round cannot be refused, so this insists."""
+    async def advance(
+        self, total: Buffer, facts: RoundFacts, fetch: Fetch | None = None
+    ) -> Advanced:
+        """Applies a round to the latest state. There is then none until `keep_as_latest`."""
+        version, fetch = facts.number - 1, fetch or self._replicas.until_fetched
+        if any(each.version == version and not each.trunk_blob for each in self._state.snapshots):
+            await self._copy_latest_for(version)
+        is_in_place = not self._is_small and checkpoint_of(version) != self._spoilt_after
+        if is_in_place and version in self._latest:
+            with contextlib.suppress(ModelError, NonFiniteError):  # which `_advance` will report
+                in_place = self._model.advance_in_place, self._latest.pop(version), total, facts
+                return await self._once(f"round {facts.number}", partial(self._round, *in_place))
+            del in_place  # so that the spoilt state is freed before its successor is made
+            self._spoilt_after = checkpoint_of(version)
+        await self._latest_at(version, fetch)
+        return await self._advance(self._latest.pop(version), total, facts)
 
-        def compute() -> Advanced:
-            state = self._model.advance(before, total, facts)
-            return Advanced(state, served := self._model.served(state), digest(served))
+    @property
+    def _is_small(self) -> bool:
+        """Whether every state so far has been small, so that none has been changed in place."""
+        return self.state_bytes <= SMALL_BYTES
 
-        after = await self._insist(f"round {facts.number}", compute)
-        self.state_bytes = max(self.state_bytes, len(after.state))
-        return after
+    async def _copy_latest_for(self, version: int) -> None:
+        """Remembers a copy of the latest state, if `version` is best made from that."""
+        for number, state in self._latest.copy().items():
+            if self._nearest_at_hand(version) < number <= version:
+                copy = await self.set_aside(state)
+                if self._latest.get(number) is state:  # or a round has begun to change it
+                    self.remember(number, copy)
+
+    async def _latest_at(self, version: int, fetch: Fetch) -> None:
+        start = max(self._latest, default=-1)
+        if not max(checkpoint_of(version), self._nearest_at_hand(version)) <= start <= version:
+            self._latest = {}
+            start, state = await self._nearest(version, fetch)
+            self._note_progress(start, state)
+        for number in range(start + 1, version + 1):
+            closed = self._log.closed(number)
+            after = await self.advance(await fetch(closed.round.sum_blob), closed.facts, fetch)
+            self._note_progress(number, self._checked(number, after))
+
+    def _note_progress(self, version: int, state: Buffer) -> None:
+        self.keep_as_latest(version, state)
+        self.caught_up_s = now_s()
+
+    async def _advance(self, before: Buffer, total: Buffer, facts: RoundFacts) -> Advanced:
+        """Leaves `before` as it is. A round cannot be refused, so this insists."""
+        compute = partial(self._round, self._model.advance, before, total, facts)
+        return await self._insist(f"round {facts.number}", compute)
+
+    def _round(
+        self, advance: _Advance, before: Buffer, total: Buffer, facts: RoundFacts
+    ) -> Advanced:
+        state = advance(before, total, facts)
+        self.state_bytes = max(self.state_bytes, len(state))
+        return Advanced(state, served := self._model.served(state), digest(served))
+
+    async def _once(self, what: str, compute: Callable[[], T]) -> T:
+        with self._waits.on(f"the trunk's optimiser to complete {what}"):
+            async with self._computing:
+                return await self._workers.run(compute)
 
     async def _insist(self, what: str, compute: Callable[[], T]) -> T:
         with self._waits.on(f"the trunk's optimiser to complete {what}"):
             while True:
                 try:
-                    return await self._workers.run(compute)
+                    async with self._computing:
+                        return await self._workers.run(compute)
                 except ModelError as error:
                     log.warning("the trunk fails in %s (%s)", what, error)
                 await asyncio.sleep(Waits.NOTICE_S)
 
-    async def _make(self, version: int, fetch: Fetch, keep: _Keep) -> Buffer:
-        start, state = await self._nearest(version, fetch)
-        keep(start, state)
-        for number in range(start + 1, version + 1):
-            state = await self._remake(number, state, fetch)
-            keep(number, state)
-        return state
+    def _nearest_at_hand(self, version: int) -> int:
+        """Returns the last remembered version up to this one, or the one before its checkpoint."""
+        return max([checkpoint_of(version) - 1, *(each for each in self._older if each <= version)])
 
     async def _nearest(self, version: int, fetch: Fetch) -> tuple[int, Buffer]:
         """Returns the latest version up to this one whose state takes no computing, and that."""
         checkpoint = checkpoint_of(version)
-        for start in range(version, checkpoint - 1, -1):
-            if state := self.at_hand(start):
-                return start, state
+        if (start := self._nearest_at_hand(version)) >= checkpoint:
+            return start, self._older[start]
         if not checkpoint:
             return 0, self.initial
         blob = self._log.closed(checkpoint).round.state_blob
         assert blob is not None
-        return checkpoint, await fetch(blob)
+        return checkpoint, await self.set_aside(await fetch(blob))
 
     async def _remake(self, version: int, before: Buffer, fetch: Fetch) -> Buffer:
         closed = self._log.closed(version)
-        after = await self.advance(before, await fetch(closed.round.sum_blob), closed.facts)
+        after = await self._advance(before, await fetch(closed.round.sum_blob), closed.facts)
+        return self._checked(version, after)
+
+    def _checked(self, version: int, after: Advanced) -> Buffer:
+        closed = self._log.closed(version)
         if after.served_digest != closed.round.served_digest:
             raise FatalError(
                 f"This server computes version {version} of the trunk differently from "

@@ -5,7 +5,7 @@ ledger is still taking the round. A server that they miss fetches them, or else 
 (`states.py`). In any case they are served only once they match the digest in the log, so all
 servers serve the same bits.
 
-An old version takes many copies of the weights to make, so hospitals take turns at that. A pass is
+An old version may take many rounds to make, so hospitals take turns at that. A pass is
 given its own copy only once it has been granted memory, which counts that copy. If its version
 has to be made again by then, the other passes wait for their turns without their memory.
 """
@@ -19,6 +19,7 @@ from typing import NamedTuple, TypeVar
 
 from splitledger.concurrency import Signal, Waits, now_s, race
 from splitledger.config.timing import REMAKE_S, REPAIR_S
+from splitledger.protocol.budget import SMALL_BYTES
 from splitledger.protocol.messages import Done, FetchVersion, Version
 from splitledger.protocol.models import Buffer, TrunkModel
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network, Workers
@@ -73,7 +74,7 @@ class Versions:
         self._offers: dict[int, _Offer] = {}
         self._to_spread: dict[str, tuple[Version, Buffer]] = {}  # the latest, for each child
         self._offered = Signal()
-        self._lately = collections.deque[Served](maxlen=LATELY_KEPT * self._has_epochs)
+        self._lately = collections.deque[Served](maxlen=1 + LATELY_KEPT)
         self._scored_on: dict[str, Served] = {}  # by a few hospitals, likewise
         # A pass that holds memory does not queue behind those that have yet to ask for any.
         self._preparing, self._serving = asyncio.Lock(), asyncio.Lock()
@@ -87,7 +88,8 @@ class Versions:
     # The newest version.
 
     async def run(self, renewed: Callable[[], None]) -> None:
-        await race(self._keep_up(renewed), self._spread())
+        for_epochs = [self._keep_the_late()] if self._has_epochs else []
+        await race(self._keep_up(renewed), self._spread(), *for_epochs)
 
     def offer(self, said: Version, weights: Buffer, of_weights: bytes) -> None:
         """Takes weights that this server has computed, with their digest, and spreads them."""
@@ -124,7 +126,7 @@ class Versions:
 
     async def _spread(self) -> None:
         """A child that is slow skips versions, and holds up no other."""
-        sending: set[str] = set()
+        sending: dict[str, tuple[int, asyncio.Task[None]]] = {}  # with the version, by child
 
         async def send(child: str, said: Version, weights: Buffer) -> None:
             try:
@@ -133,14 +135,23 @@ class Versions:
                     await channel.receive(Done)
             except LinkError as error:
                 self._peers.suspect(child, f"it has not accepted a version of the trunk ({error})")
-            sending.remove(child)
+            del sending[child]
             self._offered.notify()
+
+        def make_room_for(version: int) -> None:
+            """The budget has room for one other version. The oldest is the nearest to its end."""
+            kept = version, min((each for each, _ in sending.values()), default=version)
+            for child in [child for child, (each, _) in sending.items() if each not in kept]:
+                sending.pop(child)[1].cancel()
 
         async with asyncio.TaskGroup() as sends:
             while await self._offered.until(lambda: self._to_spread.keys() - sending):
                 for child in [child for child in self._to_spread if child not in sending]:
-                    sending.add(child)
-                    sends.create_task(send(child, *self._to_spread.pop(child)))
+                    version = self._to_spread[child][0].version
+                    if self.weights_bytes > SMALL_BYTES:
+                        make_room_for(version)
+                    task = sends.create_task(send(child, *self._to_spread.pop(child)))
+                    sending[child] = version, task
 
     async def _keep_up(self, renewed: Callable[[], None]) -> None:
         while await self._log.until(lambda: self._state.version > self.newest.version):
@@ -149,9 +160,19 @@ class Versions:
                 contextlib.suppress(DeclinedError),  # this server was behind, and it is pruned
             ):
                 newer = await race(self._until_offered(), self._obtain())
-                self._lately.append(self.newest)
                 self.newest = newer
+                self._offered.notify()
                 renewed()
+
+    async def _keep_the_late(self) -> None:
+        """Sets each version aside while hospitals may yet score on it. A slow disk skips some."""
+        version = -1
+        while await self._offered.until(lambda: self.newest.version > version):  # noqa: B023
+            version = self.newest.version
+            self._lately.append(await self._set_aside(self.newest))
+
+    async def _set_aside(self, served: Served) -> Served:
+        return served._replace(weights=await self._states.set_aside(served.weights))
 
     async def _until_offered(self) -> Served:
         while await self._offered.until(self._checkable):
@@ -210,7 +231,7 @@ class Versions:
 
         Making theirs would push its state out of memory, and each batch would cost many rounds.
         """
-        served = self._at_hand(version) or await self.served_at(version)
+        served = await self._set_aside(self._at_hand(version) or await self.served_at(version))
         self._scored_on.pop(hospital, None)
         self._scored_on = dict([*self._scored_on.items(), (hospital, served)][-SCORERS_KEPT:])
         return served
@@ -276,6 +297,6 @@ class Versions:
         for snapshot in self._state.snapshots:
             if snapshot.version == version and (blob := snapshot.trunk_blob):
                 state = self._states.at_hand(version) or await fetch(blob)
-                self._states.remember(version, state)
+                self._states.remember(version, state := await self._states.set_aside(state))
                 return state
         raise DeclinedError("pruned")
