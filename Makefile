@@ -1,5 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
+UPDATE_OPENSSL := $(BIN)/python -m splitledger.operations.openssl
 CLEAN := build/clean
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 # A test on a real cluster is about ten processes, so a worker wants a few cores to itself.
@@ -23,7 +24,7 @@ apt_install = $(if $(shell command -v apt-get), \
 	@echo "There is no apt-get here. Install what Debian calls: $(1)" >&2; exit 1)
 
 .PHONY: demo test docs drills mutants promises bench wheel lint install system-packages browser container-tools \
-	namespace-tools
+	namespace-tools openssl
 
 demo: install  ## trains a small alliance, kills nodes on the way, and checks the promises
 	$(BIN)/python examples/demo.py
@@ -65,11 +66,16 @@ lint: install
 install: .venv/installed
 
 # What is in C is optional, so an old library would hide a new one's failure to compile.
+# A newer OpenSSL is optional too: without it the command says so, and the system's library serves.
 .venv/installed: pyproject.toml constraints.txt $(shell find src -name '*.c') | $(BIN)/pip system-packages
 	find src -name '*.so' -delete
 	$(BIN)/pip install --quiet torch==2.13.0
 	$(BIN)/pip install --quiet --constraint constraints.txt --editable '.[dev]'
+	$(UPDATE_OPENSSL) || true
 	touch $@
+
+openssl: install  ## updates the OpenSSL in .venv, which the system's updates do not patch
+	$(UPDATE_OPENSSL)
 
 $(BIN)/pip:
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11))' || { \

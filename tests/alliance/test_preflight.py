@@ -101,7 +101,9 @@ def test_preflight_names_each_fix(tmp_path: Path) -> None:
         kits.start("trunk-0")  # with no ledger, as a link can be tried before the run begins
         wait_until(lambda: kits.waiting("trunk-0"))
         found = preflight(kits)
-        assert all(words.startswith("ok") for check, words in found.items() if check != "disk")
+        of_the_machine = {"disk", "openssl"}
+        assert all(found[check].startswith("ok") for check in found.keys() - of_the_machine)
+        assert "OpenSSL 3." in found["openssl"]
         assert "`in_flight` is 4" in found["in_flight"]
         assert "the same as at the trunk servers" in found["numerics"]
         recorded = load_kit(kits.kit(SITE)).checks_egress_path.read_text()

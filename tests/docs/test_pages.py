@@ -120,7 +120,8 @@ def test_commands_parse_even_if_they_are_not_run(page: Path) -> None:
             elif program == "make":
                 assert words[0] in targets, line
             elif words[0] == "-m":
-                module = ROOT / words[1].replace(".", "/")
+                above = ROOT / "src" if words[1].startswith("splitledger") else ROOT
+                module = above / words[1].replace(".", "/")
                 assert module.with_suffix(".py").exists() or (module / "__main__.py").exists(), line
 
 

@@ -33,6 +33,7 @@ from splitledger.learning.network.approval import require_approved
 from splitledger.learning.numerics import slowness_of
 from splitledger.learning.studies import Studies
 from splitledger.ledger.member.etcd import find_etcd
+from splitledger.operations import openssl
 from splitledger.operations.probe import Probed, probe
 from splitledger.protocol.lease import is_tight, lease_for
 from splitledger.protocol.models import ModelError, NonFiniteError
@@ -102,6 +103,7 @@ class _Machine:
             "connections": _Check(self._connections, (*nodes, "operator"), ("certificate",)),
             "ports": _Check(self._ports, ("trunk", "ledger")),
             "etcd": _Check(lambda: str(find_etcd()), ("ledger",)),
+            "openssl": _Check(_openssl, computing),
             "disk": _Check(self._disk, nodes),
             "mirror": _Check(self._mirror, hospital),
             "policy": _Check(self._policy, hospital),
@@ -401,6 +403,18 @@ class _Machine:
             f"`in_flight` is {in_flight}. If this is the largest site and the servers have cores "
             f"to spare, {advised} would use more of its link"
         )
+
+
+def _openssl() -> str:
+    version = openssl.version_in_use()
+    if not openssl.is_quick(version) and openssl.processor_would_gain():
+        raise DoubtError(
+            f"{version} does not use this processor's AVX-512, so TLS takes up to twice the "
+            f"processor time. Run `{openssl.command()}` to install a newer OpenSSL."
+        )
+    if openssl.OwnCopy.of_this_python().is_installed:
+        return f"{version}, splitledger's own copy. Keep it patched with `{openssl.command()}`"
+    return f"{version}, the system's"
 
 
 def _time_sync(folder: Path) -> float:
