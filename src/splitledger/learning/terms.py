@@ -91,6 +91,8 @@ def _train_once(like: Job) -> Iterator[Buffer]:
     """Yields every gradient and state that came out."""
     data = Data(findings=like.data.findings)
     job = Job(studies=(_STUDIES,), network=like.network, data=data, versions=like.versions)
+    if job.versions.arithmetic != FIRST.arithmetic:
+        job = replace(job, seed=like.seed)  # or every node would build and keep a second network
     built = network_of(job)
     findings = tuple(map(str, range(built.findings)))
     noise = functools.partial(_noise, built)
