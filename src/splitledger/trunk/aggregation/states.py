@@ -18,7 +18,6 @@ import logging
 import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from functools import partial
 from typing import NamedTuple, NoReturn, TypeVar
 
 from splitledger.concurrency import Waits, now_s
@@ -157,7 +156,7 @@ class States:
         if is_in_place and version in self._latest:
             with contextlib.suppress(ModelError, NonFiniteError):  # which `_advance` will report
                 in_place = self._model.advance_in_place, self._latest.pop(version), total, facts
-                return await self._once(f"round {facts.number}", partial(self._round, *in_place))
+                return await self._once(f"round {facts.number}", lambda: self._round(*in_place))
             del in_place  # so that the spoilt state is freed before its successor is made
             self._spoilt_after = checkpoint_of(version)
         await self._latest_at(version, fetch)
@@ -193,8 +192,8 @@ class States:
 
     async def _advance(self, before: Buffer, total: Buffer, facts: RoundFacts) -> Advanced:
         """Leaves `before` as it is. A round cannot be refused, so this insists."""
-        compute = partial(self._round, self._model.advance, before, total, facts)
-        return await self._insist(f"round {facts.number}", compute)
+        given = self._model.advance, before, total, facts
+        return await self._insist(f"round {facts.number}", lambda: self._round(*given))
 
     def _round(
         self, advance: _Advance, before: Buffer, total: Buffer, facts: RoundFacts
