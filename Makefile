@@ -67,7 +67,7 @@ install: .venv/installed
 
 # What is in C is optional, so an old library would hide a new one's failure to compile.
 # A newer OpenSSL is optional too: without it the command says so, and the system's library serves.
-.venv/installed: pyproject.toml constraints.txt $(shell find src -name '*.c') | $(BIN)/pip system-packages
+.venv/installed: pyproject.toml constraints.txt $(shell find src -name '*.[ch]') | $(BIN)/pip system-packages
 	find src -name '*.so' -delete
 	$(BIN)/pip install --quiet torch==2.13.0
 	$(BIN)/pip install --quiet --constraint constraints.txt --editable '.[dev]'

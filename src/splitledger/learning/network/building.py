@@ -21,8 +21,11 @@ from torch import Tensor, nn
 
 from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN, CutFormat, NetworkChoice
+from splitledger.config.versions import FIRST
 from splitledger.errors import BadInputError, is_passing
 from splitledger.learning import draws
+from splitledger.learning.chains.layers import kernel
+from splitledger.learning.chains.routing import reroute_convolutions
 from splitledger.learning.network.cutting import CutError, cut
 from splitledger.learning.network.definition import Setting, SplitNetwork
 from splitledger.learning.network.joined import layers_of, start_in_training
@@ -33,7 +36,6 @@ from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.network.user_code import file_digest, folder_of, load_function
 from splitledger.learning.network.zeros import why_zeros_matter
 from splitledger.learning.products import reroute_products
-from splitledger.learning.shortcuts import guard_shortcuts
 from splitledger.learning.studies import Floats
 from splitledger.learning.tasks.findings import Findings
 from splitledger.learning.tasks.task import Task
@@ -75,7 +77,7 @@ def as_defined(
 ) -> SplitNetwork:
     """What the function returns."""
     reroute_products()
-    guard_shortcuts()
+    reroute_convolutions()
     fix = "Fix the function, or `network.options`."
     for name in choice.files:
         file_digest(choice, name)  # first, so that another file is not taken for faulty code
@@ -133,16 +135,19 @@ def _check_modules(choice: NetworkChoice, network: SplitNetwork) -> None:
 class BuiltNetwork:
     """All that is the same at every party. `bottom` is a hospital's only in a common start."""
 
-    def __init__(self, choice: NetworkChoice, seed: int, findings: int) -> None:
+    def __init__(self, choice: NetworkChoice, seed: int, findings: int, uses_chains: bool) -> None:
+        if uses_chains:
+            kernel()  # which refuses an installation that lacks it
+        self.uses_chains = uses_chains
         self.choice, self.seed, self.setting = choice, seed, Setting(findings, (seed,))
         network = build_network(choice, self.setting)
         self.input_shape = tuple(network.input_shape)
         self.task, self.optimisers = network.task, network.optimisers
         self.loss = self.task.using(network.loss) if network.loss else self.task.loss
         self.augment, self.schedule = network.augment, network.schedule
-        self.bottom = Part("bottom", network.parts["bottom"])
-        self.trunk = Part("trunk", network.parts["trunk"])
-        self.head = Part("head", network.parts["head"])
+        self.bottom = Part("bottom", network.parts["bottom"], uses_chains)
+        self.trunk = Part("trunk", network.parts["trunk"], uses_chains)
+        self.head = Part("head", network.parts["head"], uses_chains)
         self.parts = (self.bottom, self.trunk, self.head)
 
         scans = self.made_up_scans(_TRIAL_STUDIES)
@@ -194,7 +199,7 @@ class BuiltNetwork:
 
     def secret_bottom(self, secret: bytes) -> Part:
         network = build_network(self.choice, Setting(self.setting.findings, (self.seed, secret)))
-        bottom = Part("bottom", network.parts["bottom"])
+        bottom = Part("bottom", network.parts["bottom"], self.uses_chains)
         bottom.trained, bottom.is_random = self.bottom.trained, self.bottom.is_random
         bottom.overwrites_input = self.bottom.overwrites_input
         bottom.takes_channels_last = self.bottom.takes_channels_last
@@ -299,7 +304,9 @@ class BuiltNetwork:
 def network_of(job: Job, findings: int | None = None) -> BuiltNetwork:
     """Raises `BadInputError` if the network cannot be built, or its parts do not fit together."""
     findings = findings or len(job.data.findings)
-    network = _built(msgspec.msgpack.encode(job.network), job.seed, findings or _MADE_UP_FINDINGS)
+    choice = msgspec.msgpack.encode(job.network)
+    uses_chains = job.versions.arithmetic != FIRST.arithmetic
+    network = _built(choice, job.seed, findings or _MADE_UP_FINDINGS, uses_chains)
     if not findings and not (isinstance(network.task, Findings) and len(network.input_shape) == 3):
         raise fault(
             job.network,
@@ -334,8 +341,9 @@ def listing_files(job: Job) -> Job:
 
 
 @functools.lru_cache(maxsize=4)
-def _built(choice: bytes, seed: int, findings: int) -> BuiltNetwork:
-    return BuiltNetwork(msgspec.msgpack.decode(choice, type=NetworkChoice), seed, findings)
+def _built(choice: bytes, seed: int, findings: int, uses_chains: bool) -> BuiltNetwork:
+    decoded = msgspec.msgpack.decode(choice, type=NetworkChoice)
+    return BuiltNetwork(decoded, seed, findings, uses_chains)
 
 
 def fault(choice: NetworkChoice, problem_and_fix: str) -> BadInputError:

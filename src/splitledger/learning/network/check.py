@@ -116,7 +116,9 @@ def _check_files(choice: NetworkChoice) -> None:
 
 
 def _check_initial_weights(network: BuiltNetwork, secret_bottom: Part) -> None:
-    again = BuiltNetwork(network.choice, network.seed, network.setting.findings)
+    again = BuiltNetwork(
+        network.choice, network.seed, network.setting.findings, network.uses_chains
+    )
     for first, second in zip(network.parts, again.parts, strict=True):
         if encode(first.initial) != encode(second.initial):
             problem = f"the {first.name}'s initial weights differ from one call to the next."

@@ -31,6 +31,7 @@ from torch.utils._pytree import tree_map
 
 from splitledger.errors import BadInputError
 from splitledger.learning import draws
+from splitledger.learning.chains.routing import using_chains
 from splitledger.learning.network.cutting import Piece
 from splitledger.learning.network.definition import PartName
 from splitledger.learning.network.torch_draws import KeyedDraws
@@ -47,8 +48,8 @@ _this_pass = threading.local()
 class Part:
     """A bottom, trunk or head. Takes the module over. Any number of threads may share it."""
 
-    def __init__(self, name: PartName, module: nn.Module) -> None:
-        self.name = name
+    def __init__(self, name: PartName, module: nn.Module, uses_chains: bool = False) -> None:
+        self.name, self.uses_chains = name, uses_chains
         parameters = dict(module.named_parameters(name))
         self.trained = [each for each, weight in parameters.items() if weight.requires_grad]
         # Such as `_no_weight_decay`, by which a user's optimiser may sort the weights.
@@ -93,7 +94,7 @@ class Part:
         again = {
             f"{layer}.{_CALLS}": torch.tensor([float(n)]) for layer, n in calls.items() if n > 1
         }
-        return PartPass(outputs, trained, statistics | again, taken)
+        return PartPass(outputs, trained, statistics | again, taken, self.uses_chains)
 
     def infer(self, weights: Tensors, inputs: Tensor, skips: Skips = ()) -> Tensor:
         with torch.no_grad():
@@ -146,7 +147,8 @@ class Part:
         module = self.own_module() if training else _Scoring(copy.deepcopy(self._hollow))
         if not training:
             lent = {f"module.{name}": weight.clone() for name, weight in lent.items()}
-        output = torch.func.functional_call(module, lent, given)
+        with using_chains(self.uses_chains):
+            output = torch.func.functional_call(module, lent, given)
         return list(output) if self.has_skips else [output]
 
     def _chance(self, key: tuple[draws.Key, ...]) -> contextlib.AbstractContextManager[object]:
@@ -194,8 +196,14 @@ class _Scoring(nn.Module):
 
 class PartPass:
     def __init__(
-        self, outputs: list[Tensor], trained: Tensors, statistics: Tensors, taken: Skips
+        self,
+        outputs: list[Tensor],
+        trained: Tensors,
+        statistics: Tensors,
+        taken: Skips,
+        uses_chains: bool,
     ) -> None:
+        self._uses_chains = uses_chains
         self.output, *self.skips = outputs
         self.skip_gradients: dict[int, Tensor] = {}  # of those that it took, by their places
         self._taken = {str(place): skip for place, skip in enumerate(taken) if skip.requires_grad}
@@ -208,7 +216,8 @@ class PartPass:
         """Those of the weights and `inputs`, given that `of` the output or of what follows it."""
         of_skips = head.skip_gradients.items() if head else ()
         seeds = [(of, gradient), *((self.skips[place], each) for place, each in of_skips)]
-        found = pull_back(seeds, self.trained | inputs | self._taken)
+        with using_chains(self._uses_chains):
+            found = pull_back(seeds, self.trained | inputs | self._taken)
         self.skip_gradients = {int(place): found.pop(place) for place in self._taken}
         return found | self.statistics
 

@@ -1,0 +1,14 @@
+"""Convolutions and matrix products that have the same bits on every processor, at its full speed.
+
+oneDNN adds in an order that depends on the width of its vectors, so portable bits hold it to AVX2.
+Here each result is a *chain* of fused multiply-adds, in an order that only the shapes decide.
+The width of the vectors and the number of threads change no bit. journal/chains.md has the figures.
+
+    routing.py   which of PyTorch's operations come here, and when
+    layers.py    those operations on tensors: their shapes and layouts
+    kernel.c     the compiled module, which checks every argument
+    pieces.h     which taps of a filter reach which pixels
+    passes.h     the order of each sum, and the division among threads
+    blocks.h     the innermost loops, for AVX-512, AVX2 and any other processor
+    copies.h     changes of layout
+"""

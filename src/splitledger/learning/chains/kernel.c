@@ -1,0 +1,258 @@
+/* Convolutions with the same bits on every processor: the module that Python calls.
+ *
+ * Tensors arrive as buffers, which state their own sizes and strides. This file checks them against
+ * each other, and pieces.h derives every offset from them. So no argument can make the kernel read
+ * or write outside a buffer. Python's lock is released while the kernel computes. */
+
+#define Py_LIMITED_API 0x030B0000
+#include <Python.h>
+#include <dlfcn.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+
+#ifdef __FAST_MATH__
+#error "-ffast-math would let the compiler reorder the sums, and so change the bits."
+#endif
+
+typedef int64_t Index;
+#define LARGEST_SIZE INT32_MAX            /* so that the product of two sizes is an Index */
+#define LARGEST_BYTES ((Index)1 << 44)    /* so that a tensor's size times the threads is one too */
+enum { MOST_THREADS = 1024 };
+#define EACH(i, count) _Pragma("GCC unroll 8") for (int i = 0; i < (count); i++)
+
+static inline Index least(Index a, Index b) { return a < b ? a : b; }
+static inline Index most(Index a, Index b) { return a > b ? a : b; }
+static inline Index parts(Index whole, Index part) { return (whole + part - 1) / part; }
+static inline Index rounded(Index whole, Index part) { return parts(whole, part) * part; }
+static Index common_divisor(Index a, Index b) { return b ? common_divisor(b, a % b) : a; }
+
+#include "copies.h"
+#include "pieces.h"
+
+/* A panel has a line of two vectors for each term. Its spare line keeps neighbouring panels out of
+ * the same sets of the cache. */
+enum { MOST_ROWS = 8, PANEL_PIXELS = 128, PANEL_LINES = PANEL_PIXELS + 1 };
+
+/* A few rows of results. Each term is a value of the source times a line of the panel. */
+typedef struct {
+    Index rows, columns;
+    const float *source, *panel;
+    float *target;
+    const Index *source_rows, *target_rows;
+    const Index *places; /* within a row of the source, of each term or each span of terms */
+    Index count;
+    /* Only for whole chains: the spans' first lines, their length, and the line to start from. */
+    const Index *lines;
+    Index length;
+    const float *start;
+} Block;
+
+typedef struct {
+    Index width, rows; /* of the largest block */
+    void (*whole_chains)(const Block *), (*continue_chains)(const Block *);
+    void (*gather_lines)(float *, const float *, const Index *, Index, Index, float *);
+} Path;
+
+#define NAMED(name) name##_plain
+#define TARGET
+#define LANES 4
+#define ROWS 4
+#define SPREAD(x) ((Vector){x, x, x, x})
+#define LANE(i, a, b, c) __builtin_fmaf(a[i], b[i], c[i])
+#define FUSED(...) ((Vector){LANE(0, __VA_ARGS__), LANE(1, __VA_ARGS__), LANE(2, __VA_ARGS__), LANE(3, __VA_ARGS__)})
+#include "blocks.h"
+
+#ifdef __x86_64__
+#include <immintrin.h>
+
+#define NAMED(name) name##_avx2
+#define TARGET __attribute__((target("avx2,fma")))
+#define LANES 8
+#define ROWS 6
+#define SPREAD _mm256_set1_ps
+#define FUSED _mm256_fmadd_ps
+#include "blocks.h"
+
+#define NAMED(name) name##_avx512
+#define TARGET __attribute__((target("avx512f")))
+#define LANES 16
+#define ROWS 8
+#define SPREAD _mm512_set1_ps
+#define FUSED _mm512_fmadd_ps
+#include "blocks.h"
+#endif
+
+#include "passes.h"
+
+/* Returns the quickest path of this processor whose vectors have at most so many lanes. */
+static const Path *path_within(int lanes) {
+#ifdef __x86_64__
+    if (lanes >= 16 && __builtin_cpu_supports("avx512f"))
+        return &path_avx512;
+    if (lanes >= 8 && __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma"))
+        return &path_avx2;
+#endif
+    return &path_plain;
+}
+
+static const Path *chosen_path;
+
+static bool require(bool holds, const char *problem) {
+    if (!holds)
+        PyErr_SetString(PyExc_ValueError, problem);
+    return holds;
+}
+
+static bool borrow(PyObject *array, Py_buffer *view, bool is_written) {
+    if (PyObject_GetBuffer(array, view, is_written ? PyBUF_RECORDS : PyBUF_RECORDS_RO))
+        return false;
+    bool is_usable = !strcmp(view->format, "f") && (uintptr_t)view->buf % 4 == 0;
+    for (int d = 0; d < view->ndim; d++)
+        is_usable &= view->shape[d] <= LARGEST_SIZE && view->strides[d] % 4 == 0;
+    return require(is_usable && 0 < view->len && view->len <= LARGEST_BYTES,
+                   "an array is empty, too large, or not of aligned float32");
+}
+
+/* Returns the dimension that holds an axis, or -1 if a tensor of so few dimensions lacks it. */
+static int dimension_of(int axis, int dimensions) {
+    int found = dimensions - AXES + axis;
+    return axis == 0 ? 0 : found >= 2 ? found : -1;
+}
+
+static bool read_maps(const Py_buffer *view, Maps *maps) {
+    *maps = (Maps){view->buf, view->shape[1]};
+    for (int a = 0; a < AXES; a++) {
+        int d = dimension_of(a, view->ndim);
+        maps->size[a] = d < 0 ? 1 : view->shape[d];
+        maps->step[a] = maps->size[a] == 1 ? 0 : view->strides[d] / 4;
+    }
+    return require(maps->channels == 1 || view->strides[1] == 4, "the channels do not lie last");
+}
+
+static bool read_setting(PyObject *settings, int place, Index smallest, Index *found) {
+    PyObject *item = PyTuple_GetItem(settings, place);
+    if (!item || ((*found = PyLong_AsLongLong(item)) == -1 && PyErr_Occurred()))
+        return false;
+    return require(smallest <= *found && *found <= LARGEST_SIZE, "a stride, padding or dilation is out of range");
+}
+
+enum { SOURCE, TARGET_MAPS, WEIGHTS, BIAS, ARRAYS };
+
+static bool read_work(const Py_buffer *views, PyObject **settings, Work *work) {
+    Layer *layer = &work->layer;
+    const Py_buffer *weights = &views[WEIGHTS], *bias = &views[BIAS];
+    int dimensions = weights->ndim, down = layer->is_transposed ? 0 : 1;
+    if (!require(2 <= dimensions && dimensions <= AXES + 1 && views[SOURCE].ndim == dimensions &&
+                     views[TARGET_MAPS].ndim == dimensions, "the arrays' dimensions do not agree") ||
+        !read_maps(&views[SOURCE], &layer->source) || !read_maps(&views[TARGET_MAPS], &layer->target))
+        return false;
+    layer->taps = 1;
+    for (int a = 0; a < AXES; a++) {
+        int d = dimension_of(a, dimensions);
+        Axis *axis = &layer->axes[a];
+        *axis = (Axis){d > 0 ? weights->shape[d] : 1, 1, 0, 1};
+        layer->taps *= axis->taps;
+        if (d > 0 && !(read_setting(settings[0], d - 2, 1, &axis->stride) &&
+                       read_setting(settings[1], d - 2, 0, &axis->padding) &&
+                       read_setting(settings[2], d - 2, 1, &axis->dilation)))
+            return false;
+    }
+    work->weights = (Matrix){weights->buf, weights->strides[down] / 4, weights->strides[1 - down] / 4};
+    work->bias = bias->buf;
+    return require(dimensions == 2 || PyBuffer_IsContiguous(weights, 'C'), "the filters are not contiguous") &&
+           require(weights->shape[down] == layer->source.channels &&
+                       weights->shape[1 - down] == layer->target.channels, "the channels do not agree") &&
+           require(!bias->buf || (bias->len == 4 * layer->target.channels && PyBuffer_IsContiguous(bias, 'C')),
+                   "there is not one bias for each channel");
+}
+
+static PyObject *compute(PyObject *arguments, bool makes_weights) {
+    PyObject *arrays[ARRAYS], *settings[3];
+    int is_transposed, threads;
+    if (!PyArg_ParseTuple(arguments, "OOOO(O!O!O!)pi", &arrays[SOURCE], &arrays[TARGET_MAPS], &arrays[WEIGHTS],
+                          &arrays[BIAS], &PyTuple_Type, &settings[0], &PyTuple_Type, &settings[1],
+                          &PyTuple_Type, &settings[2], &is_transposed, &threads))
+        return NULL;
+    Work work = {.layer.is_transposed = is_transposed, .path = chosen_path};
+    work.threads = parallel_for ? most(1, least(threads, MOST_THREADS)) : 1;
+    Py_buffer views[ARRAYS] = {0};
+    bool is_done = borrow(arrays[SOURCE], &views[SOURCE], false) &&
+                   borrow(arrays[TARGET_MAPS], &views[TARGET_MAPS], !makes_weights) &&
+                   borrow(arrays[WEIGHTS], &views[WEIGHTS], makes_weights) &&
+                   (arrays[BIAS] == Py_None || borrow(arrays[BIAS], &views[BIAS], makes_weights)) &&
+                   read_work(views, settings, &work);
+    if (is_done) {
+        Py_BEGIN_ALLOW_THREADS
+        limit_threads(&work);
+        is_done = divide(&work.layer) && (makes_weights ? correlate(&work) : convolve(&work));
+        free_runs(&work.layer), free(work.memory);
+        Py_END_ALLOW_THREADS
+        if (!is_done)
+            PyErr_NoMemory();
+    }
+    for (int i = 0; i < ARRAYS; i++)
+        PyBuffer_Release(&views[i]);
+    return is_done ? Py_NewRef(Py_None) : NULL;
+}
+
+static PyObject *call_convolve(PyObject *module, PyObject *arguments) { return compute(arguments, false); }
+static PyObject *call_correlate(PyObject *module, PyObject *arguments) { return compute(arguments, true); }
+
+static PyObject *call_transpose(PyObject *module, PyObject *arguments) {
+    PyObject *source, *target;
+    int threads;
+    if (!PyArg_ParseTuple(arguments, "OOi", &source, &target, &threads))
+        return NULL;
+    Py_buffer from = {0}, to = {0};
+    bool is_done = borrow(source, &from, false) && borrow(target, &to, true) &&
+                   require(from.ndim == 3 && from.len == to.len && PyBuffer_IsContiguous(&from, 'C') &&
+                               PyBuffer_IsContiguous(&to, 'C'), "the arrays are not contiguous and of one size");
+    if (is_done) {
+        Transposition work = {from.buf, to.buf, from.shape[0], from.shape[1], from.shape[2], 1};
+        if (parallel_for)
+            work.threads = most(1, least(least(threads, MOST_THREADS), from.len >> 17));
+        Py_BEGIN_ALLOW_THREADS
+        is_done = run(transpose_tasks, work.threads, &work);
+        Py_END_ALLOW_THREADS
+        if (!is_done)
+            PyErr_NoMemory();
+    }
+    PyBuffer_Release(&from), PyBuffer_Release(&to);
+    return is_done ? Py_NewRef(Py_None) : NULL;
+}
+
+static PyObject *limit_lanes(PyObject *module, PyObject *arguments) {
+    int lanes;
+    if (!PyArg_ParseTuple(arguments, "i", &lanes))
+        return NULL;
+    chosen_path = path_within(lanes);
+    return PyLong_FromLong(chosen_path->width / 2);
+}
+
+/* PyTorch's own threads do the work, as a second pool would compete with them for the cores. */
+static PyObject *use_threads_of(PyObject *module, PyObject *arguments) {
+    const char *file;
+    if (!PyArg_ParseTuple(arguments, "y", &file))
+        return NULL;
+    void *library = dlopen(file, RTLD_LAZY | RTLD_NOLOAD);
+    parallel_for = library ? dlsym(library, "torch_parallel_for") : NULL;
+    return PyBool_FromLong(parallel_for != NULL);
+}
+
+static PyMethodDef functions[] = {
+    {"convolve", call_convolve, METH_VARARGS},
+    {"correlate", call_correlate, METH_VARARGS},
+    {"transpose", call_transpose, METH_VARARGS},
+    {"limit_lanes", limit_lanes, METH_VARARGS},
+    {"use_threads_of", use_threads_of, METH_VARARGS},
+    {0},
+};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_kernel", NULL, -1, functions};
+
+PyMODINIT_FUNC PyInit__kernel(void) {
+    chosen_path = path_within(INT_MAX);
+    number_strips();
+    return PyModule_Create(&definition);
+}
