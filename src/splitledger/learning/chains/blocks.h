@@ -7,68 +7,82 @@
 typedef float NAMED(Vector) __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
 #define Vector NAMED(Vector)
 
-#define ADD_TERM(place)                                                    \
-    do {                                                                   \
-        Vector line[2];                                                    \
-        EACH(v, vectors) line[v] = ((const Vector *)panel)[v];             \
-        EACH(r, rows) {                                                    \
-            Vector factor = SPREAD(from[r][place]);                        \
-            EACH(v, vectors) sums[r][v] = FUSED(factor, line[v], sums[r][v]); \
-        }                                                                  \
-        panel += 2 * LANES;                                                \
+#define ADD_TERM(place)                                                                            \
+    do {                                                                                           \
+        Vector line[2];                                                                            \
+        EACH (v, vectors)                                                                          \
+            line[v] = ((const Vector *)panel)[v];                                                  \
+        EACH (r, rows) {                                                                           \
+            Vector factor = SPREAD(from[r][place]);                                                \
+            EACH (v, vectors)                                                                      \
+                sums[r][v] = FUSED(factor, line[v], sums[r][v]);                                   \
+        }                                                                                          \
+        panel += 2 * LANES;                                                                        \
+        __builtin_prefetch((const void *)(ahead += pace));                                         \
     } while (0)
 
 /* Computes a block whose size is known to the compiler, so that its sums stay in registers. */
 TARGET static inline __attribute__((always_inline)) void
-NAMED(fixed)(const int rows, const int vectors, const bool continues, const Block *block) {
+NAMED(fixed)(const int rows, const int vectors, const bool continues, Block *block) {
     Vector sums[ROWS][2];
     const float *from[ROWS];
-    EACH(r, rows) {
+    uintptr_t ahead = block->ahead, pace = block->pace;
+    EACH (r, rows) {
         float *to = block->target + block->target_rows[r];
         from[r] = block->source + block->source_rows[r];
         __asm__("" : "+r"(from[r])); /* or the compiler would add the two again for every term */
-        EACH(v, vectors) sums[r][v] = ((const Vector *)(continues ? to : block->start))[v];
+        EACH (v, vectors)
+            sums[r][v] = ((const Vector *)(continues ? to : block->start))[v];
         if (!continues)
-            EACH(line, (vectors * LANES + 15) / 16) __builtin_prefetch(to + 16 * line, 1);
+            EACH (line, (vectors * LANES + 15) / 16)
+                __builtin_prefetch(to + 16 * line, 1);
     }
     if (continues) {
         const float *panel = block->panel;
         const Index *place = block->places, *end = place + block->count;
-        _Pragma("GCC unroll 2") for (; place < end; place++) ADD_TERM(*place);
+        for (; place < end; place++)
+            ADD_TERM(*place);
     } else {
         for (Index span = 0; span < block->count; span++) {
             const float *panel = block->panel + block->lines[span] * 2 * LANES;
             Index place = block->places[span], end = place + block->length;
-            do ADD_TERM(place);
+            do
+                ADD_TERM(place);
             while (++place < end);
         }
     }
+    block->ahead = ahead;
     float *target = block->target;
     const Index *target_rows = block->target_rows;
     if (continues || block->columns == vectors * LANES) {
-        EACH(r, rows) EACH(v, vectors) ((Vector *)(target + target_rows[r]))[v] = sums[r][v];
+        EACH (r, rows)
+            EACH (v, vectors)
+                ((Vector *)(target + target_rows[r]))[v] = sums[r][v];
         return;
     }
     Vector whole[ROWS][2];
-    EACH(r, rows) EACH(v, vectors) whole[r][v] = sums[r][v];
+    EACH (r, rows)
+        EACH (v, vectors)
+            whole[r][v] = sums[r][v];
     for (int r = 0; r < rows; r++)
         copy_line(target + target_rows[r], (const float *)whole[r], block->columns);
 }
 
-#define CASE(rows, continues)                                              \
-    case rows:                                                             \
-        if (rows <= ROWS && block->columns > LANES)                        \
-            NAMED(fixed)(rows, 2, continues, block);                       \
-        else if (rows <= ROWS)                                             \
-            NAMED(fixed)(rows, 1, continues, block);                       \
+#define CASE(rows, continues)                                                                      \
+    case rows:                                                                                     \
+        if (rows <= ROWS && block->columns > LANES)                                                \
+            NAMED(fixed)(rows, 2, continues, block);                                               \
+        else if (rows <= ROWS)                                                                     \
+            NAMED(fixed)(rows, 1, continues, block);                                               \
         break;
-#define CASES(c) CASE(1, c) CASE(2, c) CASE(3, c) CASE(4, c) CASE(5, c) CASE(6, c) CASE(7, c) CASE(8, c)
+#define CASES(c)                                                                                   \
+    CASE(1, c) CASE(2, c) CASE(3, c) CASE(4, c) CASE(5, c) CASE(6, c) CASE(7, c) CASE(8, c)
 
-TARGET static void NAMED(whole_chains)(const Block *block) {
+TARGET static void NAMED(whole_chains)(Block *block) {
     switch (block->rows) { CASES(false) }
 }
 
-TARGET static void NAMED(continue_chains)(const Block *block) {
+TARGET static void NAMED(continue_chains)(Block *block) {
     switch (block->rows) { CASES(true) }
 }
 
@@ -80,9 +94,11 @@ TARGET static void NAMED(gather_lines)(float *panels, const float *source, const
         Vector *to = (Vector *)panels + 2 * k;
         Index left = columns;
         for (; left >= 2 * LANES; left -= 2 * LANES, from += 2 * LANES, to += 2 * PANEL_LINES)
-            EACH(v, 2) to[v] = ((const Vector *)from)[v];
+            EACH (v, 2)
+                to[v] = ((const Vector *)from)[v];
         if (left) {
-            EACH(v, 2) to[v] = (Vector){0};
+            EACH (v, 2)
+                to[v] = (Vector){0};
             copy_line((float *)to, from, left);
         }
     }
@@ -90,13 +106,15 @@ TARGET static void NAMED(gather_lines)(float *panels, const float *source, const
         Vector *total = (Vector *)(totals + n), sums[2] = {total[0], total[1]};
         const Vector *line = (const Vector *)(panels + n * PANEL_LINES);
         for (Index k = 0; k < count; k++)
-            EACH(v, 2) sums[v] += line[2 * k + v];
-        EACH(v, 2) total[v] = sums[v];
+            EACH (v, 2)
+                sums[v] += line[2 * k + v];
+        EACH (v, 2)
+            total[v] = sums[v];
     }
 }
 
-static const Path NAMED(path) = {
-    2 * LANES, ROWS, NAMED(whole_chains), NAMED(continue_chains), NAMED(gather_lines)};
+static const Path NAMED(path) = {2 * LANES, ROWS, NAMED(whole_chains), NAMED(continue_chains),
+                                 NAMED(gather_lines)};
 
 #undef Vector
 #undef ADD_TERM

@@ -17,8 +17,8 @@
 #endif
 
 typedef int64_t Index;
-#define LARGEST_SIZE INT32_MAX            /* so that the product of two sizes is an Index */
-#define LARGEST_BYTES ((Index)1 << 44)    /* so that a tensor's size times the threads is one too */
+#define LARGEST_SIZE INT32_MAX         /* so that the product of two sizes is an Index */
+#define LARGEST_BYTES ((Index)1 << 44) /* so that a tensor's size times the threads is one too */
 enum { MOST_THREADS = 1024 };
 #define EACH(i, count) _Pragma("GCC unroll 8") for (int i = 0; i < (count); i++)
 
@@ -43,6 +43,7 @@ typedef struct {
     const Index *source_rows, *target_rows;
     const Index *places; /* within a row of the source, of each term or each span of terms */
     Index count;
+    uintptr_t ahead, pace; /* each term moves this address on by `pace` bytes, and prefetches it */
     /* Only for whole chains: the spans' first lines, their length, and the line to start from. */
     const Index *lines;
     Index length;
@@ -51,7 +52,7 @@ typedef struct {
 
 typedef struct {
     Index width, rows; /* of the largest block */
-    void (*whole_chains)(const Block *), (*continue_chains)(const Block *);
+    void (*whole_chains)(Block *), (*continue_chains)(Block *);
     void (*gather_lines)(float *, const float *, const Index *, Index, Index, float *);
 } Path;
 
@@ -61,7 +62,9 @@ typedef struct {
 #define ROWS 4
 #define SPREAD(x) ((Vector){x, x, x, x})
 #define LANE(i, a, b, c) __builtin_fmaf(a[i], b[i], c[i])
-#define FUSED(...) ((Vector){LANE(0, __VA_ARGS__), LANE(1, __VA_ARGS__), LANE(2, __VA_ARGS__), LANE(3, __VA_ARGS__)})
+#define FUSED(...)                                                                                 \
+    ((Vector){LANE(0, __VA_ARGS__), LANE(1, __VA_ARGS__), LANE(2, __VA_ARGS__),                    \
+              LANE(3, __VA_ARGS__)})
 #include "blocks.h"
 
 #ifdef __x86_64__
@@ -135,7 +138,8 @@ static bool read_setting(PyObject *settings, int place, Index smallest, Index *f
     PyObject *item = PyTuple_GetItem(settings, place);
     if (!item || ((*found = PyLong_AsLongLong(item)) == -1 && PyErr_Occurred()))
         return false;
-    return require(smallest <= *found && *found <= LARGEST_SIZE, "a stride, padding or dilation is out of range");
+    return require(smallest <= *found && *found <= LARGEST_SIZE,
+                   "a stride, padding or dilation is out of range");
 }
 
 enum { SOURCE, TARGET_MAPS, WEIGHTS, BIAS, ARRAYS };
@@ -145,8 +149,10 @@ static bool read_work(const Py_buffer *views, PyObject **settings, Work *work) {
     const Py_buffer *weights = &views[WEIGHTS], *bias = &views[BIAS];
     int dimensions = weights->ndim, down = layer->is_transposed ? 0 : 1;
     if (!require(2 <= dimensions && dimensions <= AXES + 1 && views[SOURCE].ndim == dimensions &&
-                     views[TARGET_MAPS].ndim == dimensions, "the arrays' dimensions do not agree") ||
-        !read_maps(&views[SOURCE], &layer->source) || !read_maps(&views[TARGET_MAPS], &layer->target))
+                     views[TARGET_MAPS].ndim == dimensions,
+                 "the arrays' dimensions do not agree") ||
+        !read_maps(&views[SOURCE], &layer->source) ||
+        !read_maps(&views[TARGET_MAPS], &layer->target))
         return false;
     layer->taps = 1;
     for (int a = 0; a < AXES; a++) {
@@ -159,21 +165,26 @@ static bool read_work(const Py_buffer *views, PyObject **settings, Work *work) {
                        read_setting(settings[2], d - 2, 1, &axis->dilation)))
             return false;
     }
-    work->weights = (Matrix){weights->buf, weights->strides[down] / 4, weights->strides[1 - down] / 4};
+    work->weights =
+        (Matrix){weights->buf, weights->strides[down] / 4, weights->strides[1 - down] / 4};
     work->bias = bias->buf;
-    return require(dimensions == 2 || PyBuffer_IsContiguous(weights, 'C'), "the filters are not contiguous") &&
+    return require(dimensions == 2 || PyBuffer_IsContiguous(weights, 'C'),
+                   "the filters are not contiguous") &&
            require(weights->shape[down] == layer->source.channels &&
-                       weights->shape[1 - down] == layer->target.channels, "the channels do not agree") &&
-           require(!bias->buf || (bias->len == 4 * layer->target.channels && PyBuffer_IsContiguous(bias, 'C')),
+                       weights->shape[1 - down] == layer->target.channels,
+                   "the channels do not agree") &&
+           require(!bias->buf || (bias->len == 4 * layer->target.channels &&
+                                  PyBuffer_IsContiguous(bias, 'C')),
                    "there is not one bias for each channel");
 }
 
 static PyObject *compute(PyObject *arguments, bool makes_weights) {
     PyObject *arrays[ARRAYS], *settings[3];
     int is_transposed, threads;
-    if (!PyArg_ParseTuple(arguments, "OOOO(O!O!O!)pi", &arrays[SOURCE], &arrays[TARGET_MAPS], &arrays[WEIGHTS],
-                          &arrays[BIAS], &PyTuple_Type, &settings[0], &PyTuple_Type, &settings[1],
-                          &PyTuple_Type, &settings[2], &is_transposed, &threads))
+    if (!PyArg_ParseTuple(arguments, "OOOO(O!O!O!)pi", &arrays[SOURCE], &arrays[TARGET_MAPS],
+                          &arrays[WEIGHTS], &arrays[BIAS], &PyTuple_Type, &settings[0],
+                          &PyTuple_Type, &settings[1], &PyTuple_Type, &settings[2], &is_transposed,
+                          &threads))
         return NULL;
     Work work = {.layer.is_transposed = is_transposed, .path = chosen_path};
     work.threads = parallel_for ? most(1, least(threads, MOST_THREADS)) : 1;
@@ -197,8 +208,12 @@ static PyObject *compute(PyObject *arguments, bool makes_weights) {
     return is_done ? Py_NewRef(Py_None) : NULL;
 }
 
-static PyObject *call_convolve(PyObject *module, PyObject *arguments) { return compute(arguments, false); }
-static PyObject *call_correlate(PyObject *module, PyObject *arguments) { return compute(arguments, true); }
+static PyObject *call_convolve(PyObject *module, PyObject *arguments) {
+    return compute(arguments, false);
+}
+static PyObject *call_correlate(PyObject *module, PyObject *arguments) {
+    return compute(arguments, true);
+}
 
 static PyObject *call_transpose(PyObject *module, PyObject *arguments) {
     PyObject *source, *target;
@@ -207,8 +222,9 @@ static PyObject *call_transpose(PyObject *module, PyObject *arguments) {
         return NULL;
     Py_buffer from = {0}, to = {0};
     bool is_done = borrow(source, &from, false) && borrow(target, &to, true) &&
-                   require(from.ndim == 3 && from.len == to.len && PyBuffer_IsContiguous(&from, 'C') &&
-                               PyBuffer_IsContiguous(&to, 'C'), "the arrays are not contiguous and of one size");
+                   require(from.ndim == 3 && from.len == to.len &&
+                               PyBuffer_IsContiguous(&from, 'C') && PyBuffer_IsContiguous(&to, 'C'),
+                           "the arrays are not contiguous and of one size");
     if (is_done) {
         Transposition work = {from.buf, to.buf, from.shape[0], from.shape[1], from.shape[2], 1};
         if (parallel_for)
@@ -242,12 +258,9 @@ static PyObject *use_threads_of(PyObject *module, PyObject *arguments) {
 }
 
 static PyMethodDef functions[] = {
-    {"convolve", call_convolve, METH_VARARGS},
-    {"correlate", call_correlate, METH_VARARGS},
-    {"transpose", call_transpose, METH_VARARGS},
-    {"limit_lanes", limit_lanes, METH_VARARGS},
-    {"use_threads_of", use_threads_of, METH_VARARGS},
-    {0},
+    {"convolve", call_convolve, METH_VARARGS},        {"correlate", call_correlate, METH_VARARGS},
+    {"transpose", call_transpose, METH_VARARGS},      {"limit_lanes", limit_lanes, METH_VARARGS},
+    {"use_threads_of", use_threads_of, METH_VARARGS}, {0},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_kernel", NULL, -1, functions};
 

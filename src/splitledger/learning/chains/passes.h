@@ -1,4 +1,5 @@
-/* The two computations that make all three passes of a convolution, and their division among threads.
+/* The two computations that make all three passes of a convolution, and their division among
+ * threads.
  *
  * `convolve` makes the outputs, and with the filters transposed the inputs' gradient. A result
  * starts from its bias, and takes one fused multiply-add for each tap and, within a tap, for each
@@ -6,13 +7,14 @@
  *
  * `correlate` makes the weights' gradient. A result takes one fused multiply-add for each pixel.
  * Few weights with many pixels would leave threads idle, and such long chains would lose precision.
- * So the boxes are dealt into shares, each of which is one chain, and the shares are added in order.
- * The number of shares follows from the shapes alone.
+ * So the boxes are dealt into shares, each of which is one chain, and the shares are added in
+ * order. The number of shares follows from the shapes alone.
  *
  * A thread always takes whole chains, so the number of threads changes no bit. */
 
-enum { MOST_SHARES = 64, SHARED_VALUES = 1 << 19, WIDEST = 32 }; /* these decide bits */
-enum { PACKED_VALUES = 40 << 10, TILE_ROWS = 640, TILE_COLUMNS = 128 }; /* these only suit caches */
+enum { MOST_SHARES = 64, SHARED_VALUES = 1 << 19, WIDEST = 32 };        /* these decide bits */
+enum { PACKED_VALUES = 40 << 10, TILE_ROWS = 320, TILE_COLUMNS = 256 }; /* these only suit caches */
+enum { FASTEST_PACE_BYTES = 128 }; /* beyond this, the pixels lie too thinly, as along an edge */
 enum { TERMS_A_THREAD = 1 << 20 }; /* fewer are done before another thread has woken */
 
 typedef void Worker(int64_t first, int64_t end, void *work);
@@ -24,9 +26,9 @@ typedef struct {
     Matrix weights; /* a row for each channel of the source; a filter's taps lie side by side */
     float *bias;    /* or NULL */
     Index threads, own_bytes;
-    char *memory;           /* `own_bytes` for each thread, and then the tiles of all shares */
-    Index columns, groups;  /* the target's channels are taken in groups of so many columns */
-    Index depth, ranges;    /* `correlate` takes the source's channels in ranges of this depth */
+    char *memory;          /* `own_bytes` for each thread, and then the tiles of all shares */
+    Index columns, groups; /* the target's channels are taken in groups of so many columns */
+    Index depth, ranges;   /* `correlate` takes the source's channels in ranges of this depth */
     Index shares, tile_values;
     _Atomic Index next_task;
 } Work;
@@ -44,7 +46,8 @@ static Index piece_bytes(const Layer *layer) {
 
 static bool allocate(Work *work, Index own_values, Index shared_values) {
     work->own_bytes = piece_bytes(&work->layer) + rounded(4 * own_values, 64);
-    work->memory = aligned_alloc(64, work->threads * work->own_bytes + rounded(4 * shared_values, 64));
+    work->memory =
+        aligned_alloc(64, work->threads * work->own_bytes + rounded(4 * shared_values, 64));
     return work->memory;
 }
 
@@ -59,9 +62,9 @@ static Piece *own_memory(const Work *work, Index thread, float **values) {
 
 static void limit_threads(Work *work) {
     const Layer *layer = &work->layer;
-    double terms = (double)layer->taps * layer->source.channels * rounded(layer->target.channels, WIDEST);
-    for (int a = 0; a < AXES; a++)
-        terms *= layer->target.size[a];
+    double terms =
+        (double)layer->taps * layer->source.channels * rounded(layer->target.channels, WIDEST);
+    terms *= values_in(&layer->target) / layer->target.channels;
     if (terms < (double)work->threads * TERMS_A_THREAD)
         work->threads = 1 + (Index)(terms / TERMS_A_THREAD);
 }
@@ -70,9 +73,11 @@ static void limit_threads(Work *work) {
 static void copy_filters(Matrix filters, float *table, Index width, Index taps, Index depth,
                          Index columns, bool into_table) {
     for (Index channel = 0; channel < (taps == 1 ? 1 : depth); channel++) {
-        Matrix own = {filters.values + channel * filters.down, taps == 1 ? filters.down : 1, filters.across};
+        Matrix own = {filters.values + channel * filters.down, taps == 1 ? filters.down : 1,
+                      filters.across};
         Matrix lines = {table + channel * width, taps == 1 ? width : depth * width, 1};
-        copy_matrix(into_table ? lines : own, into_table ? own : lines, taps == 1 ? depth : taps, columns);
+        copy_matrix(into_table ? lines : own, into_table ? own : lines, taps == 1 ? depth : taps,
+                    columns);
     }
 }
 
@@ -90,7 +95,8 @@ static void pack_weights(const Work *work, float *panel, Index first, Index end)
     }
 }
 
-/* Turns a piece's taps into spans, joining those that follow each other in source and panel alike. */
+/* Turns a piece's taps into spans, joining those that follow each other in source and panel alike.
+ */
 static void join_taps(Piece *piece, Index depth, Block *block) {
     Index *places = piece->tap_sources, *lines = piece->tap_numbers, joined = piece->taps;
     for (Index tap = 1; tap < piece->taps && joined > 1; tap++)
@@ -101,21 +107,42 @@ static void join_taps(Piece *piece, Index depth, Block *block) {
         places[block->count] = places[tap], lines[block->count] = lines[tap] * depth;
 }
 
-/* Returns how many rows the next block takes. The last two share theirs, as a thin block is slow. */
+/* Returns how many rows the next block takes. The last two share theirs, as a thin block is slow.
+ */
 static Index next_rows(const Path *path, Index left) {
     return left >= 2 * path->rows ? path->rows : left > path->rows ? left / 2 : left;
 }
 
-static void convolve_piece(const Work *work, Piece *piece, const float *panels, Index first, Index end) {
+/* Has the next `terms` fetch so many values from memory, evenly. A processor sees no pattern in the
+ * order in which taps read them. To prefetch an address outside a tensor does no harm. */
+static void fetch_ahead(Block *block, const float *values, Index first, Index count, Index terms) {
+    Index pace = parts(4 * count, most(1, terms));
+    block->pace = 0 < pace && pace <= FASTEST_PACE_BYTES ? pace : 0;
+    block->ahead = block->pace ? (uintptr_t)values + 4 * first : (uintptr_t)block;
+}
+
+/* Computes some columns of a piece, which `done` pixels have come before. */
+static void convolve_piece(const Work *work, Piece *piece, const float *panels, Index first,
+                           Index end, Index done) {
     const Layer *layer = &work->layer;
     Index width = work->path->width, lines = layer->taps * layer->source.channels;
     Block block = {.source = layer->source.values};
     join_taps(piece, layer->source.channels, &block);
+    Index reach = block.count ? most(0, block.places[block.count - 1]) + block.length : 0;
+    Index blocks = parts(piece->pixels, work->path->rows) * parts(end - first, width);
+    Index terms = blocks * block.count * block.length, channels = layer->target.channels;
+    if (work->groups == 1 && values_in(&layer->target) > 4 * values_in(&layer->source))
+        fetch_ahead(&block, layer->target.values, (done + BOX_PIXELS) * channels,
+                    piece->pixels * channels, terms);
+    else
+        fetch_ahead(&block, block.source, piece->sources[0] + 2 * reach + MOST_ROWS * block.length,
+                    piece->sources[piece->pixels - 1] - piece->sources[0] + reach, terms);
     for (Index pixel = 0; pixel < piece->pixels; pixel += block.rows) {
         block.rows = next_rows(work->path, piece->pixels - pixel);
         block.source_rows = piece->sources + pixel, block.target_rows = piece->targets + pixel;
         block.panel = panels;
-        for (Index column = first; column < end; column += width, block.panel = block.start + width) {
+        for (Index column = first; column < end;
+             column += width, block.panel = block.start + width) {
             block.columns = least(width, end - column);
             block.start = block.panel + lines * width;
             block.target = layer->target.values + column;
@@ -131,13 +158,16 @@ static void convolve_tasks(int64_t thread, int64_t end_thread, void *shared) {
     float *panels;
     Piece *piece = own_memory(work, thread, &panels);
     Index tasks = work->groups * layer->boxes, packed = -1;
-    for (Index task = tasks * thread / work->threads; task < tasks * end_thread / work->threads; task++) {
+    for (Index task = tasks * thread / work->threads; task < tasks * end_thread / work->threads;
+         task++) {
         Index first = task / layer->boxes * work->columns;
         Index end = least(first + work->columns, layer->target.channels);
         if (packed != first)
             pack_weights(work, panels, packed = first, end);
-        for (open_box(layer, task % layer->boxes, piece); next_piece(layer, piece);)
-            convolve_piece(work, piece, panels, first, end);
+        Index box = task % layer->boxes;
+        Index done = values_in(&layer->target) / layer->target.channels / layer->boxes * box;
+        for (open_box(layer, box, piece); next_piece(layer, piece); done += piece->pixels)
+            convolve_piece(work, piece, panels, first, end, done);
     }
 }
 
@@ -154,15 +184,19 @@ static bool convolve(Work *work) {
 }
 
 /* Some of the weights' gradient: a line for each tap and channel, and a last one for the biases. */
-typedef struct { float *sums; Index channel, depth, column, columns; } Tile;
+typedef struct {
+    float *sums;
+    Index channel, depth, column, columns;
+} Tile;
 
 static Tile tile_at(const Work *work, Index number, Index share, float *own) {
-    Index channel = number % work->ranges * work->depth, column = number / work->ranges * work->columns;
+    Index channel = number % work->ranges * work->depth,
+          column = number / work->ranges * work->columns;
     float *shared = (float *)(work->memory + work->threads * work->own_bytes);
-    return (Tile){
-        work->shares == 1 ? own : shared + (number * work->shares + share) * work->tile_values,
-        channel, least(work->depth, work->layer.source.channels - channel),
-        column, least(work->columns, work->layer.target.channels - column)};
+    return (Tile){work->shares == 1 ? own
+                                    : shared + (number * work->shares + share) * work->tile_values,
+                  channel, least(work->depth, work->layer.source.channels - channel), column,
+                  least(work->columns, work->layer.target.channels - column)};
 }
 
 static void store_tile(const Work *work, Tile tile) {
@@ -171,7 +205,8 @@ static void store_tile(const Work *work, Tile tile) {
     filters.values += tile.channel * filters.down + tile.column * filters.across;
     copy_filters(filters, tile.sums, work->columns, taps, tile.depth, tile.columns, false);
     if (work->bias && tile.channel == 0)
-        copy_line(work->bias + tile.column, tile.sums + taps * tile.depth * work->columns, tile.columns);
+        copy_line(work->bias + tile.column, tile.sums + taps * tile.depth * work->columns,
+                  tile.columns);
 }
 
 static Index strip_rows[MOST_ROWS], strip_places[PANEL_PIXELS];
@@ -183,22 +218,18 @@ static void number_strips(void) {
         strip_places[k] = k * MOST_ROWS;
 }
 
-/* Moves a block's factors into a strip. Pixels that lie far apart evict each other from the cache. */
-static void gather_strip(Block *block, float *restrict strip, bool lie_together) {
+/* Moves a block's factors into a strip. Pixels that lie far apart evict each other from the cache.
+ */
+static void gather_strip(Block *block, float *restrict strip) {
     const Index *places = block->places, count = block->count;
-    for (Index row = 0; row < (lie_together ? 1 : block->rows); row++) {
-        const float *from = block->source + block->source_rows[row];
-        for (Index k = 0; k < count; k++)
-            if (lie_together)
-                memcpy(strip + k * MOST_ROWS, from + places[k], 4 * MOST_ROWS);
-            else
-                strip[k * MOST_ROWS + row] = from[places[k]];
-    }
+    const float *from = block->source + block->source_rows[0];
+    for (Index k = 0; k < count; k++)
+        memcpy(strip + k * MOST_ROWS, from + places[k], 4 * MOST_ROWS);
     block->source = strip, block->source_rows = strip_rows, block->places = strip_places;
 }
 
-static void correlate_pixels(const Work *work, const Piece *piece, Index first, Index count, Tile tile,
-                             float *panels) {
+static void correlate_pixels(const Work *work, const Piece *piece, Index first, Index count,
+                             Tile tile, float *panels) {
     const Layer *layer = &work->layer;
     const Path *path = work->path;
     float *totals = tile.sums + layer->taps * tile.depth * work->columns;
@@ -207,6 +238,15 @@ static void correlate_pixels(const Work *work, const Piece *piece, Index first, 
     _Alignas(64) float strip[PANEL_PIXELS * MOST_ROWS];
     Index sources[MOST_ROWS], targets[MOST_ROWS], tap = 0, channel = 0;
     Block block = {.target_rows = targets, .count = count};
+    const Index *source = piece->sources + first, *target = piece->targets + first;
+    Index read = source[count - 1] - source[0], gathered = target[count - 1] - target[0];
+    Index reach = piece->taps ? most(0, piece->tap_sources[piece->taps - 1]) : 0;
+    Index terms =
+        count * parts(piece->taps * tile.depth, path->rows) * parts(tile.columns, path->width);
+    if (read > gathered)
+        fetch_ahead(&block, layer->source.values, source[count - 1] + reach, read + reach, terms);
+    else
+        fetch_ahead(&block, layer->target.values, target[count - 1], gathered, terms);
     for (Index left = piece->taps * tile.depth; left; left -= block.rows) {
         bool lie_together = channel + MOST_ROWS <= tile.depth;
         block.rows = next_rows(path, left);
@@ -219,7 +259,7 @@ static void correlate_pixels(const Work *work, const Piece *piece, Index first, 
         block.source = layer->source.values, block.source_rows = sources;
         block.places = piece->sources + first;
         if (lie_together && tile.columns > 2 * path->width)
-            gather_strip(&block, strip, lie_together);
+            gather_strip(&block, strip);
         for (Index column = 0; column < tile.columns; column += path->width) {
             block.columns = least(path->width, tile.columns - column);
             block.panel = panels + column * PANEL_LINES, block.target = tile.sums + column;
@@ -242,7 +282,8 @@ static void correlate_tasks(int64_t thread, int64_t end_thread, void *shared) {
             for (open_box(layer, box, piece); next_piece(layer, piece);) {
                 Index count = parts(piece->pixels, parts(piece->pixels, PANEL_PIXELS));
                 for (Index first = 0; first < piece->pixels; first += count)
-                    correlate_pixels(work, piece, first, least(count, piece->pixels - first), tile, panels);
+                    correlate_pixels(work, piece, first, least(count, piece->pixels - first), tile,
+                                     panels);
             }
         if (work->shares == 1)
             store_tile(work, tile);
@@ -252,7 +293,8 @@ static void correlate_tasks(int64_t thread, int64_t end_thread, void *shared) {
 static void add_shares(int64_t thread, int64_t end_thread, void *shared) {
     const Work *work = shared;
     Index tiles = work->groups * work->ranges, values = work->tile_values;
-    for (Index number = tiles * thread / work->threads; number < tiles * end_thread / work->threads; number++) {
+    for (Index number = tiles * thread / work->threads; number < tiles * end_thread / work->threads;
+         number++) {
         Tile tile = tile_at(work, number, 0, NULL);
         for (Index share = 1; share < work->shares; share++)
             for (Index i = 0; i < values; i++)
@@ -263,8 +305,10 @@ static void add_shares(int64_t thread, int64_t end_thread, void *shared) {
 
 static bool correlate(Work *work) {
     const Layer *layer = &work->layer;
-    Index depth = layer->source.channels, columns = layer->target.channels, lines = layer->taps * depth;
-    work->shares = most(1, least(least(layer->boxes, MOST_SHARES), SHARED_VALUES / (lines * rounded(columns, WIDEST))));
+    Index depth = layer->source.channels, columns = layer->target.channels,
+          lines = layer->taps * depth;
+    work->shares = most(1, least(least(layer->boxes, MOST_SHARES),
+                                 SHARED_VALUES / (lines * rounded(columns, WIDEST))));
     work->columns = rounded(parts(columns, parts(columns, TILE_COLUMNS)), work->path->width);
     work->groups = parts(columns, work->columns);
     Index ranges = parts(lines, TILE_ROWS);
@@ -275,20 +319,25 @@ static bool correlate(Work *work) {
     work->tile_values = (layer->taps * work->depth + 1) * work->columns;
     Index panels = PANEL_LINES * work->columns, tiles = work->groups * work->ranges * work->shares;
     if (work->shares == 1)
-        return allocate(work, panels + work->tile_values, 0) && run(correlate_tasks, work->threads, work);
-    return allocate(work, panels, tiles * work->tile_values) && run(correlate_tasks, work->threads, work) &&
-           run(add_shares, work->threads, work);
+        return allocate(work, panels + work->tile_values, 0) &&
+               run(correlate_tasks, work->threads, work);
+    return allocate(work, panels, tiles * work->tile_values) &&
+           run(correlate_tasks, work->threads, work) && run(add_shares, work->threads, work);
 }
 
 /* Matrices that lie one after another, and are each to be transposed. */
-typedef struct { float *from, *to; Index matrices, rows, columns, threads; } Transposition;
+typedef struct {
+    float *from, *to;
+    Index matrices, rows, columns, threads;
+} Transposition;
 enum { SQUARE = 32 };
 
 static void transpose_tasks(int64_t thread, int64_t end_thread, void *shared) {
     const Transposition *work = shared;
     Index rows = work->rows, columns = work->columns, across = parts(columns, SQUARE);
     Index down = parts(rows, SQUARE), tasks = work->matrices * down * across;
-    for (Index task = tasks * thread / work->threads; task < tasks * end_thread / work->threads; task++) {
+    for (Index task = tasks * thread / work->threads; task < tasks * end_thread / work->threads;
+         task++) {
         Index matrix = task / across / down * rows * columns;
         Index row = task / across % down * SQUARE, column = task % across * SQUARE;
         copy_matrix((Matrix){work->to + matrix + column * rows + row, 1, rows},

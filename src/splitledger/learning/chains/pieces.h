@@ -12,8 +12,13 @@
 enum { BOX_PIXELS = 1024, BOX_WIDTH = 128 };
 enum { AXES = 4 }; /* studies, slices, rows and columns; a filter has one tap along the studies */
 
-typedef struct { float *values; Index channels, size[AXES], step[AXES]; } Maps;
-typedef struct { Index taps, stride, padding, dilation; } Axis;
+typedef struct {
+    float *values;
+    Index channels, size[AXES], step[AXES];
+} Maps;
+typedef struct {
+    Index taps, stride, padding, dilation;
+} Axis;
 
 /* Evenly spaced places along an axis of the target, which have the same evenly spaced taps. */
 typedef struct {
@@ -30,6 +35,10 @@ typedef struct {
     Run *runs[AXES];
     Index *first_run[AXES]; /* of each band, and then the number of runs */
 } Layer;
+
+static Index values_in(const Maps *maps) {
+    return maps->channels * maps->size[0] * maps->size[1] * maps->size[2] * maps->size[3];
+}
 
 static Run run_at(const Layer *layer, int a, Index place) {
     Axis axis = layer->axes[a];
@@ -66,7 +75,8 @@ static bool divide(Layer *layer) {
             layer->first_run[a][band] = count;
             for (Index phase = first; phase < least(first + spacing, end); phase++)
                 for (Index place = phase; place < end; place += spacing) {
-                    Run run = run_at(layer, a, place), *last = place > phase ? &runs[count - 1] : NULL;
+                    Run run = run_at(layer, a, place),
+                        *last = place > phase ? &runs[count - 1] : NULL;
                     if (last && last->taps == run.taps && last->first_tap == run.first_tap)
                         last->count++;
                     else
