@@ -52,7 +52,7 @@ def test_one_built_without_a_compiler_runs_a_job_only_once_it_has_the_kernel(
     assert subprocess.check_output(asking, text=True).startswith(str(wheel))
     job = "studies = [128]\ntrunk_servers = 1"
     (tmp_path / "refused.toml").write_text(job)
-    running = [sys.executable, "-m", "splitledger", "run", "refused.toml"]
+    running = [sys.executable, "-m", "splitledger", "run", "refused.toml", "--dir", "refused"]
     refused = subprocess.run(running, cwd=tmp_path, capture_output=True, text=True)
     assert refused.returncode == 2 and "lacks its compiled convolutions" in refused.stderr
 

@@ -7,6 +7,7 @@ import torch
 from torch import nn
 
 from splitledger.config.job import Job
+from splitledger.learning.chains.routing import using_chains
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.trunk import Trunk
 
@@ -40,8 +41,8 @@ def weights_in(*states):
     return {name: t for name, t in tensors.items() if not name.startswith("optimiser.")}
 
 
-def train_unsplit(job: Job, hospital: BottomAndHead):
-    """Takes only the initial weights and the batches from our code. Returns the final weights."""
+def train_unsplit(job: Job, hospital: BottomAndHead, with_chains: bool = True):
+    """Returns the final weights. Only the first weights, the batches and the kernels are ours."""
     model = _network()
     model.load_state_dict(weights_in(hospital.initial_state(), Trunk(job).initial_state()))
     groups = [
@@ -52,9 +53,10 @@ def train_unsplit(job: Job, hospital: BottomAndHead):
     optimiser = torch.optim.Adam(groups) if adam else torch.optim.SGD(groups, momentum=0.9)
     for batch in range(job.total_steps):
         scans, labels = map(torch.tensor, hospital.read(batch))
-        logits = model(scans.unsqueeze(1).to(memory_format=torch.channels_last))
         optimiser.zero_grad()
-        nn.BCEWithLogitsLoss()(logits, labels).backward()
+        with using_chains(with_chains):
+            logits = model(scans.unsqueeze(1).to(memory_format=torch.channels_last))
+            nn.BCEWithLogitsLoss()(logits, labels).backward()
         optimiser.step()
     return model.state_dict()
 

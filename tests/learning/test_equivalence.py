@@ -46,7 +46,10 @@ def test_the_parts_train_as_the_unsplit_network_does(tmp_path, optimiser) -> Non
         private = hospital.apply(private, own, facts.progress)
         shared = trunk.advance(shared, trunk.add(None, [(1.0, of_trunk)]), facts)
 
-    assert_same_bits(weights_in(private, shared), train_unsplit(job, hospital), initial)
+    ours = weights_in(private, shared)
+    assert_same_bits(ours, train_unsplit(job, hospital), initial)
+    for name, with_onednn in train_unsplit(job, hospital, with_chains=False).items():
+        assert (ours[name] - with_onednn).norm() < 0.01 * (with_onednn - initial[name]).norm()
 
 
 @pytest.mark.parametrize(

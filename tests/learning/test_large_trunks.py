@@ -162,7 +162,8 @@ def test_new_runs_leave_frozen_weights_out_of_all_but_snapshots(versions) -> Non
 
     scans = np.random.default_rng(0).random((2, 256), np.float32)
     activations = network_of(job).wire.pack(torch.from_numpy(scans))
-    elsewhere = Trunk(Job(studies=(1,), network=PARTLY_FROZEN, seed=5))  # with other frozen weights
+    other = Job(studies=(1,), network=PARTLY_FROZEN, seed=5, versions=versions)
+    elsewhere = Trunk(other)  # with other frozen weights
     assert elsewhere.infer(elsewhere.served(whole), activations) == trunk.infer(served, activations)
     again = [trunk.advance(each, made_up_sum(job, 4), facts) for each in (state, whole)]
     assert again[0] == again[1]

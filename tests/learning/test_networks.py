@@ -22,6 +22,7 @@ from splitledger.config.training import Training
 from splitledger.data.opening import open_hospital
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import stand_in
+from splitledger.learning.chains.routing import using_chains
 from splitledger.learning.network.building import build_network, network_of
 from splitledger.learning.network.check import check_network
 from splitledger.learning.network.torch_draws import KeyedDraws
@@ -65,8 +66,9 @@ def test_batch_norm_and_torch_optimisers_train_as_in_plain_pytorch(monkeypatch) 
 
         scans, labels = hospital.read(batch)
         whole.zero_grad()
-        logits = plain.head(plain.trunk(plain.bottom(network_of(job).images(scans))))
-        plain.task.loss(logits, torch.tensor(labels)).backward()
+        with using_chains():
+            logits = plain.head(plain.trunk(plain.bottom(network_of(job).images(scans))))
+            plain.task.loss(logits, torch.tensor(labels)).backward()
         with monkeypatch.context() as patch:  # ours take roots that are the same on any processor
             patch.setattr(torch.Tensor, "sqrt", lambda self: torch.tensor(np.sqrt(self.numpy())))
             for optimiser in optimisers:

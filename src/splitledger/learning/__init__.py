@@ -11,7 +11,8 @@ implement `protocol/models.py`: pure functions from bytes to bytes. The rest ser
     bytes           tensors.py for weights and gradients, wire.py for what crosses the cut
     the same bits   numerics.py pins the kernels, terms.py proves it, draws.py is all randomness
     without torch   adding.py sums a round's gradients, and makes the weights that are served
-    speed           products.py hands large matrix products to oneDNN; stopwatch.py times a step
+    convolutions    chains/ computes those of a pass, with the same bits on every processor
+    speed           products.py keeps matrix products away from MKL; stopwatch.py times a step
     Muon            muon.py makes one matrix's step; first_muon.py does so for runs of release 0.2.0
     a crash         shortcuts.py keeps strided 1×1 convolutions away from a faulty kernel
 """
