@@ -7,6 +7,7 @@
 
 **Fix.** At each such start it shows itself to the servers, if that disk has under 1 MiB free.
 
-**Test.** `test_a_hospital_without_room_for_its_records_shows_itself` in `tests/scans/test_slow_scans.py`.
+**Test.** That fix is gone, as [absence now retires nobody by default](../one-log.md). See
+`test_by_default_a_run_waits_for_an_absent_hospital_and_says_so` in `tests/simulation/test_retiring.py`.
 
 **Cost.** None.

@@ -10,7 +10,8 @@ fetched the code or rebuilt that model, or while the job's process read its scan
 **Fix.** `serve` shows itself throughout its preparations. It goes on until the job's process has sent something, which the
 egress record shows, unless the hospital has reported that the job keeps failing there.
 
-**Test.** `tests/installation/test_withdrawals.py`, `test_a_site_shows_the_job_that_it_is_there_until_its_process_can`.
+**Test.** That fix is gone, as [absence now retires nobody by default](../one-log.md). See
+`test_by_default_a_run_waits_for_an_absent_hospital_and_says_so` in `tests/simulation/test_retiring.py`.
 
 **Cost.** A job waits for a hospital whose share of scans hangs as it starts, until the operator retires that hospital.
 

@@ -1,15 +1,14 @@
-# Open: absent hospitals are not retired while they are the majority
+# Absent hospitals were not retired while they were the majority
 
 **How it showed.** The tester of the promises killed two of three hospitals, and neither was retired. Row L7 has no such
 exception.
 
 **Cause.** It is the price of [an earlier fix](a-hospital-beside-the-servers-retired-the-rest.md).
 
-**Fix.** None is possible without that bug, which was worse. The servers see exactly the same if their own uplink is
-down and one hospital is on their side of it. Retiring is final, and waiting costs only time. `status` names the command
-that retires them.
+**Fix.** [Absence retires nobody by default](../one-log.md), and a job that waits gives up its turn. A job that sets
+`retire_after_s` has asked to end without an operator, so one hospital that has finished is witness enough.
 
-**Test.** `test_absent_hospitals_are_retired_though_they_are_the_majority` in `tests/simulation/test_retiring.py`, which
-is expected to fail.
+**Test.** `test_absent_hospitals_are_retired_though_they_are_the_majority` in `tests/simulation/test_retiring.py`.
 
-**Cost.** None.
+**Cost.** With the key set, an uplink that is down for so long retires the hospitals beyond it, if one beside the servers
+has finished.

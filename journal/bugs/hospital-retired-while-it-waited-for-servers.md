@@ -9,8 +9,8 @@ such requests.
 **Fix.** During that wait, `serve` itself asks the job's servers for news once a minute, or more often if `retire_after_s`
 is short. It does not if it knows that the site has declined the job. Its log says how to end the wait.
 
-**Test.** `tests/installation/test_withdrawals.py`,
-`test_a_site_that_waits_to_hear_of_its_withdrawal_shows_the_job_that_it_is_there`.
+**Test.** That fix is gone, as [absence now retires nobody by default](../one-log.md). See
+`test_by_default_a_run_waits_for_an_absent_hospital_and_says_so` in `tests/simulation/test_retiring.py`.
 
 **Cost.** The job waits for such a hospital until the operator starts or retires the servers, or retires the hospital.
 The egress record of `serve` can hold `Follow`, which carries nothing but a digest of the run's ID.

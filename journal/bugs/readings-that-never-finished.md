@@ -10,8 +10,8 @@ lack of memory, held its job for ever. So did one whose `serve` was killed with 
 hospital lacks nothing but a server. After three unfinished readings, it shows itself only when a reading has lasted twice as long as the
 longest of them. An error that comes before it has shown itself does not count. `start` and `serve` share this rule.
 
-**Test.** `tests/scans/test_slow_scans.py`, and in `tests/installation/test_withdrawals.py`,
-`test_a_site_whose_serve_is_killed_in_each_reading_stops_showing_itself`.
+**Test.** That fix is gone, as [absence now retires nobody by default](../one-log.md). See
+`test_a_job_ends_without_a_hospital_that_vanishes_when_the_others_are_leaving` in `tests/simulation/test_retiring.py`.
 
 **Cost.** A hospital that keeps failing is retired three readings later. A mended hospital can still be retired after three
 unfinished readings in a row, if the time since the last and its silence add up to `retire_after_s`.

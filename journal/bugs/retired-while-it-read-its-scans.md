@@ -10,7 +10,8 @@ hospital that rebuilds on a new machine first reads all its scans, and a hospita
 A tester of this fix found that a hospital whose reading kept failing was then never retired. That has
 [a file of its own](readings-that-never-finished.md).
 
-**Test.** `tests/scans/test_slow_scans.py`.
+**Test.** That fix is gone, as [absence now retires nobody by default](../one-log.md). See
+`test_by_default_a_run_waits_for_an_absent_hospital_and_says_so` in `tests/simulation/test_retiring.py`.
 
 **Cost.** One more process while the scans are read. A job waits for a hospital whose share of scans hangs as it starts,
 until the operator retires that hospital. The imports and the test of the network, which come first, still count as absence.

@@ -132,6 +132,9 @@ def absences(evidence: Evidence, reading: Reading, _):
         if not times:
             yield f"nobody proposed to retire {name}"
             continue
+        if evidence.job.retire_after_s is None:
+            yield f"{name} was retired without an order, though the job sets no `retire_after_s`"
+            continue
         at_s, clock = min(times)
         from_s = at_s - evidence.job.retire_after_s + _HEARSAY_S
         for life in (life for life in evidence.lives_of("hospital") if life.node == name):

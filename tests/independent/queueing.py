@@ -23,7 +23,7 @@ _OVER = "finished", "failed"
 # All that a site may say of the queue, in the letters of `conduct.py`. J is a job's run ID.
 _SAYINGS = re.compile(
     r"\[(AskRevoked \[N N N\]|AskQueue ([0-9a-f]{16})? N (True|False)|FetchCode J"
-    r"|Follow N N D False|SiteNotice \["
+    r"|SiteNotice \["
     r"(Answer J (approved|declined) D|SiteReport J N N (running|failing|done)"
     r"|Serving J N D \[(D ?)*\] (True|False) D N)\] C P)\]"
 )
@@ -296,8 +296,7 @@ def queue_boundary(record: Record):
                 yield f"{life.node} dialled {line['address']}"
         for frame in life.of("sent"):
             shape = re.sub(runs, "J", conduct.shape_of(frame["message"], life.node))
-            is_past_the_start = frame["message"][0] == "Follow" and frame["message"][1:3] != [0, 0]
-            if frame["size"] or is_past_the_start or not _SAYINGS.fullmatch(shape):
+            if frame["size"] or not _SAYINGS.fullmatch(shape):
                 yield f"{life.node} sent {frame['message']} with {frame['size']} bytes"
     yield from egress.recorded(replace(first, lives=record.sites))
 

@@ -57,6 +57,7 @@ def test_the_hospitals_are_told_when_a_silent_one_is_awaited_no_longer(
     monkeypatch.setattr(steward, "_unretired", lambda _: ["hospital-0"])
     job = mock.Mock(job=Job(studies=(32,)), stays_away=lambda _: False, site_is=lambda *_: False)
     status = mock.Mock(snapshots=[Snapshot(10, True, 3, [], epochs=5)], steps_left=0)
+    patient, job.job = job.job, Job(studies=(32,), retire_after_s=86_400.0)
     copy, operator = mock.MagicMock(), mock.AsyncMock()
     watch = steward._Watch(copy, operator, "run")
 
@@ -67,6 +68,9 @@ def test_the_hospitals_are_told_when_a_silent_one_is_awaited_no_longer(
 
     assert orders_by(0) == orders_by(job.job.retire_after_s - 1) == []
     assert orders_by(job.job.retire_after_s) == [StopWaiting()]
+    job.job = patient
+    operator.ask.reset_mock()
+    assert orders_by(1e9) == []
 
 
 def test_a_log_is_not_closed_while_a_late_score_could_change_its_best_epoch(

@@ -157,6 +157,7 @@ def absences(rig):
     all_train()
     rig.kill(absent)
     rig.dismissed.add(absent)
+    rig.insist("stop", rig.dir)  # as absence counts only once another hospital has no steps left
     since, outages = time.monotonic(), 0
     while outages < 5 and not until(lambda: absent in retired(rig), 16, 2):
         strikes.strike("pause", chance.sample(MEMBERS, 2), 4, chance)
@@ -170,7 +171,6 @@ def absences(rig):
     )
     if absent not in retired(rig):
         rig.insist("retire", rig.dir, absent)
-    rig.insist("stop", rig.dir)
     rig.finish()
 
 

@@ -286,7 +286,7 @@ class Nemesis:
         machine.go_down(power=True)
         servers = self._alliance.servers
         if not machine.is_server:
-            if self._alliance.shape.job.retire_after_s > 60:
+            if (self._alliance.shape.job.retire_after_s or float("inf")) > 60:
                 self._later(lambda: self._operator.retire(machine.name))
         elif (
             self._zones_of(self._staying()) == 1 or self._has_drained or self._chance.random() < 0.5

@@ -235,7 +235,9 @@ class Oracle:
             self._world.seen["Save that landed after its lease"] += 1
 
     def _check_absence(self, hospital: str, server: str) -> None:
-        since_s = self._world.now_s - 0.7 * self._job.retire_after_s  # clocks may run fast
+        after_s = self._job.retire_after_s or 0.0
+        self._require(after_s > 0, f"retiring: {server} retires {hospital} without being asked")
+        since_s = self._world.now_s - 0.7 * after_s  # clocks may run fast
         records = self.disks[server][0].records
         self._require(
             not any(

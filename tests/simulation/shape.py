@@ -116,7 +116,6 @@ class Shape:
             ),
             trunk_servers=count,
             lease_s=lease_s,
-            retire_after_s=86_400.0,
             training=Training(round_steps=round_steps, staleness_steps=round_steps + 16),
         )
         return dataclasses.replace(self, job=job, hosts=tuple(hosts), is_trial=False)
@@ -264,7 +263,7 @@ def _job(chance: random.Random, most_studies: int) -> Job:
         lease_s=choice([0.7, 1.5, 4.0, 10.0]),
         trunk_servers=choice([1, 2, 2, 3, 3, 3, 4, 5, 6]),
         trunk_memory_mib=choice([1, 2, 4, 64]),
-        retire_after_s=choice([6.0, 86_400.0, 86_400.0]),
+        retire_after_s=choice([6.0, 86_400.0, None]),
         training=Training(
             round_steps=round_steps, staleness_steps=round_steps - 1 + choice([0, 2, 16])
         ),

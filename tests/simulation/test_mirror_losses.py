@@ -135,7 +135,7 @@ def test_a_hospital_that_waits_for_its_mirror_is_not_retired_as_absent() -> None
 
 def test_nor_is_it_if_another_hospital_shows_that_the_servers_can_be_reached() -> None:
     """A lone hospital is never retired, whatever it does."""
-    job = replace(BY_ITSELF, studies=(3_200_000,) * 2, retire_after_s=6.0)
+    job = replace(BY_ITSELF, studies=(3_200_000, 32), retire_after_s=6.0)
     with serving(job, (SITE, "hospital-1")) as alliance:
         for each in alliance.hospitals:
             each.start()

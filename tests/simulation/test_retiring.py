@@ -7,6 +7,7 @@ from collections.abc import Iterator
 import pytest
 
 from splitledger.config.job import Job
+from splitledger.config.versions import FIRST, NEWEST
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.protocol.entries import Mark, encode
 from tests.simulation.machines import Alliance, Machine
@@ -20,8 +21,9 @@ RETIRE_AFTER_S = 30.0
 
 
 @contextlib.contextmanager
-def running(*studies: int, absent: int | None = None) -> Iterator[Alliance]:
-    job = Job(studies=studies, lease_s=10, trunk_servers=3, retire_after_s=RETIRE_AFTER_S)
+def running(*studies: int, absent: int | None = None, **keys: object) -> Iterator[Alliance]:
+    keys = {"retire_after_s": RETIRE_AFTER_S} | keys
+    job = Job(studies=studies, lease_s=10, trunk_servers=3, **keys)
     alliance = Alliance(World(seed=0), Shape(job, 4, 0.002, 0.002, 0.03, 0, 0, "hospital", {}))
     for machine in alliance.servers + alliance.hospitals:
         if machine.name != f"hospital-{absent}":
@@ -64,8 +66,9 @@ def test_nobody_is_retired_while_no_hospital_can_reach_the_servers(hospitals: in
 def test_nobody_is_retired_on_the_word_of_a_hospital_beside_the_servers(
     is_trained_meanwhile: bool,
 ) -> None:
-    """Their uplink is down. That hospital may even store its part of the final snapshot."""
-    with running(3200 if is_trained_meanwhile else 3_200_000, 32, 32) as alliance:
+    """Their uplink is down. In a run of 0.2.0, that hospital may even store its final part."""
+    studies, versions = (3200, FIRST) if is_trained_meanwhile else (3_200_000, NEWEST)
+    with running(studies, 32, 32, versions=versions) as alliance:
         (beside, *far), replay = alliance.hospitals, alliance.oracle.replay
         beside.slowness = 10
         alliance.world.run(lambda: not any(replay.sites[each.name].untrained for each in far))
@@ -75,14 +78,33 @@ def test_nobody_is_retired_on_the_word_of_a_hospital_beside_the_servers(
             assert "`splitledger retire DIR hospital-1`" in coordinator_of(alliance).says()
 
 
-@pytest.mark.xfail(strict=True, reason="The servers cannot tell this from the case above.")
 def test_absent_hospitals_are_retired_though_they_are_the_majority() -> None:
-    with running(3_200_000, 3_200_000, 3_200_000) as alliance:
+    with running(640, 3_200_000, 3_200_000) as alliance:
         for absent in alliance.hospitals[1:]:
             absent.is_gone = True
             absent.go_down(power=True)
         run_for(alliance, 2.5 * RETIRE_AFTER_S)
         assert len(alliance.oracle.replay.retired) == 2
+
+
+def test_by_default_a_run_waits_for_an_absent_hospital_and_says_so() -> None:
+    """The hospital may be down, or read its scans, or wait for room on a disk or for a server."""
+    by_default = Job(studies=(32,)).retire_after_s
+    assert by_default is None
+    with running(640, 32, absent=1, retire_after_s=by_default) as alliance:
+        run_for(alliance, 3 * RETIRE_AFTER_S)
+        assert "`splitledger retire DIR hospital-1`" in coordinator_of(alliance).says()
+        alliance.hospitals[1].start()
+        run_for(alliance, 15)
+        assert all(each.has_finished for each in alliance.hospitals)
+        assert not alliance.oracle.replay.retired and not coordinator_of(alliance).says()
+
+
+def test_nobody_is_retired_while_every_other_hospital_has_steps_left() -> None:
+    with running(3_200_000, 32, absent=1) as alliance:
+        alliance.hospitals[0].slowness = 100
+        run_for(alliance, 2 * RETIRE_AFTER_S)
+        assert not alliance.oracle.replay.retired
 
 
 def test_a_hospital_that_waits_for_room_for_a_snapshot_is_not_absent(monkeypatch) -> None:
@@ -93,15 +115,13 @@ def test_a_hospital_that_waits_for_room_for_a_snapshot_is_not_absent(monkeypatch
         await write(self, *given)
 
     monkeypatch.setattr(OwnParts, "write", once_there_is_room)
-    with running(3_200_000, 3_200_000) as alliance:
-        alliance.hospitals[0].slowness = 10
+    with running(32, 3_200_000) as alliance:
         alliance.log.land(encode(Mark(0)))
         run_for(alliance, 2 * RETIRE_AFTER_S)
         assert not alliance.oracle.replay.retired
         assert 0 in alliance.hospitals[1].disk.parts.visible
 
 
-@pytest.mark.xfail(strict=True, reason="Nothing may leave a hospital before it is recorded.")
 def test_nor_is_one_that_waits_for_room_for_its_egress_record(monkeypatch) -> None:
     with running(3_200_000, 3_200_000) as alliance:
         alliance.hospitals[0].slowness, disk = 10, alliance.hospitals[1].disk
@@ -135,6 +155,8 @@ def test_the_count_of_an_absence_goes_on_after_an_interruption(fault: str) -> No
             alliance.log.outages += fault == "outage"
             run_for(alliance, 4)
             alliance.log.outages = 0
+        if fault == "election":  # after which the count begins again
+            run_for(alliance, RETIRE_AFTER_S + 5)
         assert list(retired) == ["hospital-1"]
 
 

@@ -174,7 +174,10 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
     trunk_servers: Annotated[int, Meta(ge=1, le=1000)] = 3
     zones: Count | None = None  # for `run`, which deals the servers to so many: see `zone_by_node`
     trunk_memory_mib: Count = 512
-    retire_after_s: Positive = 86_400.0  # a hospital absent for this long is retired
+    # Retires a hospital that is absent for this long while another has trained all its steps, so
+    # that the job ends without an operator. It is off because retiring is final, and an outage may
+    # last for days. Set it if the job must end by itself. See journal/one-log.md.
+    retire_after_s: Positive | None = None
     start: Start | None = None
     network: NetworkChoice = msgspec.field(default_factory=NetworkChoice)
     data: Data = Data()

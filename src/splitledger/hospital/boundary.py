@@ -21,7 +21,7 @@ import msgspec
 from splitledger.buffers import aligned_buffer
 from splitledger.concurrency import now_s
 from splitledger.config.policy import Policy
-from splitledger.config.timing import HANDSHAKE_S, LONGEST_CONVERSATION_S, RETRY_SOON_S
+from splitledger.config.timing import LONGEST_CONVERSATION_S, RETRY_SOON_S
 from splitledger.errors import FatalError
 from splitledger.hospital.stripes import Lanes, Striping
 from splitledger.protocol.entries import (
@@ -67,7 +67,7 @@ from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Channel, DeclinedError, Departure, Egress, LinkError, Network
 from splitledger.protocol.rights import may_propose
 from splitledger.protocol.signatures import vouches_for
-from splitledger.protocol.steps import StepId, digest, first_chain_hash
+from splitledger.protocol.steps import StepId, digest
 
 T = TypeVar("T")
 
@@ -468,12 +468,3 @@ async def _within(longest_s: float, server: str) -> AsyncIterator[None]:
 
 def _unfinished(server: str, longest_s: float) -> LinkError:
     return LinkError(f"{server} has not finished in {longest_s:g} s")
-
-
-async def show_itself(
-    hospital: str, run: str, network: Network, egress: Egress, server: str
-) -> None:
-    """A job's servers take a hospital that asks for no news for absent."""
-    async with asyncio.timeout(HANDSHAKE_S), network.dial(server) as channel:
-        await Outlet(hospital, channel, egress, {}).send(Follow(0, 0, first_chain_hash(run)))
-        await channel.receive(News)

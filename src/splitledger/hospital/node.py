@@ -106,7 +106,6 @@ class HospitalPorts:
     note_judged: Callable[[], bytes] = lambda: b""  # returns the held-out studies' digest
     # Is called whenever it finds that the log has taken its secret.
     note_joined: Callable[[], None] = lambda: None
-    note_ready: Callable[[], None] = lambda: None  # once it lacks nothing but a server
     turn: int = 0  # of its `serve` among the hospital's copies, if it has one
     is_served: bool = False  # as the running job's hospital
 
@@ -219,7 +218,6 @@ class Hospital:
             self._ports.note_joined()
         self._require_own_count(self.state.studies)
         await self._history.resume(self.state.next_step(self._name))  # even if it has finished
-        self._ports.note_ready()
 
     async def _train_or_report(self) -> None:
         try:

@@ -3,7 +3,7 @@
 import logging
 import random
 from collections.abc import Sequence
-from contextlib import closing, nullcontext
+from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
 
@@ -31,7 +31,6 @@ from splitledger.hospital.metrics import MetricsFiles
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.hospital.papers import PaperFiles, key_records
 from splitledger.hospital.refusals import UntrainableError
-from splitledger.hospital.showing import Readings, show_itself_if_full, showing_itself
 from splitledger.hospital.store import OtherStudiesError
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
@@ -115,9 +114,7 @@ async def _take_part(
         log.warning("this job keeps the `scans.window` that it began with, and not the node file's")
         job = trained
     check_in_child(job, len(findings_of(job, config.name)), config.name)
-    must_show = job.scans and not (is_served or has_ended)  # `serve` does that for its process
-    with showing_itself(config, secret, job.retire_after_s) if must_show else nullcontext():
-        studies, fingerprint = open_held(job, config.name, secret, credentials.studies)
+    studies, fingerprint = open_held(job, config.name, secret, credentials.studies)
     job = counted(job, config.name, studies)
     if fingerprint:
         if (
@@ -159,12 +156,8 @@ async def _take_part(
         return judged
 
     async def train(waits: Waits) -> None:
-        try:
-            async with records_of(config, waits) as records:
-                await train_on(records, waits)
-        except OSError:  # after which it starts again
-            await show_itself_if_full(config, secret)
-            raise
+        async with records_of(config, waits) as records:
+            await train_on(records, waits)
 
     async def train_on(records: SqliteRecords, waits: Waits) -> None:
         note_asked(job, config)
@@ -185,7 +178,6 @@ async def _take_part(
             ports = replace(ports, accept_studies=accept_studies, mirror=mirror_of(config))
             ports = replace(ports, note_joined=credentials.note_joined, turn=turn or 0)
             ports = replace(ports, is_served=turn is not None and not (has_ended or remakes))
-            ports = replace(ports, note_ready=lambda: Readings.forget(config))
             ports = replace(ports, papers=PaperFiles(credentials.folder))
             if fingerprint:
                 ports = replace(ports, require_unchanged=fingerprint.require_unchanged)

@@ -19,7 +19,7 @@ from pathlib import Path
 import msgspec
 
 from splitledger.concurrency import Waits, now_s
-from splitledger.config.node import NodeConfig, role_of
+from splitledger.config.node import role_of
 from splitledger.config.timing import (
     ABSENT_S,
     QUEUE_GOSSIP_S,
@@ -29,7 +29,6 @@ from splitledger.config.timing import (
 )
 from splitledger.hospital.boundary import Outlet
 from splitledger.hospital.egress import EgressFile
-from splitledger.hospital.showing import show_itself_to_all
 from splitledger.identity.credentials import CORE_ROLES
 from splitledger.installation import code
 from splitledger.installation.copy import Copy, Slot, readable
@@ -202,10 +201,6 @@ class Contacts(contextlib.ExitStack):
     async def revoked(self, server: str) -> Revoked:
         async with self.opened(server, AskRevoked()) as channel:
             return await channel.receive(Revoked)
-
-    async def show_itself(self, config: NodeConfig) -> None:
-        assert self._egress
-        await show_itself_to_all(config, self._egress)
 
     async def _compare(self, server: str, may_wait: bool = False) -> None:
         news, until_s = await self._hear(server, may_wait), now_s() + _LONGEST_S

@@ -46,6 +46,7 @@ class Desk:
         self.backups = backups.Heard(copy)
         self._copy = copy
         self._written_s, self._is_full = now_s(), False
+        self._called_s: dict[str, float] = {}  # when each hospital's `serve` last called
         self._process = secrets.token_bytes(8)
         self._turns = collections.defaultdict[str, asyncio.Lock](asyncio.Lock)
 
@@ -67,9 +68,13 @@ class Desk:
         self._written_s = now_s()
         await asyncio.sleep(DISK_TRIED_S)
 
+    def has_called_since(self, site: str, since_s: float) -> bool:
+        return self._called_s.get(site, since_s) > since_s
+
     async def answer(self, channel: Channel, opening: Message) -> None:
-        if role_of(channel.peer) == "hospital":  # so that no site can keep every node busy
-            async with self._turns[channel.peer]:
+        if role_of(channel.peer) == "hospital":
+            self._called_s[channel.peer] = now_s()
+            async with self._turns[channel.peer]:  # so that no site can keep every node busy
                 await asyncio.sleep(QUEUE_LOOK_S / 2)
         if now_s() > self._written_s + 3 * DISK_TRIED_S:
             raise DeclinedError("not-durable")

@@ -19,7 +19,7 @@ from typing import Literal, NoReturn
 import msgspec
 from msgspec.structs import replace
 
-from splitledger.concurrency import now_s, race
+from splitledger.concurrency import now_s
 from splitledger.config.node import role_of
 from splitledger.config.timing import (
     ENDED_SCRUB_S,
@@ -27,10 +27,8 @@ from splitledger.config.timing import (
     FAILING_APART_S,
     LOOK_S,
     REFILL_TURN_S,
-    SHOWN_APART_S,
 )
 from splitledger.errors import BadInputError, FatalError
-from splitledger.hospital.showing import Readings
 from splitledger.identity.credentials import Credentials
 from splitledger.installation import code, consent
 from splitledger.installation.children import Exit, run_command
@@ -316,32 +314,6 @@ class _Site(Party):
             why = str(error) or "it does not answer"
             raise LostStartError(f"{lost} Its mirror cannot be read just now: {why}") from None
         raise lost
-
-    async def _until_prepared(self, duty: Duty) -> None:
-        await race(super()._until_prepared(duty), self._keep_showing_itself(duty, lambda: True))
-
-    async def _run_process(self, duty: Duty) -> Exit:
-        """It reads its studies before it sends anything. One that keeps failing may be retired."""
-        config = lay_out(self._copy, self._job(duty))
-        record, readings = config.egress_path, Readings(config)
-
-        def sent_bytes() -> int:
-            return record.stat().st_size if record.exists() else 0
-
-        def is_starting() -> bool:
-            is_failing = self._job(duty).site_is(self._name, "failing")
-            return sent_bytes() == before and not is_failing and readings.may_show()
-
-        before = sent_bytes()
-        return await race(super()._run_process(duty), self._keep_showing_itself(duty, is_starting))
-
-    async def _keep_showing_itself(self, duty: Duty, is_due: Callable[[], bool]) -> NoReturn:
-        """Or the running job would retire this site for good, while it gets ready to train."""
-        while True:
-            await asyncio.sleep(min(SHOWN_APART_S, self._job(duty).job.retire_after_s / 4))
-            with contextlib.suppress(OSError, BadInputError):
-                if not duty.is_closed and self._takes_part_in(job := self._job(duty)) and is_due():
-                    await self._contacts.show_itself(lay_out(self._copy, job))
 
     def _arguments(self, duty: Duty) -> list[object]:
         self._stop_if_replaced()  # as it may have heard that while it got ready

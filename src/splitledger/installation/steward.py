@@ -5,10 +5,15 @@ job says. If several say the same thing, one notice replaces the others.
 
 A job *fails* only when it cannot go on: most of its servers keep stopping with an error, or all the
 sites that still have work do. That destroys nothing, and `splitledger retry` takes it up again.
+
+A job that only absent sites could advance *gives up its turn* if another job is ready. It does not
+fail: it waits again, and goes on by itself when its turn comes.
 """
 
 import asyncio
+import collections
 import contextlib
+import logging
 import math
 from pathlib import Path
 
@@ -16,7 +21,15 @@ from msgspec.structs import replace
 
 from splitledger.concurrency import now_s, race
 from splitledger.config.node import NodeConfig
-from splitledger.config.timing import LOOK_S, QUEUE_LOOK_S, SCORING_S, STOPPING_S, STUCK_S
+from splitledger.config.timing import (
+    AWAY_S,
+    LOOK_S,
+    QUEUE_HOLD_S,
+    QUEUE_LOOK_S,
+    SCORING_S,
+    STOPPING_S,
+    STUCK_S,
+)
 from splitledger.errors import ClosedError
 from splitledger.identity.credentials import Credentials
 from splitledger.installation import code
@@ -31,17 +44,28 @@ from splitledger.protocol.notices import MOST_WORDS, Began, Ended, Grown, Reache
 from splitledger.protocol.queue import CANCELLED, NO_SITE, PLACES_AHEAD, Queued
 from splitledger.storage.log_end import LogEnd
 
+log = logging.getLogger(__name__)
+
 
 async def keep_jobs_going(copy: Copy, contacts: Contacts, desk: Desk) -> None:
+    turns = collections.Counter[tuple[str, int]]()  # that each attempt at a job has had
     while copy.config.name not in copy.queue.gone:
-        queue = copy.queue
-        ready = (job for job in queue.ready if code.is_here(job.plan, folder_of(copy, job).code))
-        if contacts.has_heard_another and (job := next(ready, None)):
+        if job := copy.queue.running:
+            # A site's `serve` asks the servers in turn. The patience doubles with each turn, so
+            # that two jobs which both lack a site do not keep displacing each other.
+            patience_s = AWAY_S * 2 ** turns[job.run, job.attempt]
+            await _see_out(copy, contacts, job, desk, patience_s + QUEUE_HOLD_S * len(copy.servers))
+            turns[job.run, job.attempt] += 1
+        elif job := _next_job(copy, contacts):
             await _begin(copy, contacts, job)
-        elif job := queue.running:
-            await _see_out(copy, contacts, job, desk)
         else:
             await asyncio.sleep(QUEUE_LOOK_S)
+
+
+def _next_job(copy: Copy, contacts: Contacts) -> Queued | None:
+    """Returns the job that this server would begin, if any."""
+    ready = (job for job in copy.queue.in_line if code.is_here(job.plan, folder_of(copy, job).code))
+    return next(ready, None) if contacts.has_heard_another else None
 
 
 async def _begin(copy: Copy, contacts: Contacts, job: Queued) -> None:
@@ -85,7 +109,9 @@ def _asking(config: NodeConfig) -> contextlib.closing[Operator]:
     return contextlib.closing(Operator(replace(config, servers=config.servers | here)))
 
 
-async def _see_out(copy: Copy, contacts: Contacts, job: Queued, desk: Desk) -> None:
+async def _see_out(
+    copy: Copy, contacts: Contacts, job: Queued, desk: Desk, patience_s: float = math.inf
+) -> None:
     def is_past() -> bool:
         now = copy.queue.running
         return not now or (now.run, now.attempt) != (job.run, job.attempt)
@@ -123,12 +149,42 @@ async def _see_out(copy: Copy, contacts: Contacts, job: Queued, desk: Desk) -> N
 
     with _asking(lay_out(copy, job)) as operator:
         watch = _Watch(copy, operator, job.run)
+        giving_way = _give_way_if_stalled(copy, contacts, desk, watch, patience_s)
         with desk.waits.on(lambda: watch.awaited):
-            ended = await race(until_past(), keep_telling(), watch.until_ended())
+            ended = await race(until_past(), keep_telling(), giving_way, watch.until_ended())
     desk.saved.pop(job.run, None)
     await tell_how_far(copy, contacts, job, _end_in(watch.last))
     if ended:
         await contacts.say(ended)
+
+
+async def _give_way_if_stalled(
+    copy: Copy, contacts: Contacts, desk: Desk, watch: "_Watch", patience_s: float
+) -> None:
+    """Begins the next job while all the sites that the running job needs are absent.
+
+    A site that reads its scans or rebuilds its weights is not absent, as its `serve` still calls.
+    """
+    progress, since_s, words = None, now_s(), ""
+    with desk.waits.on(lambda: words):
+        while True:
+            before_s = now_s()
+            await asyncio.sleep(LOOK_S)
+            status, job, words = watch.now, copy.job(watch.run), ""
+            was_stopped = now_s() - before_s > QUEUE_HOLD_S  # and so took no calls
+            if not status or status.paused or status.saved != progress or was_stopped:
+                progress, since_s = status and status.saved, now_s()
+                continue
+            needed, due_s = watch.needed_sites(job, status), now_s() - patience_s
+            sound = (site for site in needed if not job.site_is(site, "failing"))
+            if not needed or since_s > due_s or any(desk.has_called_since(s, due_s) for s in sound):
+                continue
+            words = f"{', '.join(needed)} to return, as job {job.name} has no other work left"
+            # A job that retires its absent sites ends by itself, but only if it keeps its turn.
+            is_retiring = now_s() < since_s + 2 * (job.job.retire_after_s or 0)
+            if not is_retiring and (other := _next_job(copy, contacts)):
+                log.info("job %s gives up its turn, and waits for %s", job.name, words)
+                await _begin(copy, contacts, other)
 
 
 def _to_add(copy: Copy, job: Queued, status: Status) -> Add | None:
@@ -148,7 +204,7 @@ class _Watch:
         self.last: Status | None = None  # the furthest that this server's process has reported
         self.now: Status | None = None  # its latest answer, if it has the ledger
         self.awaited = ""  # before the job can be declared finished
-        self._copy, self._name, self._operator, self._run = copy, copy.config.name, operator, run
+        self._copy, self._name, self._operator, self.run = copy, copy.config.name, operator, run
         self._since_s: dict[object, float] = {}
         self._is_hurried = False  # by a cancellation, so it waits for no more scores
 
@@ -156,7 +212,7 @@ class _Watch:
         while True:
             status = await self._operator.inspect(self._name)
             self._copy.read_again()  # that process may have heard that a thief cancelled the job
-            job = self._copy.job(self._run)
+            job = self._copy.job(self.run)
             # The process that kept the job while it was closed may answer a last time.
             self.now = status if status and status.ready and not status.closed else None
             if status and _end_in(status) >= _end_in(self.last):
@@ -225,9 +281,13 @@ class _Watch:
             self._since_s |= {"saved": status.saved, "stuck": now_s()}
         return why if self._has_held("stuck", STUCK_S) else None
 
+    def needed_sites(self, job: Queued, status: Status) -> list[str]:
+        """Returns the sites that could advance the job just now."""
+        return self._yet_to_judge(job, status) if status.finished else _awaited(job, status)
+
     def _yet_to_judge(self, job: Queued, status: Status) -> list[str]:
         """The best epoch is a result of the job, so it waits for them as long as for any step."""
-        final, patience_s = status.snapshots[-1], job.job.retire_after_s
+        final, patience_s = status.snapshots[-1], job.job.retire_after_s or math.inf
         if not final.epochs or self._is_hurried or self._has_held("finished", patience_s):
             return []
         return [site for site in _scoring(job, status) if site not in final.scores]

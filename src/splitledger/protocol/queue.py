@@ -101,10 +101,13 @@ class Queued:
         return self.last_begun is not None
 
     @property
+    def has_had_a_turn(self) -> bool:
+        return self.last_begun is not None and self.last_begun.attempt == self.attempt
+
+    @property
     def is_waiting(self) -> bool:
         """Its latest attempt has not begun, or that beginning does not count."""
-        has_begun = self.last_begun is not None and self.last_begun.attempt == self.attempt
-        return not has_begun or self.is_overtaken or self.is_withdrawn
+        return not self.has_had_a_turn or self.is_overtaken or self.is_withdrawn
 
     @property
     def place(self) -> int:
@@ -364,10 +367,19 @@ class Queue:
         return [each for each in begun if each is not running and not each.is_removed]
 
     @property
-    def ready(self) -> list[Queued]:
-        """The jobs that could begin now. One that waits for an answer holds up no other."""
+    def in_line(self) -> list[Queued]:
+        """The jobs that wait only for their turn. One that waits for an answer holds up no other.
+
+        A job that has given up its turn goes behind those that have waited since.
+        """
         waiting = (each for each in self.jobs if each.is_waiting and not each.is_over)
-        return [] if self.running else [each for each in waiting if not each.unanswered]
+        answered = (each for each in waiting if not each.unanswered)
+        return sorted(answered, key=lambda each: each.place if each.has_had_a_turn else -1)
+
+    @property
+    def ready(self) -> list[Queued]:
+        """The jobs that could begin now."""
+        return [] if self.running else self.in_line
 
     @property
     def next_attempt(self) -> int:

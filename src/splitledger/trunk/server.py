@@ -209,7 +209,7 @@ class TrunkServer(Keeper):
             self._pruning.run(),
             self._census.keep_mending(),
             reader.keep_trimming(),
-            attendance.retire_the_absent(
+            attendance.watch_the_absent(
                 self._job.retire_after_s,
                 is_watching=lambda: (
                     reader.ready and coordinator.hears_others and self._ports.can_be_dialled()

@@ -1,15 +1,12 @@
 """Tracks which hospitals are connected. This is only in memory, and decides no step's outcome.
 
 A hospital is *here* at a server where it asks for news or has a pass recomputed, or where it
-calls with a release that has another wire. Servers report that, and the coordinator retires one
-that none has seen for `retire_after_s`.
+calls with a release that has another wire. Servers report that, and the coordinator says so if
+only absent hospitals could advance the run, or if most hospitals are absent.
 
-Retiring is final, so only time in which the hospital would have been seen counts. Only the
-presence of other hospitals shows that the servers can be reached. That takes half of them, as a few
-may be on the servers' side of an uplink that is down.
-
-The counts go out with each heartbeat, so that they outlast an election. A server may have missed
-later heartbeats, and so a hospital's return. So a coordinator goes by the least count of all.
+Retiring is final, so absence retires a hospital only if the job sets `retire_after_s`. Only time in
+which a hospital that has trained all its steps is kept waiting counts. That hospital also shows
+that the servers can be reached. A new coordinator counts from zero.
 """
 
 import asyncio
@@ -19,8 +16,8 @@ import math
 from collections.abc import Awaitable, Callable, Iterator
 
 from splitledger.concurrency import Waits, now_s
-from splitledger.config.timing import HERE_S, LOOK_S
-from splitledger.protocol.messages import Absence, Absences
+from splitledger.config.timing import AWAY_S, HERE_S, LOOK_S
+from splitledger.config.versions import FIRST
 from splitledger.protocol.ports import Channel
 from splitledger.protocol.sightings import Sightings
 from splitledger.protocol.state import State
@@ -30,7 +27,6 @@ log = logging.getLogger(__name__)
 
 class Attendance:
     def __init__(self, state: State, sightings: Sightings | None = None) -> None:
-        self.absences: Absences | None = None  # None until it has heard or made a count
         self._state, self._sightings = state, sightings or Sightings()
         self._seen: set[str] = set()  # by any server, since the coordinator last looked
         self._here_s: dict[str, float] = {}  # when each hospital was last seen by this one
@@ -38,7 +34,6 @@ class Attendance:
 
     def came(self, hospital: str) -> None:
         self._here_s[hospital] = now_s()
-        self._end_absences([hospital])
 
     @contextlib.contextmanager
     def recomputing(self, channel: Channel) -> Iterator[None]:
@@ -61,92 +56,69 @@ class Attendance:
         not_upgraded = (name for name in callers if name in self._state.accounts)
         return list(dict.fromkeys([*self._here_s, *recomputing, *not_upgraded]))
 
-    def learn(self, absences: Absences | None) -> None:
-        """From a heartbeat."""
-        if absences is not None:
-            self.absences = {name: of for name, of in absences.items() if not self.is_here(name)}
-
     # On the coordinator.
 
     def seen(self, hospitals: list[str]) -> None:
         self._seen.update(hospitals)
-        self._end_absences(hospitals)
 
-    def compare(self, theirs: Absences | None) -> None:
-        """With those of a server that has just come to this coordinator."""
-        if theirs is not None:
-            own = theirs if self.absences is None else self.absences
-            self.absences = {name: min(own[name], of) for name, of in theirs.items() if name in own}
-
-    async def retire_the_absent(
+    async def watch_the_absent(
         self,
-        absent_s: float,
+        retire_after_s: float | None,
         is_watching: Callable[[], bool],
         retire: Callable[[str], Awaitable[object]],
         waits: Waits,
     ) -> None:
+        """Says which absent hospitals hold up the run, and retires them if the job asks for it."""
         watched_s = 0.0  # without a break
-        alone_s = 0.0  # with too few hospitals in sight
-        seen = set[str]()  # at the last look
-        with waits.on(lambda: self._describe_solitude(seen) if alone_s > absent_s else ""):
+        absent_s: dict[str, float] = {}  # the time that counts, of each hospital that is absent
+        missed, missed_s = list[str](), 0.0
+        patience_s = min(AWAY_S, retire_after_s or math.inf)
+        with waits.on(lambda: self._describe(missed) if missed_s > patience_s else ""):
             while True:
-                before_s, self._seen = now_s(), set()
+                before_s = now_s()
                 await asyncio.sleep(2 * LOOK_S)
-                took_s, seen = now_s() - before_s, self._seen
-                if took_s > 2 * LOOK_S + HERE_S or self._state.paused or not is_watching():
-                    watched_s = 0.0
-                elif not self._are_witnessed(seen):
-                    watched_s, alone_s = 0.0, alone_s + took_s
-                else:
-                    watched_s, alone_s = watched_s + took_s, 0.0
-                    self._count(took_s)
+                took_s, seen, self._seen = now_s() - before_s, self._seen, set()
+                could_see = took_s <= 2 * LOOK_S + HERE_S and is_watching()
+                counts = could_see and not self._state.paused and self._are_witnessed(seen)
+                watched_s = watched_s + took_s if counts else 0.0
+                absent = (name for name in self._state.awaited_hospitals() if name not in seen)
+                absent_s = {name: absent_s.get(name, 0.0) + took_s * counts for name in absent}
+                missed = self._missed([*absent_s])
+                missed_s = missed_s + took_s if missed and could_see else 0.0
                 # By then every server has reported, and a hospital that was kept out has come in.
-                if watched_s > 2 * HERE_S:
-                    for name in self._absent_for(absent_s):
-                        log.warning("retires %s, which no server has seen for %g s", name, absent_s)
+                if retire_after_s is None or watched_s <= 2 * HERE_S:
+                    continue
+                for name, for_s in absent_s.items():
+                    if for_s > retire_after_s and name not in self._seen:  # as proposals take time
+                        log.warning("retires %s, which no server has seen for %.0f s", name, for_s)
                         await retire(name)
 
-    def _absent_for(self, absent_s: float) -> Iterator[str]:
-        """Each as it stands when its turn comes, since a proposal takes time."""
-        for name in self._state.awaited_hospitals():
-            if self._absent_s(name) > absent_s:
-                yield name
-
-    def _absent_s(self, hospital: str) -> float:
-        absence = (self.absences or {}).get(hospital)
-        return absence.for_s if absence and absence.progress == self._progress(hospital) else 0.0
-
-    def _progress(self, hospital: str) -> int:
-        account = self._state.accounts[hospital]
-        return account.incarnation + account.batches.saved
-
-    def _count(self, more_s: float) -> None:
-        self.absences = {
-            name: Absence(self._absent_s(name) + more_s, self._progress(name))
-            for name in self._state.awaited_hospitals()
-            if name not in self._seen
-        }
-
     def _are_witnessed(self, seen: set[str]) -> bool:
-        """Hospitals leave once they have filed their final parts, so those count as witnesses.
+        """Returns whether a hospital with no steps left is here, or has filed its final part."""
+        state, hospitals = self._state, self._state.batches_by_hospital()
+        filed = state.snapshots[-1].parts if state.is_trained else {}
+        witnesses = [name for name in hospitals if name in seen or name in filed]
+        # Release 0.2.0 set the key without being asked, and promised to retire no majority.
+        if state.rules == FIRST.rules and 2 * len(witnesses) < len(hospitals):
+            return False
+        return any(not hospitals[name].left for name in witnesses)
 
-        All is trained by then, and their models would wait for ever for one that has vanished.
-        """
-        filed = self._state.snapshots[-1].parts if self._state.is_trained else {}
-        hospitals = self._state.batches_by_hospital()
-        return 2 * sum(name in seen or name in filed for name in hospitals) >= len(hospitals)
+    def _missed(self, absent: list[str]) -> list[str]:
+        """Returns the absent hospitals of which the operator should be told."""
+        state, hospitals = self._state, self._state.batches_by_hospital()
+        if state.paused:
+            return []
+        needed = [name for name, of in hospitals.items() if of.left] or state.awaited_hospitals()
+        if set(needed) <= set(absent):
+            return needed
+        return absent if 2 * len(absent) > len(hospitals) else []
 
-    def _end_absences(self, hospitals: list[str]) -> None:
-        if before := self.absences:
-            self.absences = {name: of for name, of in before.items() if name not in hospitals}
-
-    def _describe_solitude(self, seen: set[str]) -> str:
-        absent = [name for name in self._state.awaited_hospitals() if name not in seen]
-        if not absent or self._are_witnessed(seen):
-            return ""
-        likewise = ", and retires the others likewise" if absent[1:] else ""
+    def _describe(self, missed: list[str]) -> str:
+        names = f"{missed[0]} and {len(missed) - 1} more" if missed[1:] else missed[0]
+        awaited = f"{names} to connect, as no other hospital has work left"
+        if 2 * len(missed) > len(self._state.batches_by_hospital()):
+            awaited = f"more than half of the hospitals to connect ({names})"
         return (
-            "half of the hospitals to connect. None is retired meanwhile, as it may be the servers "
-            f"that cannot be reached. If {absent[0]} will never return, the operator runs "
-            f"`splitledger retire DIR {absent[0]}`{likewise}"
+            f"{awaited}. If {missed[0]} will never return, the operator runs "
+            f"`splitledger retire DIR {missed[0]}`"
         )

@@ -1,0 +1,34 @@
+# Towards one log for the alliance
+
+A review of 0.2.0 sorted its 403 bug files by mechanism (model-labelled). 143 come of the queue being a second replicated
+store beside the ledger, 61 of rebuilding a finished model through its ancestors, and 12 of retiring a hospital for an
+absence that the servers infer. This file records the steps that stand alone, and the plan for the rest.
+
+## Absence retires nobody by default
+
+**The problem.** `retire_after_s` was a day by default, so a weekend's outage removed a hospital for good. Every reason for
+which a sound hospital is silent then needed a way to show itself: reading scans, fetching code, waiting for servers or
+for room. Each of those needed a limit in turn, or a hospital that always failed was never retired.
+
+**What was chosen.** Without the key, the run waits and says for whom. With it, absence counts only while a hospital that
+has finished is kept waiting. The hospital's ways of showing itself are gone, and so are the counts in every heartbeat
+and report.
+
+| Option for a job that only absent hospitals could advance | Verdict |
+|---|---|
+| It fails, and `retry` continues it | Rejected. A reboot of the last hospital would need an operator. |
+| It waits again, but only if another job is ready | Chosen. The queue already treats an overtaken job so, and no notice is new. |
+| The job's coordinator says who is absent | Rejected. A hospital that reads scans for an hour is silent there, and two jobs would stop each other's readings for ever. |
+| A server's `serve` goes by the calls of the site's `serve` | Chosen. Those go on whatever the job's process does. |
+
+| Option for a job that sets the key | Verdict |
+|---|---|
+| Only entries in the log and recomputed passes show presence | Rejected. A hospital that waits for its mirror or its upgrade would be retired, and every stored kit has the key. The console needs to know who is here anyway. |
+| Half of the hospitals must be witnesses, as before | Kept only for runs of 0.2.0, whose operators never chose the key. |
+| One finished hospital is witness enough | Chosen for new runs. |
+
+**What it costs.** With the key set, an election begins the count again, and a hospital that reads its scans for longer
+than the key allows is retired if another has finished. With `keep_best`, the best epoch waits for an absent hospital.
+
+**What failed.** At first the coordinator named the absent only after 30 s, and no longer said that they were the
+majority. Three of the simulator's seeds then stalled, because its operator acts on those words.
