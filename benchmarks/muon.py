@@ -13,6 +13,7 @@ import json
 import time
 from collections import Counter
 from collections.abc import Callable
+from unittest import mock
 
 from splitledger.learning import numerics
 
@@ -63,13 +64,20 @@ def main() -> None:
     reroute_products()
     print(processor.described())
     step, square = (first_muon if asked.first else muon).step, torch.randn(1024, 1024)
-    peak_flops = 2 * 1024**3 / least_s(lambda: square @ square.T, repeats=10)
+    multiply = functools.partial(torch.mm, square, square.T)
+    if not asked.first:
+        multiply = functools.partial(muon._product, square.numpy(), square.numpy())
+    peak_flops = 2 * 1024**3 / least_s(multiply, repeats=10)
     operations, total_s, longest_s = 0, 0.0, 0.0
     for shape, count in SHAPES[asked.network].items():
-        with FlopCounterMode(display=False) as counter:
+        with (
+            FlopCounterMode(display=False) as counter,
+            mock.patch.object(muon, "_product", wraps=muon._product) as product,
+        ):
             work = functools.partial(step, torch.randn(shape), torch.randn(shape), 0.8)
             work()
-        operations += count * counter.get_total_flops()
+        chains = sum(call.args[0].size * call.args[1].shape[1] for call in product.call_args_list)
+        operations += count * (counter.get_total_flops() + 2 * chains)
         one_s = least_s(work, asked.repeats)
         total_s, longest_s = total_s + count * one_s, max(longest_s, one_s)
     figures = {"cpu_s": total_s, "longest_matrix_s": longest_s, "gflop": operations / 1e9}

@@ -46,21 +46,39 @@ finished sum to its entry in the log. These runs were not replayed.
 | ViT-B/16: the loop's longest stall | not run | 0.30, 0.29 and 0.27 s | 0.25 s |
 | ViT-B/16: a hospital's peak memory | not run | 2.7 GiB | 2 GiB |
 
-**The ViT's round is three times too slow, and we do not yet know why.** Its 18 owners share about 28 s of processor time, a
-third of it in the kernel, so they should need 2 s. Fresh pages of shared memory are the first suspect, and the standby
-competed for the same cores. One ViT run had a second election without a fault, which we did not trace.
+The ViT's round was three times too slow, because its owners [fought over Python's lock](muon.md#pythons-lock-and-the-chains).
+One of those ViT runs had a second election without a fault, which we did not trace.
+
+## From 80 copies of the weights to 12
+
+The 80 were a sum of worst cases: two states for each round in progress, three rounds at once, two old states, 13 versions for scoring, and three
+sums. These are the copies now, with Muon, at the coordinator or the standby:
+
+| | copies | what bounds them |
+|---|---|---|
+| the network as it was built | 1 | The fingerprint no longer builds a second one. |
+| the latest state | 3 | A large one is changed in place. |
+| its owners | 2 | They work on the state itself, and one round runs at a time. |
+| versions | 3 | Of the sends to slow children, only the oldest version's and the newest's go on. |
+| sums and replicas | 3 | One sum is applied while one is added up. |
+| old states, versions for scoring, the first state, a checkpoint on its way | 0 | They lie in nameless files. |
+
+**In place.** A round that is not finite, or whose fork dies, spoils the state. It is then made again from the checkpoint. A job that
+skips every round would double that work with each round, so after one failure the rounds copy until the next checkpoint.
+Whoever wants the latest state copies it without a lock, and throws the copy away if a round has begun meanwhile. A small state is
+still copied by each round, as the copy is what a rebuilding hospital asks for next.
+
+**Files, and not a share of the passes' memory.** Making an old version could have claimed memory like a pass. But an idle fork keeps the memory of
+its last pass, and a pass that holds a claim may need such a version, which could deadlock. A file's pages stay in the kernel's cache
+while memory is spare, so they cost nothing then. Tools that add up mapped pages show them while they are in use. A disk may rot, so each use
+checks a digest, at 0.2 ms a MB. If the disk is full the copy stays in memory, outside the budget.
 
 ## Options
 
 **Threads, and not processes, as owners.** A prototype had 16 owner processes. But nearly all of a round is matrix
 products, in which PyTorch lets go of Python's lock. Threads need no protocol, and `replay` and `baseline` get them too.
-The number of owners is the trunk's size over twice its largest weight. More could not be much quicker, as the largest weight
-sets the least time, and each owner needs about six times its weight's size in memory.
-
-**A new state for each round, and not an update in place.** In place would save one copy of the state, which is 3 times
-the weights with Muon. But a round whose result is not finite must be undone, a fork may die in mid-round, and a
-checkpoint is sent while the next round runs. Each of those needs the old state. In place was only reasoned through. It
-is the next thing to try for the target on memory: undo a skipped round by computing again from the checkpoint.
+The number of owners is the trunk's size over 2.5 times its largest weight. More could not be much quicker, as the largest weight
+sets the least time, and each owner needs about five times its weight's size in memory.
 
 **Gradients still go through the fork's socket.** We expected shared memory to win there too. It does not, because fresh
 shared pages are dear. These are medians of six, in CPU ms on a virtual Zen 5:
@@ -89,8 +107,6 @@ and ViT without a new format. A tensor of an odd size misaligns those before it,
 
 ## What is left
 
-- The budget still sets aside 80 times the trained weights. Incoming replicas, sums and the versions kept for scoring
-  have no common bound yet, so a smaller figure would not be a guarantee.
 - A step's gradient is still sent twice, written three times and hashed five times, in 32 bits.
 - The summers are still the last √N servers, and all owners are on the coordinator.
 - A frame still holds at most 2 GiB, and the estimate of time still leaves the rounds out.

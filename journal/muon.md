@@ -9,7 +9,7 @@ Stored runs keep the first arithmetic, in `learning/first_muon.py`.
 
 ## The roofline
 
-The work is float32 matrix products, which the portable kernels hold to AVX2. A core of this AMD EPYC (Zen 5) does 32 such
+The work is float32 matrix products, which the portable kernels at first held to AVX2. A core of this AMD EPYC (Zen 5) does 32 such
 operations a cycle, and reached 85 to 98 GFLOP/s on one large product. For a matrix with sides n ≤ m, a step takes:
 
 | Products | Tall or square | Wide |
@@ -41,6 +41,23 @@ The steps of ViT-B/16 with LoRA take 0.014 s. Those of the stand-in take 0.012 s
 The slowest matrix bounds a round that is divided among many cores, at about 0.6 s for either network. That is a projection
 from one core, and the copying of the state comes on top.
 
+## Python's lock, and the chains
+
+With 18 owners a ViT's round still took 9 to 13 s, and a third of its processor time was in the kernel. We suspected fresh pages.
+But a round in place took 7 to 8 s, and `perf` showed only futexes. PyTorch lets go of Python's lock for every slice and
+transposition, about 15 times for each of 9,200 strips. Each hand-over wakes a thread, which is dear on a virtual machine.
+
+So the step is now written in NumPy, which keeps the lock for a slice, and the chains write each strip where it belongs.
+They also use AVX-512 with portable bits. These are rounds 2 to 4 in the fork alone, on a Zen 5 at a load of 28:
+
+| ViT-B/16 | wall s | user s | kernel s |
+|---|---|---|---|
+| PyTorch, into a new state | 8.7 to 10.7 | 25 | 9.6 |
+| PyTorch, in place | 7.1 to 8.3 | 24 | 7.3 |
+| **NumPy and the chains, in place** | **1.8 to 2.6** | **9.6** | **1.5** |
+
+ResNet-50 takes 0.7 to 0.9 s. On one core, each shape that we tried became about twice as quick, and a bottom's small matrix nearly three times.
+
 ## What failed
 
 - **Treating the product of the Newton–Schulz factors as symmetric.** It is symmetric in exact arithmetic, and four more
@@ -50,4 +67,4 @@ from one core, and the copying of the state comes on top.
 - **Other strips.** A symmetric product of 768 rows took 5.6, 5.5, 5.6, 5.7 and 6.3 ms in strips of 64, 96, 128, 192 and 256 rows.
 
 We did not try fewer iterations with other coefficients, or damping from a sketch of low rank. They would change what is learned,
-and would need the update rule to be tuned again. AVX-512 and bfloat16 are not portable.
+and would need the update rule to be tuned again. bfloat16 is not portable.

@@ -85,9 +85,9 @@ def test_the_bits_do_not_depend_on_the_number_of_owners(optimiser) -> None:
 
 def test_only_a_large_trunk_gets_several_owners() -> None:
     with mock.patch.object(os, "sched_getaffinity", return_value=range(32)):
-        assert owners.owners_for([1 << 18] * 4, 1) == owners.owners_for([], 1) == 1
-        assert owners.owners_for([9 << 20] * 36, 1) == 14
-        assert owners.owners_for([9 << 20] * 36, 4) == 8
+        assert owners.owners_for([1 << 18] * 4) == owners.owners_for([]) == 1
+        assert owners.owners_for([9 << 20] * 36) == 14
+        assert owners.owners_for([9 << 20] * 360) == 32
 
 
 def test_a_reader_of_shared_memory_copies_nothing_and_can_spoil_nothing() -> None:

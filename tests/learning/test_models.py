@@ -11,6 +11,7 @@ import torch
 from splitledger.audit.models import train_step
 from splitledger.config.job import Job, Privacy
 from splitledger.config.training import Training, length_warning
+from splitledger.config.versions import FIRST, NEWEST
 from splitledger.data.opening import open_hospital
 from splitledger.learning.tasks.findings import auroc
 from splitledger.learning.tensors import decode
@@ -169,7 +170,7 @@ def test_auroc_counts_ties_as_half_and_needs_both_classes() -> None:
     assert auroc(values, np.ones(4, np.float32)) is None
 
 
-def fingerprint_after(change):
+def fingerprint_after(change, versions):
     """In a new process, which must not have needed torch to pin it, nor its slow imports after."""
     script = f"""
 import os, sys
@@ -179,13 +180,19 @@ assert "torch" not in sys.modules
 {change}
 from splitledger.config.job import Job
 from splitledger.learning.terms import fingerprint
-print(fingerprint(Job(studies=(1,))))
+from splitledger.config.versions import Versions
+print(fingerprint(Job(studies=(1,), versions={versions!r})))
 assert not {{"sympy", "torch._dynamo"}} & sys.modules.keys()
 """
     return subprocess.check_output([sys.executable, "-c", script], text=True).strip()
 
 
-def test_the_fingerprint_is_repeatable_and_notices_other_kernels() -> None:
-    assert fingerprint_after("") == fingerprint(Job(studies=(1,)))
-    other = fingerprint_after("os.environ['ONEDNN_MAX_CPU_ISA'] = 'SSE41'")
-    assert other != fingerprint(Job(studies=(1,)))
+@pytest.mark.parametrize(
+    ("versions", "kernels"),
+    [(FIRST, "ONEDNN_MAX_CPU_ISA='SSE41'"), (NEWEST, "ATEN_CPU_CAPABILITY='default'")],
+)
+def test_the_fingerprint_is_repeatable_and_notices_other_kernels(versions, kernels) -> None:
+    """With the chains, the stand-in does not use oneDNN at all."""
+    own = fingerprint(Job(studies=(1,), versions=versions))
+    assert fingerprint_after("", versions) == own
+    assert fingerprint_after(f"os.environ.update({kernels})", versions) != own

@@ -1,9 +1,10 @@
 """Muon's step for one matrix, against what its singular values say that the step should be."""
 
+from unittest import mock
+
 import pytest
 import torch
 from torch import Tensor
-from torch.utils.flop_counter import FlopCounterMode
 
 from splitledger.learning import first_muon, muon
 
@@ -52,6 +53,7 @@ def test_both_arithmetics_agree_whatever_the_rank(shape: tuple[int, int], rank: 
 
 @pytest.mark.parametrize("shape", [(2304, 8), (8, 2304)])
 def test_the_work_grows_only_linearly_with_the_larger_side(shape: tuple[int, int]) -> None:
-    with FlopCounterMode(display=False) as counter:
+    with mock.patch.object(muon, "_product", wraps=muon._product) as product:
         muon.step(torch.ones(shape), torch.ones(shape), damping=0.8)
-    assert counter.get_total_flops() < 6 * 2 * 8 * 8 * 2304
+    sizes = [call.args[0].size * call.args[1].shape[1] for call in product.call_args_list]
+    assert 0 < sum(sizes) < 6 * 8 * 8 * 2304

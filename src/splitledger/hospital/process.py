@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from splitledger.allocator import give_back_freed_memory
 from splitledger.concurrency import Waits, race
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
@@ -126,6 +127,7 @@ async def _take_part(
             log.warning(warning)
     model = BottomAndHead(job, config.name, secret, studies, credentials.starting_weights())
     terms = own_terms(job)
+    give_back_freed_memory()  # the checks have taken many times the trunk's size
     own = fingerprint.own if fingerprint else None
     divided = sides_of(job, config.name, own, credentials.folder)
     judged = sides.past_in(credentials.folder).own.judged

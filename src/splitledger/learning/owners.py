@@ -27,14 +27,14 @@ _BYTES_AN_OWNER = 4 << 20  # less is not worth a thread
 Update = Callable[[Tensors, Tensors], None]
 
 
-def owners_for(weights: Collection[int], threads_each: int) -> int:
+def owners_for(weights: Collection[int]) -> int:
     """Returns how many owners suit this machine, and weights of these sizes in bytes.
 
     The largest weight sets the least time anyway. An owner needs about five times that weight's
     size, so all of them together need at most twice the trunk's.
     """
     useful = sum(weights) // max(_BYTES_AN_OWNER, 5 * max(weights, default=0) // 2)
-    return max(1, min(useful, len(os.sched_getaffinity(0)) // threads_each))
+    return max(1, min(useful, len(os.sched_getaffinity(0))))
 
 
 def update_in_place(

@@ -208,7 +208,7 @@ class Trunk:
         if "trunk" in self._network.optimisers:
             return None
         sizes = [self._network.trunk.initial[name].nbytes for name in self._network.trunk.trained]
-        return owners.owners_for(sizes, self._job.numerics.threads_a_pass)
+        return owners.owners_for(sizes)
 
     def _update(
         self,
