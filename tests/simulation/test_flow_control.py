@@ -105,7 +105,8 @@ def test_downloads_take_turns_on_a_thin_link(link: Link) -> None:
 def test_a_thin_link_is_probed_by_uploads_alone() -> None:
     async def paces() -> list[tuple[int, int]]:
         link = hospital_link.Link(in_flight=4, size_bytes=1000)
-        link.note_crossed(link.plan(), upload_s=10, download_s=10)
+        link.note_uploaded(crossing := link.plan(), 10)
+        link.note_downloaded(crossing, 10)
         crossings = [link.plan() for _ in range(4)]
         return [(each.up_pace.bytes_s, each.down_pace.bytes_s) for each in crossings]
 

@@ -5,7 +5,6 @@ a request to refuse the step. Either way the hospital acts only on what the feed
 """
 
 import asyncio
-import functools
 import traceback
 from dataclasses import dataclass, field
 
@@ -128,21 +127,24 @@ class Attempts:
         step, link = attempt.step, self._link
         exchange.of_studies(self._job.batch_studies(step.id.hospital, step.batch))
         crossing.size_bytes = len(activations.data)
-        await exchange.upload(
-            activations,
-            functools.partial(link.until_its_turn, crossing),
-            self._store.signer.signed(Submission(step, self._store.state.position)),
-        )
+
+        async def take_its_turn() -> None:
+            await link.until_its_turn(crossing)
+            exchange.pace(crossing.up_pace.bytes_s, link.queue_s)
+
+        submission = self._store.signer.signed(Submission(step, self._store.state.position))
+        await exchange.upload(activations, take_its_turn, submission)
         link.note_sent(crossing)
         features = await exchange.features()
-        link.dequeue(crossing)
+        link.note_uploaded(crossing, exchange.upload_s)
         with declined_if_non_finite():
             turning_s = now_s()
             feature_gradient = await self._workers.run(own.turn, features)
             head_s = now_s() - turning_s
             async with self._link.downlink(crossing):
-                activation_gradient = await exchange.turn_back(feature_gradient)
-            self._link.note_crossed(crossing, exchange.upload_s, exchange.download_s)
+                bytes_s = crossing.down_pace.bytes_s
+                activation_gradient = await exchange.turn_back(feature_gradient, bytes_s)
+            link.note_downloaded(crossing, exchange.download_s)
             downloaded_s = now_s()
             gradient = await self._workers.run(own.finish, activation_gradient)
         computing_s = head_s + now_s() - downloaded_s

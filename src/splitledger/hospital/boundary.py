@@ -88,7 +88,7 @@ Outgoing = (
     | SiteNotice
 )
 
-Turn = Callable[[], Awaitable[None]]  # returns when a payload may leave
+Turn = Callable[[], Awaitable[None]]  # returns when a message may leave
 
 _decode = msgspec.msgpack.Decoder(Outgoing).decode
 
@@ -198,7 +198,7 @@ class Exchange:
         self._cut, self._longest_s = cut, longest_s
         self._studies = self._gradient_bytes = 0  # known once the activations are
         self._pace = 0, 0.0
-        self._striping: Striping | None = None
+        self._stripes: tuple[Ticket, int] | None = None  # that the server has granted
         self.upload_s = self.download_s = 0.0  # as their receivers timed them
         # What the server says that it read and computed, once the pass has turned back.
         self.said = ActivationGradient(0, b"")
@@ -206,6 +206,10 @@ class Exchange:
     @property
     def is_local(self) -> bool:
         return self._channel.is_local
+
+    @property
+    def _striping(self) -> Striping | None:
+        return Striping(self._channel.peer, *self._stripes, *self._pace) if self._stripes else None
 
     def pace(self, bytes_s: int, queue_s: float) -> None:
         """See `Channel.pace`. Stripes share the rate."""
@@ -236,7 +240,7 @@ class Exchange:
         if answer.stripes:
             if not isinstance(request, Ask) or answer.stripes > request.stripes:
                 raise LinkError(f"{server} has granted more stripes than were asked for")
-            self._striping = Striping(server, request.ticket, answer.stripes, *self._pace)
+            self._stripes = request.ticket, answer.stripes
         return None
 
     async def upload(
@@ -277,11 +281,12 @@ class Exchange:
         """Comes in place of the features, and ends the pass."""
         return (await self._channel.receive(Measured)).statistics
 
-    async def turn_back(self, feature_gradient: bytes) -> memoryview:
+    async def turn_back(self, feature_gradient: bytes, pace_bytes_s: int = 0) -> memoryview:
         """Has the trunk run backward, and returns the activations' gradient."""
 
         async def turn_back(lanes: Ticket | None = None) -> None:
-            await self._outlet.send(FeatureGradient(lanes), Parcel.of(feature_gradient))
+            message = FeatureGradient(lanes, pace_bytes_s)
+            await self._outlet.send(message, Parcel.of(feature_gradient))
             reach("hospital.turned")
             self.said = await self._channel.receive(ActivationGradient)
 

@@ -175,10 +175,9 @@ class Grants:
                 may_move,
                 as_asked(lease_s),
                 microseconds(crossing.cycle_s),
-                crossing.down_pace.bytes_s,
                 crossing.stripes,
             )
-            exchange.pace(crossing.up_pace.bytes_s, link.queue_s)
+            exchange.pace(0, link.queue_s)
             asked_s = now_s()
             async with exchange.bounded(lease_s):
                 if redirect := await exchange.ask(ask):

@@ -7,6 +7,7 @@ too. This keeps the queues short instead (journal/flow-control.md):
 - Whoever receives a payload times it. The best recent rates of a direction give its speed.
 - Payloads are *paced* just below that speed. Every fourth is a *probe*, and goes just above it.
   While probes arrive as fast as they were sent, all payloads are probes, and ever bolder ones.
+  A payload gets its pace only as it leaves, so that the one before has been timed.
 - Uploads follow a timetable: each begins as the last byte of the one before is due to leave.
 - On a thin link downloads take turns too, or they lose packets until their servers seem silent.
 - A step asks when the bytes ahead of it will last only until its grant has come.
@@ -26,9 +27,9 @@ from splitledger.config.timing import LONGEST_QUEUE_S, WARM_PAYLOAD_S, timing
 from splitledger.protocol.steps import MOST_NUMBER
 
 PACE = 0.95  # of the measured speed
-# How far above the pace a probe goes. A gentle one is too short of a queue to lose a packet, after
-# which TCP would be slow for seconds.
-GENTLEST_PROBE, BOLDEST_PROBE = 0.09, 0.6
+# How far above the pace a probe goes, by the direction's boldness. A gentle one builds too short a
+# queue to lose a packet. It comes twice, as an error in timing often lets one seem to keep up.
+PROBES = 0.09, 0.09, 0.2, 0.4, 0.7
 KEPT_UP = 0.975  # of its pace: a payload that arrives so fast was held back by nothing else
 SLOW = 0.65  # of the rate of a good payload: one below that met a narrower place than this link
 ASKS_AHEAD = 3  # times the quickest ask, as most take longer
@@ -49,33 +50,33 @@ class Pace(NamedTuple):
     is_probe: bool
 
 
+_UNPACED = Pace(0, False)
+
+
 class _Direction:
     """Measures the uplink or the downlink from its recent payloads."""
 
     def __init__(self) -> None:
         self._rates = collections.deque[float](maxlen=_REMEMBERED)  # in bytes a second
-        self._probe, self._planned = BOLDEST_PROBE, 0
+        self._boldness, self._planned = len(PROBES) - 1, 0
+        self.bytes_s = math.inf  # the pace of a payload that is no probe
 
     def note(self, size_bytes: int, took_s: float, pace: Pace) -> bool:
         """Takes note of a payload that was sent at this pace, and returns whether it was slow."""
         # A receiver that begins to read late finds too high a rate.
         bytes_s = min(size_bytes / max(took_s, _LEAST_S), pace.bytes_s or math.inf)
         if pace.is_probe:
-            has_kept_up = bytes_s >= KEPT_UP * pace.bytes_s
-            probe = 2 * self._probe if has_kept_up else self._probe / 2
-            self._probe = min(max(probe, GENTLEST_PROBE), BOLDEST_PROBE)
+            boldness = self._boldness + (1 if bytes_s >= KEPT_UP * pace.bytes_s else -1)
+            self._boldness = min(max(boldness, 0), len(PROBES) - 1)
         elif took_s > WARM_PAYLOAD_S:
-            self._probe = GENTLEST_PROBE
+            self._boldness = 0
         if bytes_s > 1.15 * self.bytes_s:  # so the link has grown, or a connection has got warm
             self._rates.clear()
         self._rates.append(bytes_s)
+        # Not the very best, which may be an error in timing.
+        self.bytes_s = PACE * sorted(self._rates)[-1 - len(self._rates) // 32]
         lately = sorted(list(self._rates)[-_LATELY:])
         return bytes_s < SLOW * lately[len(lately) * 3 // 4]
-
-    @property
-    def bytes_s(self) -> float:
-        """Not by the very best, since a receiver that begins to read late finds too high a rate."""
-        return PACE * min(sorted(self._rates)[-1 - len(self._rates) // 32 :], default=math.inf)
 
     @property
     def last_bytes_s(self) -> float:
@@ -84,10 +85,10 @@ class _Direction:
     def paced(self, bytes_s: float, may_probe: bool = True) -> Pace:
         """Returns the limit for the next payload, which is `bytes_s` unless that is a probe."""
         self._planned += 1
-        is_due = self._probe > GENTLEST_PROBE or not self._planned % _PROBE_EVERY
+        is_due = self._boldness > 0 or not self._planned % _PROBE_EVERY
         if is_probe := may_probe and is_due:
-            bytes_s *= 1 + self._probe
-        return Pace(math.ceil(bytes_s), is_probe) if bytes_s < MOST_NUMBER else Pace(0, False)
+            bytes_s *= 1 + PROBES[self._boldness]
+        return Pace(math.ceil(bytes_s), is_probe) if bytes_s < MOST_NUMBER else _UNPACED
 
 
 @dataclass(eq=False)
@@ -95,11 +96,12 @@ class Crossing:
     """One step's use of the link. About as many bytes come down as go up."""
 
     size_bytes: int
-    up_pace: Pace
-    down_pace: Pace
     stripes: int
     up_bytes_s: float  # at which the upload should go
     cycle_s: float  # how often this hospital could start such a step, if nothing held it back
+    up_pace: Pace = _UNPACED  # until its turn has come
+    down_pace: Pace = _UNPACED
+    upload_s: float = 0.0
     began_s: float | None = None
     is_sent: bool = False  # the kernel has taken all of the upload, but may still hold its end
     were_slow: tuple[bool, bool] = False, False  # its upload and its download
@@ -143,20 +145,12 @@ class Link:
         self._changed.notify()
 
     def plan(self, most_stripes: int = 0) -> Crossing:
-        """Downloads begin as often as uploads do, so a slower pace would only make them overlap.
+        size_bytes, bytes_s = self._size_bytes, self._likely_bytes_s(self._up)
+        cycle_s = max(size_bytes / min(bytes_s, self._down.bytes_s), self._step_s / self._in_flight)
+        return Crossing(size_bytes, self._stripes(most_stripes), bytes_s, cycle_s)
 
-        On a thin link a download is never a probe, as it would crowd out the keepalives of the step
-        that is uploading.
-        """
-        up_bytes_s, down_bytes_s = self._up.bytes_s, self._down.bytes_s
-        up_pace = self._up.paced(up_bytes_s)
-        down_pace = self._down.paced(max(up_bytes_s, down_bytes_s), may_probe=not self._is_thin)
-        size_bytes, bytes_s = self._size_bytes, up_bytes_s
-        if self._is_thin:
-            bytes_s = self._up.last_bytes_s
-        cycle_s = max(size_bytes / min(bytes_s, down_bytes_s), self._step_s / self._in_flight)
-        stripes = self._stripes(most_stripes)
-        return Crossing(size_bytes, up_pace, down_pace, stripes, bytes_s, cycle_s)
+    def _likely_bytes_s(self, way: _Direction) -> float:
+        return way.last_bytes_s if self._is_thin else way.bytes_s
 
     def _stripes(self, most: int) -> int:
         """Returns how many stripes the path's measured speed calls for, or 0 for a whole payload.
@@ -164,10 +158,7 @@ class Link:
         If windows have limited that speed, they were larger than `STRIPE_WINDOW_BYTES`. So the
         number grows until something else is the limit.
         """
-        speeds = (
-            way.last_bytes_s if self._is_thin else way.bytes_s for way in (self._up, self._down)
-        )
-        if (bytes_s := max(speeds)) == math.inf:
+        if (bytes_s := max(map(self._likely_bytes_s, (self._up, self._down)))) == math.inf:
             return 0
         windows = math.ceil(bytes_s * self.ask_s / STRIPE_WINDOW_BYTES)
         stripes = min(
@@ -206,14 +197,22 @@ class Link:
 
         await self._changed.until(lambda: all(each.is_sent for each in ahead()))
         await self._wait_out(lambda: self._busy_s(ahead()))
-        crossing.began_s = now_s()
+        crossing.began_s, crossing.up_bytes_s = now_s(), self._likely_bytes_s(self._up)
+        crossing.up_pace = self._up.paced(self._up.bytes_s)
         # If uploads came more often than turns, steps would queue for those in a server's memory.
         self._next_upload_s = crossing.began_s + self._turn_s
 
     @contextlib.asynccontextmanager
     async def downlink(self, crossing: Crossing) -> AsyncIterator[None]:
-        """A step's turn, from sending its features' gradient to having the activations'."""
+        """Holds a step's turn, from sending its features' gradient to having the activations'.
+
+        Downloads begin as often as uploads do, so a slower pace would only make them overlap. On a
+        thin link a download is never a probe, as it would crowd out the keepalives of the step that
+        is uploading.
+        """
         await self._wait_out(lambda: self._next_download_s - now_s())
+        bytes_s = max(self._up.bytes_s, self._down.bytes_s)
+        crossing.down_pace = self._down.paced(bytes_s, may_probe=not self._is_thin)
         download_s = crossing.size_bytes / self._down.last_bytes_s if self._is_thin else 0.0
         began_s = now_s()
         self._next_download_s = ends_s = began_s + LONGEST_TURN * download_s
@@ -238,14 +237,16 @@ class Link:
         crossing.is_sent = True
         self._changed.notify()
 
-    def note_crossed(self, crossing: Crossing, upload_s: float, download_s: float) -> None:
-        self._is_thin = upload_s > timing().reclaim_s / 2
-        self.crossing_s = upload_s + download_s
-        size_bytes = self._size_bytes = crossing.size_bytes
-        crossing.were_slow = (
-            self._up.note(size_bytes, upload_s, crossing.up_pace),
-            self._down.note(size_bytes, download_s, crossing.down_pace),
-        )
+    def note_uploaded(self, crossing: Crossing, took_s: float) -> None:
+        self._is_thin = took_s > timing().reclaim_s / 2
+        self._size_bytes, crossing.upload_s = crossing.size_bytes, took_s
+        crossing.were_slow = self._up.note(crossing.size_bytes, took_s, crossing.up_pace), False
+        self.dequeue(crossing)
+
+    def note_downloaded(self, crossing: Crossing, took_s: float) -> None:
+        self.crossing_s = crossing.upload_s + took_s
+        was_slow = self._down.note(crossing.size_bytes, took_s, crossing.down_pace)
+        crossing.were_slow = crossing.were_slow[0], was_slow
 
     def note_saved(self, took_s: float, longest_stage_s: float, lease_s: float) -> None:
         """Each further step can hold one up for as long as it takes in its busiest stage."""

@@ -17,7 +17,7 @@ from splitledger.config.timing import FEWER_LANES_S
 from splitledger.protocol.messages import MOST_STRIPES, Done, Listen, Stripe, Ticket
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network
-from splitledger.protocol.stripes import striped
+from splitledger.protocol.stripes import Span, joint_s, striped
 
 log = logging.getLogger(__name__)
 
@@ -34,7 +34,7 @@ class Striping(NamedTuple):
 
 class _Awaited(NamedTuple):
     into: memoryview
-    took_s: asyncio.Future[float | LinkError]
+    span: asyncio.Future[Span | LinkError]
 
 
 @dataclass
@@ -86,7 +86,7 @@ class Lanes:
         ask_for_it: Callable[[Ticket], Awaitable[None]],
         hear_of_a_failure: Callable[[], Coroutine[Any, Any, Any]],
     ) -> float:
-        """Receives a gradient, and returns how long its slowest stripe took.
+        """Receives a gradient, and returns how long it took to arrive.
 
         `ask_for_it` names the lanes to the server. `hear_of_a_failure` then ends only by raising.
         """
@@ -104,7 +104,7 @@ class Lanes:
                 self._listeners.add(listener)
                 listener.add_done_callback(self._listeners.discard)
             await ask_for_it(downlink.name)
-            return float(await race(_longest_s(own.values()), hear_of_a_failure()))
+            return float(await race(_took_s(own.values()), hear_of_a_failure()))
         finally:
             for stripe in own:
                 downlink.awaited.pop(stripe, None)
@@ -145,24 +145,24 @@ class Lanes:
         while not isinstance(said := await lane.receive_any(), Done):
             if not isinstance(said, Stripe) or lane.unread_bytes > self._most_bytes:
                 raise LinkError(f"{lane.peer} violates the protocol")
-            if (awaited := downlink.awaited.get(said)) and not awaited.took_s.done():
+            if (awaited := downlink.awaited.get(said)) and not awaited.span.done():
                 began_s = now_s()
                 await lane.receive_payload(len(awaited.into), into=awaited.into)
-                _settle(awaited, now_s() - began_s)
+                _settle(awaited, Span(began_s, now_s()))
             else:  # its step has been given up, and the next step's stripe comes after it
                 await lane.receive_payload()
             del awaited  # or its buffer would stay until the next stripe
 
 
-async def _longest_s(stripes: Iterable[_Awaited]) -> float:
-    longest_s = 0.0
+async def _took_s(stripes: Iterable[_Awaited]) -> float:
+    spans = []
     for stripe in stripes:
-        if isinstance(took_s := await stripe.took_s, LinkError):
-            raise LinkError(str(took_s))
-        longest_s = max(longest_s, took_s)
-    return longest_s
+        if isinstance(span := await stripe.span, LinkError):
+            raise LinkError(str(span))
+        spans.append(span)
+    return joint_s(spans)
 
 
-def _settle(awaited: _Awaited, took_s: float | LinkError) -> None:
-    if not awaited.took_s.done():
-        awaited.took_s.set_result(took_s)
+def _settle(awaited: _Awaited, span: Span | LinkError) -> None:
+    if not awaited.span.done():
+        awaited.span.set_result(span)

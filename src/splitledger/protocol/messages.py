@@ -97,7 +97,6 @@ class Ask(Tagged, frozen=True):
     # What the server is to grant, unless its job sets `lease_s`.
     lease_s: Annotated[int, msgspec.Meta(ge=1, le=LONGEST_LEASE_S)] = USUAL_LEASE_S
     cycle_us: Number = 0  # how often the hospital could start a step, if it knows
-    pace_bytes_s: Number = 0  # the most at which the gradient is to be sent, unless this is 0
     stripes: StripeCount = 0
 
 
@@ -161,6 +160,7 @@ class Features(Tagged, frozen=True):
 
 class FeatureGradient(Tagged, frozen=True):
     lanes: Ticket | None = None  # on which the hospital listens, if the step has stripes
+    pace_bytes_s: Number = 0  # the most at which the answer is to be sent, unless this is 0
 
 
 class ActivationGradient(Tagged, frozen=True):

@@ -18,8 +18,22 @@ The step's own conversation then carries `Activations` and `ActivationGradient` 
 """
 
 import itertools
+from collections.abc import Sequence
+from typing import NamedTuple
 
 from splitledger.protocol.models import Buffer
+
+
+class Span(NamedTuple):
+    """When a stripe began to arrive, and when it was whole."""
+
+    began_s: float
+    ended_s: float
+
+
+def joint_s(spans: Sequence[Span]) -> float:
+    """Returns what a payload took. Stripes that come one after another each seem too quick."""
+    return max(span.ended_s for span in spans) - min(span.began_s for span in spans)
 
 
 def striped(payload: Buffer, stripes: int) -> list[memoryview]:

@@ -6,6 +6,7 @@ A message goes down through these, and comes up through them at the other end:
     channel.py  one connection: frames, and noticing that the peer is gone
     tls.py      TLS with this node's credentials, and threads for large payloads
     session.py  TLS itself: compiled from session.c, or else by Python's `ssl`
+    tuning.py   what the kernel's TCP is told about a connection that carries payloads
 
 And these decide who may be at the other end, and how it is reached:
 

@@ -148,10 +148,7 @@ class TlsChannel:
         return self._loop.time() - self._heard_s
 
     def pace(self, bytes_s: int, queue_s: float = 0.0) -> None:
-        self._queue_s = queue_s
-        if bytes_s != self._pace_bytes_s:
-            self._pace_bytes_s = bytes_s
-            self._socket.limit_rate(bytes_s)
+        self._pace_bytes_s, self._queue_s = bytes_s, queue_s
 
     def post(self, message: Message) -> None:
         with contextlib.suppress(LinkError, OSError):
@@ -164,11 +161,12 @@ class TlsChannel:
     async def send(self, message: Message, payload: Buffer = b"") -> None:
         head = self._begin_frame(message, len(payload))
         try:
+            self._socket.tuning.limit_rate(self._pace_bytes_s)
             if len(payload) <= _SMALL_BYTES:
                 await self._write(head + payload)
             else:
                 # The kernel would take it all at once, and uploads would pile up on a thin link.
-                self._socket.limit_backlog(
+                self._socket.tuning.limit_backlog(
                     min(_BACKLOG_BYTES, max(PUMPED_BYTES, len(payload) // 4))
                 )
                 await self._write(head + payload[:_SHIFT_BYTES])
@@ -209,7 +207,7 @@ class TlsChannel:
         payload = into or aligned_buffer(self._unread_bytes)
         try:
             if len(payload) >= PUMPED_BYTES:
-                self._socket.open_window()
+                self._socket.tuning.open_window()
             await self._read_into(payload)
         except OSError as error:
             raise LinkError(str(error)) from None

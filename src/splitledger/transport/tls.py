@@ -16,12 +16,10 @@ from splitledger.identity.credentials import Credentials, copied_to_memory
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.release import WIRE_LABEL
 from splitledger.threads import Threads
-from splitledger.transport.routes import is_local
 from splitledger.transport.session import Session, Sessions, sessions_with
+from splitledger.transport.tuning import Tuning
 
 PUMPED_BYTES = 3 << 17  # less is not worth waking a thread for, and every stripe is more
-_SO_MAX_PACING_RATE = 47  # from <asm-generic/socket.h>, as `socket` does not name it
-_WINDOW_BYTES = 4 << 20
 _TURN_MS = 100  # then the event loop has the connection back, to send a keepalive or to give up
 # A pump on a thin link mostly sleeps, so there is one for each payload that a budget is likely to
 # admit, however few the cores. They are started as they are needed.
@@ -68,6 +66,7 @@ class TlsSocket:
 
     def __init__(self, plain: socket.socket, session: Session) -> None:
         self.is_pumping = False  # the connection is then another thread's, and takes no call
+        self.tuning = Tuning(plain)
         self._plain = plain
         self._session = session
         self._pump_lock = threading.Lock()
@@ -118,25 +117,6 @@ class TlsSocket:
             return await _PUMPS.run(self._pump, direction, buffer)
         finally:
             self.is_pumping = False
-
-    def limit_backlog(self, size_bytes: int) -> None:
-        """The kernel is to take no more than this beyond what it has put on the wire."""
-        self._plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, size_bytes)
-
-    def limit_rate(self, bytes_s: int) -> None:
-        """The kernel is to space its packets so. That needs no privilege, and 0 lifts the limit."""
-        with contextlib.suppress(OSError):  # it is closed, or this kernel cannot
-            if is_local(self._plain):  # where there is no queue to keep short
-                return
-            self._plain.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, bytes_s or -1)
-
-    def open_window(self) -> None:
-        """A new connection lets little come at first, which its sender takes for a slow link.
-
-        Linux makes room for the least that a reader will wake for, and goes on tuning from there.
-        """
-        for least_bytes in _WINDOW_BYTES, 1:
-            self._plain.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, least_bytes)
 
     def _pump(self, direction: Direction, buffer: memoryview) -> int:
         with self._pump_lock:

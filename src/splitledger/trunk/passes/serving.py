@@ -327,7 +327,7 @@ class Passes:
 
         size_bytes = studies * self._model.cut.feature_bytes
         with granted.hospitals_turn():
-            granted.payloads.lanes = (await granted.channel.receive(FeatureGradient)).lanes
+            granted.payloads.wish = await granted.channel.receive(FeatureGradient)
             feature_gradient = await granted.channel.receive_payload(size_bytes)
         gradients = await self._compute(backward, feature_gradient)
         reach("trunk.backwarded")

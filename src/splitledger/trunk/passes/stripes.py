@@ -12,9 +12,17 @@ from dataclasses import dataclass
 from splitledger.buffers import aligned_buffer
 from splitledger.concurrency import Signal, every, now_s
 from splitledger.config.timing import LANE_S, timing
-from splitledger.protocol.messages import ActivationGradient, Ask, Done, Listen, Stripe, Ticket
+from splitledger.protocol.messages import (
+    ActivationGradient,
+    Ask,
+    Done,
+    FeatureGradient,
+    Listen,
+    Stripe,
+    Ticket,
+)
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
-from splitledger.protocol.stripes import striped
+from splitledger.protocol.stripes import Span, joint_s, striped
 
 
 class Whole:
@@ -24,7 +32,7 @@ class Whole:
         self._channel = channel
         self.received_bytes = self.sent_bytes = 0  # of the activations, and of their gradient
         self.upload_s = 0.0  # what the activations took to arrive
-        self.lanes: Ticket | None = None  # on which the hospital listens for the gradient
+        self.wish = FeatureGradient()  # which says where and how fast the gradient is to be sent
 
     async def receive(self, size_bytes: int, room: memoryview | None) -> memoryview:
         began_s = now_s()
@@ -33,6 +41,7 @@ class Whole:
         return activations
 
     async def send(self, said: ActivationGradient, gradient: memoryview) -> None:
+        self._channel.pace(self.wish.pace_bytes_s)
         await self._channel.send(said, gradient)
         self.sent_bytes = len(gradient)
 
@@ -59,7 +68,6 @@ class Stripes:
     def expected(self, channel: Channel, ask: Ask, stripes: int) -> Iterator[Whole]:
         """Yields what moves the payloads of the pass that is granted to this `Ask`."""
         if not stripes:
-            channel.pace(ask.pace_bytes_s)
             yield Whole(channel)
             return
         if (key := (channel.peer, ask.ticket)) in self._uploading:
@@ -138,28 +146,28 @@ class _Striped(Whole):
         self._stripes, self._ask, self._count = stripes, ask, count
 
     async def receive(self, size_bytes: int, room: memoryview | None) -> memoryview:
-        async def receive(index: int, stripe: memoryview) -> float:
+        async def receive(index: int, stripe: memoryview) -> Span:
             # A stripe is lost without a word if the lane breaks after the hospital has written it.
             opening, within_s = Stripe(self._ask.ticket, index), 2 * timing().silence_s
             async with self._stripes.borrowed(self._channel.peer, opening, within_s) as lane:
                 began_s = now_s()
                 await lane.receive_payload(len(stripe), into=stripe)
-                return now_s() - began_s
+                return Span(began_s, now_s())
 
         activations = room or aligned_buffer(size_bytes)
-        took_s = await every(map(receive, range(self._count), striped(activations, self._count)))
-        self.received_bytes, self.upload_s = size_bytes, max(took_s)
+        spans = await every(map(receive, range(self._count), striped(activations, self._count)))
+        self.received_bytes, self.upload_s = size_bytes, joint_s(spans)
         return activations
 
     async def send(self, said: ActivationGradient, gradient: memoryview) -> None:
         async def send(index: int, stripe: memoryview) -> None:
             async with self._stripes.borrowed(self._channel.peer, Listen(lanes, index)) as lane:
-                lane.pace(-(-self._ask.pace_bytes_s // self._count))
+                lane.pace(-(-self.wish.pace_bytes_s // self._count))
                 await lane.send(Stripe(self._ask.ticket, index), stripe)
 
-        if self.lanes is None:
+        if self.wish.lanes is None:
             raise DeclinedError("forbidden")
-        lanes = self.lanes
+        lanes = self.wish.lanes
         await self._channel.send(said)
         await every(map(send, range(self._count), striped(gradient, self._count)))
         self.sent_bytes = len(gradient)

@@ -1,0 +1,73 @@
+"""Tells the kernel how to carry payloads on one connection. None of this needs a privilege."""
+
+import contextlib
+import socket
+import struct
+import time
+
+from splitledger.transport.routes import is_local
+
+_SO_MAX_PACING_RATE = 47  # from <asm-generic/socket.h>, as `socket` does not name it
+_PACING_RATE = struct.Struct("104xQ")  # in `struct tcp_info`
+_CONGESTION = socket.IPPROTO_TCP, socket.TCP_CONGESTION
+_WINDOW_BYTES = 4 << 20
+RENEW_BBR_S = 8.0  # it pauses after 10 s
+_NEAR_THE_PACE = 0.7  # as BBR goes at three quarters of the path's speed in one round trip of eight
+
+
+class Tuning:
+    def __init__(self, plain: socket.socket) -> None:
+        self._plain = plain
+        self._bytes_s = self._backlog_bytes = 0
+        self._is_window_open = False
+        self._renewed_s = time.monotonic()
+        self._has_a_link = True
+        with contextlib.suppress(OSError):  # it is broken, as its first use will find
+            self._has_a_link = not is_local(plain)
+
+    def limit_backlog(self, size_bytes: int) -> None:
+        """Has the kernel take no more than this beyond what it has put on the wire."""
+        if size_bytes != self._backlog_bytes:
+            self._plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, size_bytes)
+            self._backlog_bytes = size_bytes
+
+    def open_window(self) -> None:
+        """Lets much come at once, or the sender would take a new connection for a slow link.
+
+        Linux makes room for the least that a reader will wake for, and goes on tuning from there.
+        """
+        if not self._is_window_open:
+            for least_bytes in _WINDOW_BYTES, 1:
+                self._plain.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, least_bytes)
+            self._is_window_open = True
+
+    def limit_rate(self, bytes_s: int) -> None:
+        """Has the kernel space the packets of what is about to be sent. 0 lifts the limit."""
+        if not self._has_a_link:  # and so no queue to keep short
+            return
+        with contextlib.suppress(OSError):  # it is closed, or this kernel cannot
+            if bytes_s != self._bytes_s:
+                self._plain.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, bytes_s or -1)
+                self._bytes_s = bytes_s
+            if bytes_s and time.monotonic() > self._renewed_s + RENEW_BBR_S:
+                self._spare_it_the_pause()
+
+    def _spare_it_the_pause(self) -> None:
+        """Starts BBR afresh, if that is this connection's algorithm and our pace is its limit.
+
+        Every 10 s BBR sends next to nothing for 200 ms and a round trip, to empty the queue that it
+        has built. Our pace builds none, and a payload waits for the pause of each of its lanes. A
+        fresh BBR keeps the window, and counts the 10 s anew. A connection that BBR holds well below
+        our pace shares its path with others, and is left to pause (journal/stalls.md).
+        """
+        algorithm = self._plain.getsockopt(*_CONGESTION, 16).rstrip(b"\0")
+        if algorithm != b"bbr":
+            self._renewed_s = time.monotonic()
+            return
+        facts = self._plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _PACING_RATE.size)
+        if _PACING_RATE.unpack(facts)[0] >= _NEAR_THE_PACE * self._bytes_s:
+            self._renewed_s = time.monotonic()
+            with socket.socket() as trial:  # raises if we would not be allowed to return to it
+                trial.setsockopt(*_CONGESTION, algorithm)
+            for each in b"reno", algorithm:
+                self._plain.setsockopt(*_CONGESTION, each)
