@@ -80,6 +80,8 @@ class End:
     def unread_bytes(self) -> int:
         return len(self._payload)
 
+    waiting_bytes = 0  # as a payload takes its time only once it is being received
+
     def silent_s(self) -> float:
         if self._quiet_since_s is None or (self._inbox and self._inbox[0]):
             return 0.0

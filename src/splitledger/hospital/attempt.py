@@ -8,7 +8,7 @@ import asyncio
 import traceback
 from dataclasses import dataclass, field
 
-from splitledger.concurrency import Signal, Waits, now_s
+from splitledger.concurrency import Signal, Waits, now_s, stop
 from splitledger.config.job import Job
 from splitledger.config.timing import timing
 from splitledger.hospital.boundary import Exchange, Parcel, begin_pass
@@ -150,9 +150,14 @@ class Attempts:
         computing_s = head_s + now_s() - downloaded_s
         attempt.longest_stage_s = max(exchange.upload_s, exchange.download_s, computing_s)
         attempt.loss = own.loss
+        recording = asyncio.create_task(self._record(attempt, gradient))
+        try:  # the vote's line in the egress record is synced meanwhile
+            read = exchange.said.version, attempt.private_version
+            vote = Vote(step, *read, exchange.said.trunk_digest, self._store.digest(gradient))
+            await exchange.vote(self._store.signer.signed(vote), turn=lambda: recording)
+        finally:
+            await stop(recording)
+
+    async def _record(self, attempt: Attempt, gradient: bytes) -> None:
         await self._store.record(attempt.step.id, gradient, attempt.stamp)
         reach("hospital.recorded")
-        digest = self._store.digest(gradient)
-        read = exchange.said.version, attempt.private_version
-        vote = Vote(attempt.step, *read, exchange.said.trunk_digest, digest)
-        await exchange.vote(self._store.signer.signed(vote))

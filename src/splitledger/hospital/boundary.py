@@ -68,6 +68,7 @@ from splitledger.protocol.ports import Channel, DeclinedError, Departure, Egress
 from splitledger.protocol.rights import may_propose
 from splitledger.protocol.signatures import vouches_for
 from splitledger.protocol.steps import StepId, digest
+from splitledger.protocol.stripes import Span, arrival_s
 
 T = TypeVar("T")
 
@@ -298,14 +299,15 @@ class Exchange:
             self.download_s = await self._explained(downloading)
         else:
             await turn_back()
-            began_s = now_s()
+            before = self._channel.waiting_bytes, now_s()
             activation_gradient = await self._channel.receive_payload(self._gradient_bytes)
-            self.download_s = now_s() - began_s
+            self.download_s = arrival_s([Span(*before, now_s())], self._gradient_bytes)
         reach("hospital.downloaded")
         return activation_gradient
 
-    async def vote(self, vote: Vote) -> None:
-        await self._outlet.send(vote)
+    async def vote(self, vote: Vote, turn: Turn) -> None:
+        """Sends the vote. `turn` must return only once the hospital's gradient is durable."""
+        await self._outlet.send(vote, turn=turn)
         reach("hospital.voted")
 
     async def until_decided(self) -> None:

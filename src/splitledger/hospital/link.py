@@ -43,6 +43,9 @@ _LATELY = 64  # payloads
 _PROBE_EVERY = 4  # payloads
 _QUEUED_BYTES = 3 << 20  # in both directions together, at worst
 _LEAST_S = 1e-4
+# Of a payload's time, so much passes in starting and ending its stripes. If that counted, no probe
+# of a fast link would keep up.
+_HANDLING_S = 0.004
 
 
 class Pace(NamedTuple):
@@ -63,8 +66,8 @@ class _Direction:
 
     def note(self, size_bytes: int, took_s: float, pace: Pace) -> bool:
         """Takes note of a payload that was sent at this pace, and returns whether it was slow."""
-        # A receiver that begins to read late finds too high a rate.
-        bytes_s = min(size_bytes / max(took_s, _LEAST_S), pace.bytes_s or math.inf)
+        on_the_link_s = max(took_s - _HANDLING_S, took_s / 2, _LEAST_S)
+        bytes_s = min(size_bytes / on_the_link_s, pace.bytes_s or math.inf)
         if pace.is_probe:
             boldness = self._boldness + (1 if bytes_s >= KEPT_UP * pace.bytes_s else -1)
             self._boldness = min(max(boldness, 0), len(PROBES) - 1)

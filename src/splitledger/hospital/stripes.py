@@ -17,7 +17,7 @@ from splitledger.config.timing import FEWER_LANES_S
 from splitledger.protocol.messages import MOST_STRIPES, Done, Listen, Stripe, Ticket
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network
-from splitledger.protocol.stripes import Span, joint_s, striped
+from splitledger.protocol.stripes import Span, arrival_s, striped
 
 log = logging.getLogger(__name__)
 
@@ -104,7 +104,7 @@ class Lanes:
                 self._listeners.add(listener)
                 listener.add_done_callback(self._listeners.discard)
             await ask_for_it(downlink.name)
-            return float(await race(_took_s(own.values()), hear_of_a_failure()))
+            return float(await race(_took_s(own.values(), len(into)), hear_of_a_failure()))
         finally:
             for stripe in own:
                 downlink.awaited.pop(stripe, None)
@@ -146,21 +146,21 @@ class Lanes:
             if not isinstance(said, Stripe) or lane.unread_bytes > self._most_bytes:
                 raise LinkError(f"{lane.peer} violates the protocol")
             if (awaited := downlink.awaited.get(said)) and not awaited.span.done():
-                began_s = now_s()
+                before = lane.waiting_bytes, now_s()
                 await lane.receive_payload(len(awaited.into), into=awaited.into)
-                _settle(awaited, Span(began_s, now_s()))
+                _settle(awaited, Span(*before, now_s()))
             else:  # its step has been given up, and the next step's stripe comes after it
                 await lane.receive_payload()
             del awaited  # or its buffer would stay until the next stripe
 
 
-async def _took_s(stripes: Iterable[_Awaited]) -> float:
+async def _took_s(stripes: Iterable[_Awaited], size_bytes: int) -> float:
     spans = []
     for stripe in stripes:
         if isinstance(span := await stripe.span, LinkError):
             raise LinkError(str(span))
         spans.append(span)
-    return joint_s(spans)
+    return arrival_s(spans, size_bytes)
 
 
 def _settle(awaited: _Awaited, span: Span | LinkError) -> None:

@@ -95,6 +95,10 @@ class Channel(Protocol):
         """The size of the last message's payload, until that has been received."""
 
     @property
+    def waiting_bytes(self) -> int:
+        """About how much has arrived already, and waits to be received."""
+
+    @property
     def is_local(self) -> bool:
         """Whether the peer is known to be on this machine, so that no link lies between."""
 

@@ -25,15 +25,23 @@ from splitledger.protocol.models import Buffer
 
 
 class Span(NamedTuple):
-    """When a stripe began to arrive, and when it was whole."""
+    """How a stripe or a whole payload was read."""
 
+    waiting_bytes: int  # that had come before
     began_s: float
     ended_s: float
 
 
-def joint_s(spans: Sequence[Span]) -> float:
-    """Returns what a payload took. Stripes that come one after another each seem too quick."""
-    return max(span.ended_s for span in spans) - min(span.began_s for span in spans)
+def arrival_s(spans: Sequence[Span], size_bytes: int) -> float:
+    """Returns how long a payload took to arrive, from its first byte on any lane to its last.
+
+    What came before the reading began is taken to have come as fast as the rest. A reader that
+    was late would otherwise find the link quicker than it is, and the pace would overrun it.
+    """
+    read_s = max(span.ended_s for span in spans) - min(span.began_s for span in spans)
+    first = min(spans, key=lambda span: span.began_s)
+    early = first.waiting_bytes * len(spans) / max(1, size_bytes)
+    return read_s / max(0.5, 1 - early)
 
 
 def striped(payload: Buffer, stripes: int) -> list[memoryview]:

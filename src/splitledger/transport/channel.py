@@ -101,6 +101,10 @@ class TlsChannel:
         return self._unread_bytes
 
     @property
+    def waiting_bytes(self) -> int:
+        return self._socket.waiting_bytes()
+
+    @property
     def is_worn(self) -> bool:
         return self._carried_bytes >= WORN_BYTES
 

@@ -6,7 +6,10 @@ node can use many cores. All failures are `OSError`s.
 """
 
 import contextlib
+import fcntl
 import socket
+import sys
+import termios
 import threading
 from typing import Literal
 
@@ -73,6 +76,13 @@ class TlsSocket:
 
     def fileno(self) -> int:
         return self._plain.fileno()
+
+    def waiting_bytes(self) -> int:
+        """Returns how much the kernel has received that nobody has read."""
+        with contextlib.suppress(OSError, ValueError):  # it is closed, as the next read will find
+            count = fcntl.ioctl(self._plain, termios.FIONREAD, bytes(4))
+            return int.from_bytes(count, sys.byteorder)
+        return 0
 
     def hang_up(self) -> None:
         """Whoever is using the connection, at either end, finds that it has ended."""

@@ -22,7 +22,7 @@ from splitledger.protocol.messages import (
     Ticket,
 )
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
-from splitledger.protocol.stripes import Span, joint_s, striped
+from splitledger.protocol.stripes import Span, arrival_s, striped
 
 
 class Whole:
@@ -35,9 +35,10 @@ class Whole:
         self.wish = FeatureGradient()  # which says where and how fast the gradient is to be sent
 
     async def receive(self, size_bytes: int, room: memoryview | None) -> memoryview:
-        began_s = now_s()
+        before = self._channel.waiting_bytes, now_s()
         activations = await self._channel.receive_payload(size_bytes, into=room)
-        self.received_bytes, self.upload_s = size_bytes, now_s() - began_s
+        self.received_bytes = size_bytes
+        self.upload_s = arrival_s([Span(*before, now_s())], size_bytes)
         return activations
 
     async def send(self, said: ActivationGradient, gradient: memoryview) -> None:
@@ -150,13 +151,13 @@ class _Striped(Whole):
             # A stripe is lost without a word if the lane breaks after the hospital has written it.
             opening, within_s = Stripe(self._ask.ticket, index), 2 * timing().silence_s
             async with self._stripes.borrowed(self._channel.peer, opening, within_s) as lane:
-                began_s = now_s()
+                before = lane.waiting_bytes, now_s()
                 await lane.receive_payload(len(stripe), into=stripe)
-                return Span(began_s, now_s())
+                return Span(*before, now_s())
 
         activations = room or aligned_buffer(size_bytes)
         spans = await every(map(receive, range(self._count), striped(activations, self._count)))
-        self.received_bytes, self.upload_s = size_bytes, joint_s(spans)
+        self.received_bytes, self.upload_s = size_bytes, arrival_s(spans, size_bytes)
         return activations
 
     async def send(self, said: ActivationGradient, gradient: memoryview) -> None:
