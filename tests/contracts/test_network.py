@@ -71,7 +71,7 @@ async def test_a_caller_that_is_slow_to_open_does_not_blame_its_peer(bench: Benc
 
 @pytest.fixture
 def _as_if_far(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("splitledger.transport.tls.is_local", lambda _: False)
+    monkeypatch.setattr("splitledger.transport.tuning.is_local", lambda _: False)
 
 
 @pytest.mark.usefixtures("_as_if_far")

@@ -27,6 +27,7 @@ SERVER_SILENCE_S = 30.0  # whoever answered is patient: leases and the budget do
 LONGEST_SILENCE_S = SERVER_SILENCE_S / 2  # that a job may set for whoever dials
 REUSE_S = SERVER_SILENCE_S - 5  # so that the other end never drops a connection as we take it
 LANE_S = 10.0  # a server sends stripes on a lane this long, before the hospital must ask again
+WARM_LANE_S = 2.0  # a hospital sends keepalives on a lane this long after a stripe
 HANDSHAKE_S = 10.0
 HANDSHAKES_OWED_S = 2.0  # an address may use this many seconds' share of failed handshakes at once
 LINGER_S = 0.5  # closed at once, a rejected caller's connection would be reset before it read why

@@ -110,7 +110,7 @@ class Attempts:
                 await self._compute_and_vote(attempt, own, activations, exchange, crossing)
         except TimeoutError:
             raise DeclinedError("lease-expired") from None
-        self._servers.vacate(granted.server, crossing.were_slow)
+        self._servers.vacate(granted.server, crossing.were_slow, crossing.stripes > 0)
         self._grants.note_vote(attempt.step.id.sequence)
         with self._waits.on("the ledger to decide a step"):
             async with exchange.bounded(attempt.lease_s):

@@ -17,6 +17,7 @@ too. This keeps the queues short instead (journal/flow-control.md):
 
 import collections
 import contextlib
+import itertools
 import math
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
@@ -40,6 +41,7 @@ STRIPE_WINDOW_BYTES = 1 << 18  # that a stripe is to keep on its way. Any kernel
 LEAST_STRIPE_BYTES = 1 << 19
 _REMEMBERED = 256  # payloads. So many, since too high a pace costs less than too low a one.
 _LATELY = 64  # payloads
+_WARMING = 8  # payloads, within which new lanes get up to speed
 _PROBE_EVERY = 4  # payloads
 _QUEUED_BYTES = 3 << 20  # in both directions together, at worst
 _LEAST_S = 1e-4
@@ -85,6 +87,11 @@ class _Direction:
     def last_bytes_s(self) -> float:
         return self._rates[-1] if self._rates else math.inf
 
+    @property
+    def good_bytes_s(self) -> float:
+        """The best rate of the last few payloads."""
+        return max(itertools.islice(reversed(self._rates), _WARMING))
+
     def paced(self, bytes_s: float, may_probe: bool = True) -> Pace:
         """Returns the limit for the next payload, which is `bytes_s` unless that is a probe."""
         self._planned += 1
@@ -126,7 +133,7 @@ class Link:
         self.most_asks = 1  # that may await their answers
         self.has_waited = False  # the last ask took so long that others must have come first
         self._saved_s = collections.deque([-math.inf], maxlen=in_flight)  # when the last steps were
-        self._is_thin = False  # the last upload was too long for another step to wait out
+        self._is_thin = False  # an upload is too long for another step to wait out
         self._step_s = 0.0  # what a step takes, by the last that was saved, if credits are free
         self._queue: list[Crossing] = []  # of the open steps, from their grants to their features
         self._turn_s = 0.0  # for which the last download had the downlink to itself
@@ -241,9 +248,11 @@ class Link:
         self._changed.notify()
 
     def note_uploaded(self, crossing: Crossing, took_s: float) -> None:
-        self._is_thin = took_s > timing().reclaim_s / 2
         self._size_bytes, crossing.upload_s = crossing.size_bytes, took_s
         crossing.were_slow = self._up.note(crossing.size_bytes, took_s, crossing.up_pace), False
+        # New lanes are slow at first. If steps took turns for that, the lanes would never get warm.
+        shown_s = took_s if took_s > WARM_PAYLOAD_S else crossing.size_bytes / self._up.good_bytes_s
+        self._is_thin = shown_s > timing().reclaim_s / 2
         self.dequeue(crossing)
 
     def note_downloaded(self, crossing: Crossing, took_s: float) -> None:

@@ -20,6 +20,7 @@ from splitledger.protocol.ports import Network
 log = logging.getLogger(__name__)
 
 SLOW_STEPS = 6  # in a row at one server, in one direction. Leaving costs a new connection.
+WARMING_STEPS = 16  # in stripes at one server, which do not count as slow: their lanes are new
 
 
 class Servers:
@@ -33,6 +34,7 @@ class Servers:
         self._were_slow = collections.defaultdict[str, collections.deque[tuple[bool, bool]]](
             lambda: collections.deque(maxlen=SLOW_STEPS)
         )
+        self._striped = collections.Counter[str]()  # steps, since it last left that server
         self._left_s: dict[str, float] = {}  # when, for a slow path
         self._vacated: list[str] = []  # one for each step that has ended and has no successor yet
         self._last: str | None = None  # where a step last voted
@@ -50,7 +52,7 @@ class Servers:
     def failed(self, server: str, why: object) -> None:
         if server in self._trusted():
             log.warning("avoids %s for a while: %s", server, why)
-        self._failed_s[server] = now_s()
+        self._failed_s[server], self._striped[server] = now_s(), 0
         if server == self.home or (self.home in self._beside_failures() and self._apart()):
             self.home = self._any()
 
@@ -58,15 +60,17 @@ class Servers:
         """Though it has not failed."""
         self.home = self._any()
 
-    def vacate(self, server: str, were_slow: tuple[bool, bool]) -> None:
+    def vacate(self, server: str, were_slow: tuple[bool, bool], is_striped: bool = False) -> None:
         """Servers are left one by one, since it may be the link itself that has become slow."""
         recent = self._were_slow[server]
-        recent.append(were_slow)
+        self._striped[server] += is_striped
+        is_cold = is_striped and self._striped[server] <= WARMING_STEPS
+        recent.append((False, False) if is_cold else were_slow)
         is_slow = any(sum(direction) == SLOW_STEPS for direction in zip(*recent, strict=True))
         if is_slow and now_s() - max(self._left_s.values(), default=-math.inf) > AVOID_S:
             slowest = max(self._were_slow, key=self._share_of_slow_payloads)
             log.info("avoids %s for a while, because the network path to it is slow", slowest)
-            self._left_s[slowest] = now_s()
+            self._left_s[slowest], self._striped[slowest] = now_s(), 0
             self._were_slow.clear()
         self._vacated.append(server)
         self._last = server

@@ -21,7 +21,7 @@ from collections.abc import Iterator
 import msgspec
 
 from splitledger.buffers import aligned_buffer
-from splitledger.config.timing import KEEPALIVE_S, timing
+from splitledger.config.timing import KEEPALIVE_S, WARM_LANE_S, timing
 from splitledger.identity.certificates import Certificate
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Failure, Message
@@ -59,7 +59,7 @@ class TlsChannel:
         self.payload_bytes_received = 0
         self.handshake_cpu_s = 0.0
         self._carried_bytes = self._pace_bytes_s = 0
-        self._queue_s = 0.0
+        self._queue_s = self._warm_until_s = 0.0
         self._socket = connection
         self._loop = asyncio.get_running_loop()
         self._heard_s = self._spoke_s = self._loop.time()
@@ -125,6 +125,13 @@ class TlsChannel:
             yield
         finally:
             self._is_conversing = False
+
+    def keep_warm(self) -> None:
+        """Goes on with its keepalives for a moment, although its conversation has ended.
+
+        Linux halves a window for each 200 ms and a round trip in which nothing at all is sent.
+        """
+        self._warm_until_s = self._loop.time() + WARM_LANE_S
 
     def is_idle(self) -> bool:
         """Still open, and between frames in both directions."""
@@ -267,11 +274,11 @@ class TlsChannel:
 
     def _keepalive(self) -> None:
         self._keepalive_timer = None
-        if not self._is_conversing:
+        if not self._is_conversing and self._loop.time() > self._warm_until_s:
             return
         if self._loop.time() - self._spoke_s > KEEPALIVE_S / 2:
             self._spoke_s = self._loop.time()
-            if not self._mid_send and not self._is_deaf():
+            if not self._mid_send and not (self._is_conversing and self._is_deaf()):
                 self._send_keepalive()
         self._keepalive_timer = self._loop.call_at(self._spoke_s + KEEPALIVE_S, self._keepalive)
 

@@ -143,6 +143,8 @@ class TlsNetwork:
         # A worn one is not used again, but closing it now could lose the end of a stripe.
         if len(idle := self._idle[peer, "worn" if channel.is_worn else purpose]) < _MAX_IDLE:
             idle.append((channel, now_s()))
+            if purpose:
+                channel.keep_warm()
         else:
             channel.close()
         self._close_expired()
