@@ -36,11 +36,15 @@ class _SparingSelector(selectors.DefaultSelector):
         return ready
 
 
-class WakefulLoop(asyncio.SelectorEventLoop):
-    """Unlike asyncio's own, its clock counts the time for which the machine was suspended."""
+class SparingLoop(asyncio.SelectorEventLoop):
+    """A node's event loop, which looks at its sockets less often than asyncio's own."""
 
     def __init__(self) -> None:
-        super().__init__(_SparingSelector())
+        super().__init__(selector=_SparingSelector())
+
+
+class WakefulLoop(SparingLoop):
+    """Unlike asyncio's own, its clock counts the time for which the machine was suspended."""
 
     def time(self) -> float:
         return _boot_time_s()

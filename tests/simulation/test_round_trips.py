@@ -12,7 +12,9 @@ from splitledger.config.job import MEMBERS, Job
 from splitledger.config.timing import timing
 from splitledger.hospital.grants import Grants
 from splitledger.hospital.home import HomeServer
+from splitledger.hospital.store import Store
 from splitledger.protocol import messages, points
+from splitledger.protocol.steps import StepId
 from tests.signing import signing_by_hashes
 from tests.simulation.machines import Alliance, FakeWorkers
 from tests.simulation.network import End, Wires
@@ -86,6 +88,27 @@ def test_it_would_hold_it_longer_if_each_fact_had_to_be_asked_for(monkeypatch) -
     with far_away(monkeypatch) as alliance:
         print(held := round_trips_in_flight(alliance))
         assert held > 3.3
+
+
+def test_a_vote_does_not_leave_before_its_gradient_is_durable(monkeypatch) -> None:
+    """Its line in the egress record is synced meanwhile, which here takes far less time."""
+    record, durable, voted = Store.record, set[StepId](), list[bool]()
+
+    async def slowly(store: Store, step: StepId, *more: bytes) -> None:
+        await asyncio.sleep(0.3)
+        await record(store, step, *more)
+        durable.add(step)
+
+    def watch(end: End, message: messages.Message | None, payload: bytes) -> None:
+        if isinstance(message, messages.Vote):
+            voted.append(message.step.id in durable)
+        tap(end, message, payload)
+
+    monkeypatch.setattr(Store, "record", slowly)
+    with far_away(monkeypatch) as alliance:
+        tap, alliance.wires.tap = alliance.wires.tap, watch
+        alliance.world.run(lambda: len(voted) > 8)
+    assert all(voted)
 
 
 def watch_grants(alliance: Alliance) -> dict[End, list[float]]:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from splitledger import extras
 from splitledger.allocator import keep_heap_small
 from splitledger.cli.arguments import Kit
-from splitledger.concurrency import WakefulLoop
+from splitledger.concurrency import SparingLoop, WakefulLoop
 from splitledger.config.folder import load_kit, node_file_in
 from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig, role_of
@@ -85,7 +85,8 @@ def hospital(
         with _lasting_objects():
             from splitledger.hospital.process import run_hospital
 
-        asyncio.run(run_hospital(config, metrics_file, ended, served, remake or ()))
+        with asyncio.Runner(loop_factory=SparingLoop) as runner:
+            runner.run(run_hospital(config, metrics_file, ended, served, remake or ()))
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -1,0 +1,90 @@
+"""What a hospital concludes from the times of its payloads, when some of those times mislead."""
+
+import asyncio
+import random
+from types import SimpleNamespace
+
+import pytest
+
+from splitledger.hospital.link import Crossing, Link
+from splitledger.hospital.servers import SLOW_STEPS, WARMING_STEPS, Servers
+from splitledger.protocol.stripes import Span, arrival_s
+
+PAYLOAD_BYTES, LINK_BYTES_S = 16 << 20, 125e6
+
+
+async def upload(link: Link, most_bytes_s: float = LINK_BYTES_S) -> Crossing:
+    """Has one payload arrive at its pace, or at this rate if that is less."""
+    link.enqueue(crossing := link.plan(8))
+    await link.until_its_turn(crossing)
+    bytes_s = min(crossing.up_pace.bytes_s or most_bytes_s, most_bytes_s)
+    link.note_uploaded(crossing, PAYLOAD_BYTES / bytes_s)
+    link.note_downloaded(crossing, PAYLOAD_BYTES / LINK_BYTES_S)
+    return crossing
+
+
+async def warm_link() -> Link:
+    link = Link(4, PAYLOAD_BYTES)
+    for _ in range(40):
+        await upload(link)
+    return link
+
+
+def test_a_late_reader_does_not_find_the_link_quicker() -> None:
+    assert arrival_s([Span(250, 0.25, 1.0)] * 4, 4000) == pytest.approx(1.0)
+
+
+def test_stripes_that_come_one_after_another_are_timed_together() -> None:
+    assert arrival_s([Span(0, 0.0, 0.5), Span(0, 0.5, 1.0)], 4000) == 1.0
+
+
+def test_one_probe_that_seems_to_keep_up_does_not_lead_to_a_bold_one() -> None:
+    async def paces() -> list[int]:
+        link = await warm_link()
+        while not (await upload(link, 2 * LINK_BYTES_S)).up_pace.is_probe:
+            pass
+        return [(await upload(link)).up_pace.bytes_s for _ in range(8)]
+
+    assert max(asyncio.run(paces())) < 1.1 * LINK_BYTES_S
+
+
+def test_a_step_that_asked_long_ago_leaves_at_the_present_pace() -> None:
+    async def pace() -> int:
+        link = Link(4, PAYLOAD_BYTES)
+        await upload(link, LINK_BYTES_S / 5)
+        early = link.plan(8)
+        for _ in range(4):
+            await upload(link)
+        link.enqueue(early)
+        await link.until_its_turn(early)
+        return early.up_pace.bytes_s
+
+    assert asyncio.run(pace()) > 0.9 * LINK_BYTES_S
+
+
+@pytest.mark.parametrize(
+    ("payloads", "took_s", "is_thin"), [(4, 0.6, False), (8, 0.6, True), (1, 3.0, True)]
+)
+def test_a_few_slow_uploads_do_not_make_a_link_thin(payloads, took_s, is_thin) -> None:
+    async def cycle_s() -> float:
+        link = await warm_link()
+        for _ in range(payloads):
+            await upload(link, PAYLOAD_BYTES / took_s)
+        return link.plan().cycle_s
+
+    assert (asyncio.run(cycle_s()) > 0.5) == is_thin
+
+
+@pytest.mark.parametrize(("is_striped", "grace"), [(False, 0), (True, WARMING_STEPS)])
+def test_a_server_is_not_left_because_its_lanes_are_new(is_striped: bool, grace: int) -> None:
+    async def steps_there() -> int:
+        names = ["trunk-0", "trunk-1"]
+        servers = Servers(SimpleNamespace(servers=names), random.Random(0))
+        servers.heard(names, [])
+        first, steps = servers.choose(), 0
+        while not steps or servers.choose() == first:
+            servers.vacate(first, (True, False), is_striped)
+            steps += 1
+        return steps
+
+    assert asyncio.run(steps_there()) == grace + SLOW_STEPS
