@@ -22,6 +22,7 @@ from splitledger.errors import BadInputError, FatalError
 from splitledger.learning.network.definition import Setting, SplitNetwork, loss_of_known_labels
 from splitledger.learning.network.joined import load_model
 from splitledger.protocol.models import Measure
+from splitledger.results.about import read_scans
 
 if TYPE_CHECKING:
     from splitledger.learning.tasks.classes import Classes
@@ -46,6 +47,7 @@ __all__ = [
     "evaluate",
     "load_model",
     "loss_of_known_labels",
+    "read_scans",
     "train",
 ]
 

@@ -11,8 +11,9 @@ from splitledger.errors import BadInputError
 _TRUNK = ("torch", "safetensors")
 _OPERATOR = (*_TRUNK, "matplotlib")
 _HOSPITAL = (*_OPERATOR, "bs4", "PIL", "pydicom")
+_ONNX = (*_HOSPITAL, "onnx", "onnxscript")
 # The modules that each extra brings, from the smallest extra to the largest.
-MODULES = {"trunk": _TRUNK, "operator": _OPERATOR, "hospital": _HOSPITAL}
+MODULES = {"trunk": _TRUNK, "operator": _OPERATOR, "hospital": _HOSPITAL, "onnx": _ONNX}
 
 
 def require(role: str) -> None:

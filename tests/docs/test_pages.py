@@ -89,9 +89,9 @@ def test_the_reference_has_each_key_and_its_default(heading: str, schema: type) 
 def test_the_reference_has_each_command_and_option() -> None:
     rows = rows_under("Commands", REFERENCE / "commands.md")
     usages = [usage for row in rows for usage in re.findall("`(.+?)`", row[0])]
-    written = {
-        name: set(re.findall("--[a-z-]+", rest)) for name, rest in map(split_command, usages)
-    }
+    written: dict[str, set[str]] = {}
+    for name, rest in map(split_command, usages):
+        written.setdefault(name, set()).update(re.findall("--[a-z-]+", rest))
     assert written == {name: options_of(name) for name in COMMANDS}
 
 

@@ -33,6 +33,7 @@ from splitledger.learning.untrained import Untrained
 from splitledger.learning.wire import wire_of
 from splitledger.protocol.models import RoundFacts
 from splitledger.results import predict
+from splitledger.results.about import Reading
 from splitledger.results.export import as_program, as_weights, export_warning
 from tests.learning import awkward
 from tests.learning.plain import weights_in
@@ -97,6 +98,7 @@ class Trained:
             network=network,
             own_part=self.own,
             origin={},
+            reading=Reading(),
             untrained=Untrained(self.own, network, FINDINGS),
             bottom=network.bottom_of(self.job, SECRET),
             chosen=None,

@@ -3,6 +3,7 @@
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import torch
@@ -10,6 +11,7 @@ from PIL import Image
 
 from splitledger.config.job import Data, Job
 from splitledger.config.scans import Scans
+from splitledger.results.model import TrainedModel
 from tests.repository import EXAMPLES
 
 FINDINGS = ("effusion", "mass")
@@ -33,6 +35,11 @@ def small_site(home: Path, studies: int = 9, **scans: object) -> Job:
         folder=str(folder), cache=str(home / "cache"), one_study_per_patient=True, **scans
     )
     return Job(studies=(studies,), data=Data(findings=FINDINGS), scans=where)
+
+
+def reader_of(config, job: Job, shape: tuple[int, ...]) -> TrainedModel:
+    """A model that can only say how its scans are read."""
+    return TrainedModel(job, b"", (), Mock(input_shape=shape), b"", {}, config, *[Mock()] * 3)
 
 
 def numbers(scans: np.ndarray) -> list[int]:

@@ -19,7 +19,7 @@ from splitledger.data.sources import Wanted, datasets
 from splitledger.learning.network import user_code
 from splitledger.learning.tasks.findings import Findings
 from splitledger.results import predict
-from tests.scans.sites import small_site
+from tests.scans.sites import reader_of, small_site
 from tests.scans.test_images import BYTES, GREY, PICTURE, assert_is_picture
 
 
@@ -124,7 +124,7 @@ def test_predict_uses_the_window_that_trained_the_model(tmp_path: Path, then) ->
     own = OwnStudies(job, "hospital-0", job.scans, Wanted(job.data.findings, Findings(), shape))
     sides.note(tmp_path, own.sides())
     config = Mock(credentials=str(tmp_path), scans=Scans(folder="next", window=(0, 50)))
-    model = Mock(config=config, job=job, network=Mock(input_shape=shape))
+    model = reader_of(config, job, shape)
     [read] = predict.in_files([path := tmp_path / "scans/3.png"], model).values()
     np.testing.assert_array_equal(read(), read_scan(path, shape, then))
 

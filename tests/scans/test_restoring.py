@@ -8,7 +8,6 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from pathlib import Path
-from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -25,7 +24,7 @@ from splitledger.storage.files import part_path
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger
 from tests.faults.strikes import Strikes
-from tests.scans.sites import make_scans
+from tests.scans.sites import make_scans, reader_of
 from tests.scans.test_corrections import NAME, flip_label
 
 WITH_A_SLOW_MIRROR = """
@@ -78,9 +77,7 @@ def test_a_model_that_comes_back_without_its_record_keeps_its_window(finished, t
     config, shape = kit.node(NAME), (1, 8, 8)
     config = replace(config, scans=replace(config.scans, window=(0, 50)))
     scan = min(kit.scans(NAME).rglob("*.png"))
-    [read] = predict.in_files(
-        [scan], Mock(config=config, job=config.own_job(), network=Mock(input_shape=shape))
-    ).values()
+    [read] = predict.in_files([scan], reader_of(config, config.own_job(), shape)).values()
     assert (read() == read_scan(scan, shape)).all()
 
 

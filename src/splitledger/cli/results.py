@@ -5,26 +5,39 @@ import contextlib
 import json
 import re
 import sys
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator, Sequence
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from splitledger import extras
 from splitledger.cli.arguments import AsJson, prints_aside
 from splitledger.config.folder import RunFolder
+from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig, role_of
+from splitledger.config.scans import Scans, scans_named
 from splitledger.data.spreadsheets import write_rows
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
+from splitledger.results.about import ONNX, PROGRAM, WEIGHTS
 from splitledger.whole_files import replacing
 
 if TYPE_CHECKING:
-    from splitledger.results.model import OwnModel, TrainedModel
+    from splitledger.results.exported import ExportedModel
+    from splitledger.results.model import OwnModel
+    from splitledger.results.predict import Model
 
 app = typer.Typer()
 Place = Annotated[
     Path, typer.Argument(help="A hospital's kit, or the folder of a `run`.", metavar="KIT|DIR")
+]
+PlaceOrModel = Annotated[
+    Path,
+    typer.Argument(
+        help="A hospital's kit, the folder of a `run`, or an exported model.",
+        metavar="KIT|DIR|MODEL",
+    ),
 ]
 Number = Annotated[
     int | None,
@@ -34,13 +47,27 @@ Whose = Annotated[
     str | None,
     typer.Option(help="In a run's or an operator's folder, the hospital whose model to use."),
 ]
+Labels = Annotated[
+    Path | None, typer.Option(help="The CSV file of labels. By default, labels.csv in SCANS.")
+]
 _PANEL = "Use the result"
-_PROGRAM, _WEIGHTS = ".pt2", ".safetensors"
+_OTHER_SCALE = (
+    "This model was trained from a Dataset, but files are scaled to the range -2 to 2. Check that "
+    "the Dataset used the same scale."
+)
 
 
 @app.command(rich_help_panel=_PANEL)
 def evaluate(
-    place: Place,
+    place: PlaceOrModel,
+    scans: Annotated[
+        str | None,
+        typer.Argument(
+            help="For a model: a labelled folder, a Dataset's module:function, or a TOML file "
+            "with a table `scans`.",
+            metavar="[SCANS]",
+        ),
+    ] = None,
     snapshot: Number = None,
     hospital: Annotated[
         str | None, typer.Option(help="In a run's folder, evaluate only this hospital.")
@@ -55,19 +82,37 @@ def evaluate(
             help="The folder to write to. By default, evaluation/ in KIT or DIR.", metavar="FOLDER"
         ),
     ] = None,
+    labels: Labels = None,
+    by: Annotated[
+        list[str] | None,
+        typer.Option(help="Report a column's subgroups, as in sex or age:40,65.", metavar="COLUMN"),
+    ] = None,
+    threshold: Annotated[
+        list[str] | None,
+        typer.Option(help="Apply a threshold, as in 0.3 or effusion=0.3.", metavar="PROBABILITY"),
+    ] = None,
     as_json: AsJson = False,
     once: Annotated[bool, typer.Option("--once", hidden=True)] = False,  # for `serve`
 ) -> None:
-    """Measure the model on the held-out studies, with confidence intervals and plots."""
+    """Measure a model on held-out studies or a labelled folder, with confidence intervals."""
     if not all(0 < each < 1 for each in specificity or ()):
         raise BadInputError("`--specificity` must be between 0 and 1. For 90%, give 0.9.")
     numerics.pin()
+    points = specificity or (0.9, 0.95)
+    if model := _exported_at(place, snapshot, hospital):
+        _test(model, _labelled(scans, labels), by or (), threshold or (), points, out, as_json)
+        return
+    if scans or labels or by or threshold:
+        raise BadInputError(
+            "SCANS, `--labels`, `--by` and `--threshold` are for an exported model. First run "
+            f"`splitledger export {place} --out model.pt2`, and then name model.pt2 here."
+        )
     from rich.console import Console
 
     from splitledger.results.evaluation import command
 
     folder = RunFolder(place)
-    out, points = out or folder.evaluation, specificity or (0.9, 0.95)
+    out = out or folder.evaluation
     with prints_aside(), Console(stderr=True).status("reading the log") as status:
         if (own := folder.lone_node()) and role_of(own.name) == "operator" and not hospital:
             outcome = command.of_the_alliance(own, snapshot, out)
@@ -80,7 +125,7 @@ def evaluate(
 
 @app.command(rich_help_panel=_PANEL)
 def predict(
-    place: Place,
+    place: PlaceOrModel,
     scans: Annotated[
         list[Path],
         typer.Argument(help="Files or folders, or a Dataset's module:function.", metavar="SCANS"),
@@ -97,23 +142,15 @@ def predict(
 ) -> None:
     """Score new scans through the trunk, and write the predictions as CSV."""
     numerics.pin()
-    from splitledger.results import places
     from splitledger.results import predict as scoring
-    from splitledger.results.model import open_model
 
-    folder, config = RunFolder(place), places.hospital_in(place, hospital)
-    from_disks = places.has_stopped(folder)
     is_dataset = len(scans) == 1 and bool(re.fullmatch(r"[\w.]+:\w+", str(scans[0])))
-    if config.scans and config.scans.dataset and not is_dataset:
-        _say(
-            "This model was trained from a Dataset, but files are scaled to the range -2 to 2. "
-            "Check that the Dataset used the same scale."
-        )
-
     screen = sys.stdout
 
     async def score() -> int:
-        async with open_model(folder, config, snapshot, from_disks) as model:
+        async with _model_at(place, snapshot, hospital) as model:
+            if model.reading.from_dataset and not is_dataset:
+                _say(_OTHER_SCALE)
             if masks and model.network.task.label_kind != "mask":
                 raise BadInputError("This network does not predict masks. Leave `--masks` out.")
             if warning := model.untrained.warning():
@@ -125,7 +162,7 @@ def predict(
                 if is_dataset
                 else scoring.in_files(scans, model)
             )
-            unread, reading = 0, (model.network.input_shape, model.job.versions.arithmetic)
+            unread, reading = 0, (model.network.input_shape, model.reading.version)
             with _writing(out, "w") if out else contextlib.nullcontext(screen) as file:
                 write_rows(file, [["file", *scoring.columns(model), *(["mask"] if masks else [])]])
                 async for name, found in scoring.predict(model, new, not is_dataset):
@@ -167,6 +204,45 @@ def held_out(
 
 
 @app.command(rich_help_panel=_PANEL)
+def describe(
+    place: Annotated[
+        Path, typer.Argument(help="A hospital's kit, a run's folder or a job.", metavar="KIT|DIR")
+    ],
+    offered: Annotated[
+        str | None,
+        typer.Option("--job", help="Under `serve`, the job. By default, the last.", metavar="NAME"),
+    ] = None,
+    hospital: Annotated[
+        str | None, typer.Option(help="In a run's folder or a job, the hospital to describe.")
+    ] = None,
+    numbers: Annotated[
+        bool, typer.Option("--numbers", help="The findings are numbers, and not yes or no.")
+    ] = False,
+    as_json: AsJson = False,
+) -> None:
+    """Count a hospital's studies, patients and labels for a job. None of the job's code runs."""
+    numerics.pin()
+    from splitledger.audit.baseline import check_hospital
+    from splitledger.installation import commands
+    from splitledger.results import describing, places
+
+    if place.is_file():
+        job = load_job(place)
+        name, scans = hospital or job.hospitals[0], job.scans
+    else:
+        config = places.hospital_in(place, hospital)
+        job, name, scans = load_job(Path(config.job)), config.name, config.scans
+        job = job.grown(config.admitted)
+    if offered or RunFolder(place).queue.exists():
+        asyncio.run(commands.look(copy := commands.open_copy(place)))
+        own = [each.job for each in copy.queue.jobs if name in each.job.hospitals]
+        job = commands.job_named(copy, offered).job if offered else [job, *own][-1]
+    check_hospital(job, name, "--hospital")
+    counts = describing.describe(job, name, scans, numbers)
+    print(json.dumps(counts) if as_json else "\n".join(describing.lines(name, counts)))
+
+
+@app.command(rich_help_panel=_PANEL)
 def export(
     place: Place,
     snapshot: Number = None,
@@ -179,7 +255,7 @@ def export(
         typer.Option(help="The file to write. By default, it is named after the snapshot."),
     ] = None,
 ) -> None:
-    """Write the trained model as a PyTorch file. With an operator's kit, write only the trunk."""
+    """Write the trained model as PyTorch or ONNX. With an operator's kit, write only the trunk."""
     numerics.pin()
     from splitledger.results import places
     from splitledger.results.model import open_model
@@ -198,8 +274,10 @@ def export(
             with _writing(path, "wb") as file:
                 file.write(content)
             loading = f"torch.export.load({str(path)!r}).module()"
-            if path.suffix == _WEIGHTS:
+            if path.suffix == WEIGHTS:
                 loading = f"splitledger.load_model({str(path)!r}, {model.job.network.build!r})"
+            if path.suffix == ONNX:
+                loading = f"onnx.load({str(path)!r})"
             shape = "×".join(map(str, model.network.input_shape))
             print(f"Wrote {_described(model)}. Load it with `{loading}`.")
             gives = model.network.task.prediction
@@ -223,9 +301,7 @@ def fit(
     trunk: Annotated[
         Path | None, typer.Option(help="The trunk's weights, exported by an operator.")
     ] = None,
-    labels: Annotated[
-        Path | None, typer.Option(help="The CSV file of labels. By default, labels.csv in SCANS.")
-    ] = None,
+    labels: Labels = None,
     one_study_per_patient: Annotated[
         bool,
         typer.Option(
@@ -273,12 +349,73 @@ def fit(
     _say(f"Wrote the model to {path}. To load it, see docs/how-to/results.md.")
 
 
-def _check_suffix(out: Path | None) -> None:
-    if out and out.suffix not in (_PROGRAM, _WEIGHTS):
+def _exported_at(place: Path, snapshot: int | None, hospital: str | None) -> "ExportedModel | None":
+    """Returns the exported model, unless `place` is meant to be a folder."""
+    from splitledger.results.exported import ExportedModel
+
+    if not place.is_file() and place.suffix != PROGRAM:
+        return None
+    if snapshot is not None or hospital:
+        raise BadInputError(f"{place} is one model. Omit `--snapshot` and `--hospital`.")
+    return ExportedModel(place)
+
+
+@contextlib.asynccontextmanager
+async def _model_at(place: Path, number: int | None, name: str | None) -> AsyncIterator["Model"]:
+    from splitledger.results import places
+    from splitledger.results.model import open_model
+
+    if exported := _exported_at(place, number, name):
+        yield exported
+        return
+    folder, config = RunFolder(place), places.hospital_in(place, name)
+    async with open_model(folder, config, number, places.has_stopped(folder)) as model:
+        yield model
+
+
+def _labelled(scans: str | None, labels: Path | None) -> Scans:
+    if scans is None:
         raise BadInputError(
-            f"A model's file name must end in {_PROGRAM}, or in {_WEIGHTS} for its weights alone. "
-            f"Change `--out {out}`."
+            "An exported model has no held-out studies. Name a labelled folder too."
         )
+    return scans_named(scans, labels)
+
+
+def _test(
+    model: "ExportedModel",
+    scans: Scans,
+    by: Sequence[str],
+    thresholds: Sequence[str],
+    specificities: Sequence[float],
+    out: Path | None,
+    as_json: bool,
+) -> None:
+    from rich.console import Console
+
+    from splitledger.results.evaluation import command, external, site, subgroups
+
+    if model.reading.from_dataset and scans.folder:
+        _say(_OTHER_SCALE)
+    asked = [*map(subgroups.Grouping.of, by)], external.thresholds_in(thresholds, model)
+    with prints_aside(), Console(stderr=True).status("reading the scans") as status:
+        tested = external.evaluate(model, scans, *asked, specificities, status.update)
+    for warning in filter(None, [model.untrained.warning(), *tested.warnings]):
+        _say(f"Warning: {warning}")
+    print(json.dumps(tested.as_json()) if as_json else "\n".join(tested.lines(model)))
+    if out:
+        rows = site.rows_of(model, tested.identities, tested.predictions, tested.labels)
+        command.write_predictions(path := out / f"{model.path.stem}-predictions.csv", list(rows))
+        _say(f"The predictions, which are patient data, are in {path}.")
+
+
+def _check_suffix(out: Path | None) -> None:
+    if out and out.suffix not in (PROGRAM, ONNX, WEIGHTS):
+        raise BadInputError(
+            f"A model's file name must end in {PROGRAM} or {ONNX}, or in {WEIGHTS} for its weights "
+            f"alone. Change `--out {out}`."
+        )
+    if out and out.suffix == ONNX:
+        extras.require("onnx")
 
 
 def _exported(
@@ -289,14 +426,18 @@ def _exported(
 
     if warning := model.untrained.warning():
         _say(f"Warning: {warning} The file's about.json lists such findings as `untrained`.")
-    if not out or out.suffix == _PROGRAM:
+    if out and out.suffix == ONNX:
+        from splitledger.results.as_onnx import as_onnx
+
+        return out, as_onnx(model, trunk_part)
+    if not out or out.suffix == PROGRAM:
         try:
-            return out or Path(stem + _PROGRAM), as_program(model, trunk_part)
+            return out or Path(stem + PROGRAM), as_program(model, trunk_part)
         except UnexportableError as error:
             if out:
                 raise BadInputError(f"{error} There is no need to train again: {WAY_OUT}") from None
             _say(f"{error} Its weights are written instead.")
-    return out or Path(stem + _WEIGHTS), as_weights(model, trunk_part)
+    return out or Path(stem + WEIGHTS), as_weights(model, trunk_part)
 
 
 def _hand_out_trunk(
@@ -329,7 +470,11 @@ def _writing(path: Path, mode: str) -> Iterator[IO[Any]]:
         raise BadInputError(f"{path}: {error.strerror}. Give `--out` another path.") from None
 
 
-def _described(model: "TrainedModel") -> str:
+def _described(model: "Model") -> str:
+    from splitledger.results.exported import ExportedModel
+
+    if isinstance(model, ExportedModel):
+        return str(model.path)
     number, snapshot = model.chosen
     best = ", the best epoch" if snapshot.is_best else ""
     return f"{model.config.name}'s snapshot {number}{best}, after {snapshot.steps:,} steps"

@@ -4,6 +4,7 @@ A hospital reads it from its node file alone, so nobody else can point it at oth
 A job file may have one too, for the commands that play every hospital on one machine.
 """
 
+import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, Literal
@@ -11,7 +12,7 @@ from typing import Annotated, Literal
 from msgspec import Meta
 from msgspec.structs import replace
 
-from splitledger.config.files import Section
+from splitledger.config.files import Section, read_toml
 
 PATHS = ("folder", "labels", "path", "cache")
 
@@ -67,3 +68,22 @@ class Scans(Section, frozen=True, kw_only=True):
     def with_paths(self, change: Callable[[str], str]) -> "Scans":
         given = {field: getattr(self, field) for field in PATHS}
         return replace(self, **{field: change(path) for field, path in given.items() if path})
+
+
+class _OnlyScans(Section, frozen=True, kw_only=True):
+    scans: Scans
+
+
+def scans_named(place: str, labels: Path | None, like: Scans | None = None) -> Scans:
+    """Returns what a command's SCANS names: a folder, a `Dataset`, or a file with `[scans]`.
+
+    A folder or a `Dataset` takes its other settings from `like`.
+    """
+    if place.endswith(".toml") and not Path(place).is_dir():
+        scans = read_toml(Path(place), _OnlyScans).scans.within(Path(place).parent)
+        return replace(scans, labels=str(labels.resolve()) if labels else scans.labels)
+    like = replace(like or Scans(folder=place), cache=None)
+    if re.fullmatch(r"\w+(\.\w+)*:\w+", place):
+        return replace(like, folder=None, dataset=place, path=str(Path.cwd()))
+    given = replace(like, folder=place, labels=labels and str(labels), dataset=None)
+    return given.within(Path.cwd())

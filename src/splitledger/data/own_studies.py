@@ -54,7 +54,7 @@ class OwnStudies:
             problems += channels.lacking({s.name: s.has_separate_channels() for s in listed})
         if problems:
             heading = f"{self.origin}: {len(problems):,} of {hospital}'s studies cannot be used."
-            raise BadInputError("\n  ".join([heading, *_some(problems, scans)]))
+            raise BadInputError("\n  ".join([heading, *some_of(problems, scans)]))
         own, inherited, secret = past or Past()
         self._listed, self._past = listed, Past(own.keyed(secret), inherited.keyed(secret), secret)
         self._takes_nameless = scans.one_study_per_patient
@@ -80,13 +80,7 @@ class OwnStudies:
         )
 
     def identify(self, studies: list[Study]) -> list[Identity]:
-        numbers = {each.name: n for n, group in enumerate(self._relations.groups) for each in group}
-
-        def patient(study: Study) -> str:
-            in_header = study.read_patient if self.known[study.name].patient else str
-            return study.patient or study.in_path or in_header()
-
-        return [Identity(each.name, patient(each), numbers[each.name]) for each in studies]
+        return identities_of(studies, self._relations, self.known)
 
     def sides(self) -> Sides:
         each = (self.known[study.name].digest + study.labels.tobytes() for study in self.held_out)
@@ -204,19 +198,13 @@ class OwnStudies:
             if isinstance(scan, str):
                 yield f"{study.name}: {scan}"
             else:
-                self.known[study.name] = known = self._known(study, scan)
+                self.known[study.name] = known = known_of(study, scan, self._wanted)
                 self._cache.write(self._key(study), stamp, scan, known)
             if time.monotonic() - said_s > _SAY_EVERY_S:
                 said_s = time.monotonic()
                 # A warning, so that `preflight` and `run`, which keep no log, show it too.
                 log.warning("read %d of %d scans", len(self.known), len(listed))
         next(scans, None)  # which ends the decoders
-
-    def _known(self, study: Study, scan: Floats) -> Known:
-        whole, patient = digest(scan.tobytes()), study.read_patient()
-        pixels = sources.digest_picture(scan[:-1] if self._wanted.has_masks else scan)
-        own = patients.digest_in(self._wanted.arithmetic, patient)
-        return Known(whole, pixels, own, study.digest_file(), patients.digest_as_spelt(patient))
 
     def _check_overlap(self, is_folder: bool) -> None:
         if overlaps := list(self._relations.overlaps(self._division)):
@@ -284,7 +272,27 @@ class OwnStudies:
         return f"{self._hospital}/{self._wanted.shape}/{study.name}"
 
 
-def _some(problems: list[str], scans: Scans) -> list[str]:
+def known_of(study: Study, scan: Floats, wanted: Wanted) -> Known:
+    """Returns the digests by which a decoded study is recognised, and related to others."""
+    whole, patient = digest(scan.tobytes()), study.read_patient()
+    pixels = sources.digest_picture(scan[:-1] if wanted.has_masks else scan)
+    own = patients.digest_in(wanted.arithmetic, patient)
+    return Known(whole, pixels, own, study.digest_file(), patients.digest_as_spelt(patient))
+
+
+def identities_of(
+    studies: list[Study], relations: split.Relations, known: dict[str, Known]
+) -> list[Identity]:
+    numbers = {each.name: n for n, group in enumerate(relations.groups) for each in group}
+
+    def patient(study: Study) -> str:
+        in_header = study.read_patient if known[study.name].patient else str
+        return study.patient or study.in_path or in_header()
+
+    return [Identity(each.name, patient(each), numbers[each.name]) for each in studies]
+
+
+def some_of(problems: list[str], scans: Scans) -> list[str]:
     """A public set's table has a hundred thousand rows, and a hospital may have a few of them."""
     if len(problems) <= _MOST_PROBLEMS_LISTED:
         return problems

@@ -46,6 +46,12 @@ class Wanted(NamedTuple):
     shape: Shape
     code: str = ""  # the digest of the network's, which may convert a mask in `Task.label`
     arithmetic: int = NEWEST.arithmetic  # the job's version
+    is_for_a_test: bool = False  # of an exported model, whose labels the newest rules read
+    by: Sequence[str] = ()  # the columns by which the studies form subgroups
+
+    @property
+    def arithmetic_of_labels(self) -> int:
+        return NEWEST.arithmetic if self.is_for_a_test else self.arithmetic
 
     @property
     def has_masks(self) -> bool:
@@ -70,6 +76,7 @@ class Study(NamedTuple):
     digest_file: Callable[[], bytes | None] = lambda: None  # or an item before it is resized
     is_by_place: bool = False  # its labels came without names, in the order of the job's findings
     has_separate_channels: Callable[[], bool | None] = lambda: None  # see `channels.lacking`
+    subgroups: tuple[str, ...] = ()  # its cells in the columns of `Wanted.by`
 
 
 class Listing(NamedTuple):
@@ -81,8 +88,8 @@ class Listing(NamedTuple):
 
 def list_folder(scans: Scans, wanted: Wanted) -> Listing:
     """In the order of the files' names, so that sorting the rows changes nothing."""
-    table = Table(scans, wanted.findings, wanted.task, wanted.arithmetic)
-    folder = ScanFolder(Path(str(scans.folder)), wanted.arithmetic)
+    table = Table(scans, wanted.findings, wanted.task, wanted.arithmetic_of_labels, wanted.by)
+    folder = ScanFolder(Path(str(scans.folder)), wanted.arithmetic_of_labels)
     files: dict[str, tuple[Path | None, list[Row]]] = {}
     lines: dict[str, int] = {}  # of each file's last row
     studies, problems, skipped = [], list[tuple[int, str]](), 0
@@ -142,13 +149,14 @@ def _study_in(
     return Study(
         name,
         labels,
-        table.is_held_out(row),
+        wanted.is_for_a_test or table.is_held_out(row),
         decode,
         functools.partial(_stamp, paths, asked, wanted.arithmetic),
         *table.patient(row, name),
         functools.partial(dicom.patient_id, path),
         functools.partial(_digest_file, path),
         has_separate_channels=functools.partial(images.has_separate_channels, path),
+        subgroups=tuple(row[column] for column in table.subgroup_columns),
     )
 
 
@@ -177,7 +185,7 @@ def _stamp(paths: list[Path], asked: object, arithmetic: int) -> bytes:
 def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
     origin = f"`scans.dataset` ({scans.dataset})"
     require_no_identifier(origin, wanted.findings, scans.patient_column or "patient")
-    studies, problems, names = [], [], Names(wanted.findings, scans, wanted.arithmetic)
+    studies, problems, names = [], [], Names(wanted.findings, scans, wanted.arithmetic_of_labels)
     for kind, is_held_out, dataset in datasets(scans, hospital, origin):
         for index in range(len(dataset)):
             name, decode = f"{kind} {index}", functools.partial(_decoded, dataset, index, wanted)
@@ -189,8 +197,9 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
                         "it differs each time that it is read. Move the random transforms to the "
                         "network's `augment`, where they can be replayed."
                     )
-                patient = _patient_of(item, scans.patient_column, wanted.arithmetic)
-                study = Study(name, labels, is_held_out, decode, None, patient)
+                patient = _patient_of(item, scans.patient_column, wanted.arithmetic_of_labels)
+                cells = tuple(str(np.asarray(_field(item, key)).item()) for key in wanted.by)
+                study = Study(name, labels, is_held_out, decode, None, patient, subgroups=cells)
                 given = _with_four_axes(item, "image", wanted.shape)
                 if wanted.arithmetic >= 2:
                     channels.require_enough(len(given), wanted.shape)

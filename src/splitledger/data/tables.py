@@ -46,7 +46,14 @@ _PATIENT_FOLDER = re.compile(r"(?:^|/)(patient[_-]?\d+)/", re.IGNORECASE)  # as 
 class Table:
     """Raises `BadInputError` if it lacks a column. A bad cell raises `ValueError`, with its fix."""
 
-    def __init__(self, scans: Scans, findings: Sequence[str], task: Task, arithmetic: int) -> None:
+    def __init__(
+        self,
+        scans: Scans,
+        findings: Sequence[str],
+        task: Task,
+        arithmetic: int,
+        by: Sequence[str] = (),
+    ) -> None:
         self.path = Path(scans.labels or Path(str(scans.folder), "labels.csv"))
         self._scans, self._findings, self._task = scans, findings, task
         self._arithmetic, self._sheet = arithmetic, Sheet(self.path, arithmetic)
@@ -67,6 +74,9 @@ class Table:
             self.mask_column = self._required("mask_column", "names each study's mask")
         elif scans.findings_column or not all(self._own_columns):
             self._names_column = self._column_of_names()
+        self.subgroup_columns = [self._sheet.find([column]) for column in by]
+        if "" in self.subgroup_columns:
+            raise self._sheet.lacks(f"`{by[self.subgroup_columns.index('')]}`", "Change `--by`.")
         self._held_out_column = self._sheet.find(_HELD_OUT)
         if arithmetic >= 2:  # before which these columns were passed over
             if not self._held_out_column and self._sheet.find(_ALSO_HELD_OUT) in self._spare():
@@ -120,6 +130,7 @@ class Table:
         if len(rows) == 1:
             return rows[0]
         meanings: dict[str, Callable[[str], object]] = {
+            **dict.fromkeys(self.subgroup_columns, cells.folded),
             self._patient_column: patients.digest_of,
             self._held_out_column: self._is_marked,
             self._split_column: cells.side,

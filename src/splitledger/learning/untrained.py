@@ -15,6 +15,7 @@ A run with arithmetic 1 has no record, and all its outputs are shown, as they al
 import functools
 import itertools
 from collections.abc import Callable, Mapping, Sequence
+from typing import Protocol
 
 import numpy as np
 import torch
@@ -23,7 +24,8 @@ from torch import Tensor
 from splitledger.config.job import Job
 from splitledger.learning.adding import KEPT
 from splitledger.learning.network.building import BuiltNetwork
-from splitledger.learning.studies import Floats
+from splitledger.learning.studies import Floats, Shape
+from splitledger.learning.tasks.task import Task
 from splitledger.learning.tensors import Tensors, decode_unaligned, encode
 from splitledger.protocol.models import Measure
 
@@ -72,21 +74,37 @@ def note(state: Tensors, gradients: Tensors) -> None:
         state[name].masked_fill_(seen > 0, 1)
 
 
-def is_grey(scan: Floats, network: BuiltNetwork) -> bool:
+class Ends(Protocol):
+    """What goes into a network and what comes out, which an exported model knows too."""
+
+    @property
+    def task(self) -> Task: ...
+
+    @property
+    def input_shape(self) -> Shape: ...
+
+    @property
+    def logit_shape(self) -> Shape: ...
+
+
+def is_grey(scan: Floats, network: Ends) -> bool:
     return scan.ndim < len(network.input_shape) or bool((scan == scan[:1]).all())
 
 
 class Untrained:
     """What follows from the record in a hospital's state, for those who show its predictions."""
 
-    def __init__(self, state: bytes, network: BuiltNetwork, findings: Sequence[str]) -> None:
+    def __init__(
+        self, state: bytes, network: Ends, findings: Sequence[str], named: Sequence[str] = ()
+    ) -> None:
+        """An exported model has no state, but has `named` its untrained findings."""
         record = record_in(decode_unaligned(state)) if state else {}
-        self._flags = record.get(_FINDINGS, torch.ones(len(findings))) == 0
+        self._flags = record.get(_FINDINGS, torch.tensor([f not in named for f in findings])) == 0
         self.findings = list(itertools.compress(findings, self._flags.tolist()))
         self.takes_grey = bool(record.get(_GREY, True))
         self._network, self._every = network, findings
-        self._withheld = self._probe().isnan() if self.findings else torch.tensor(False)
-        self.is_wholly = bool(self._withheld.all())  # so that the model predicts nothing
+        self.withheld = self._probe().isnan() if self.findings else torch.tensor(False)
+        self.is_wholly = bool(self.withheld.all())  # so that the model predicts nothing
 
     def _probe(self) -> Tensor:
         task, logits = self._network.task, torch.zeros(1, *self._network.logit_shape)
@@ -106,7 +124,7 @@ class Untrained:
 
     def measured(self, measures: Mapping[str, Measure]) -> dict[str, Measure]:
         """Takes the values out of the measures of whatever is not predicted."""
-        withheld = measures if self.is_wholly else self.findings if self._withheld.any() else ()
+        withheld = measures if self.is_wholly else self.findings if self.withheld.any() else ()
         return {
             name: Measure(None, each.counts, dict.fromkeys(each.others))
             if name in withheld

@@ -43,6 +43,7 @@ from splitledger.learning.network.user_code import folder_of, load_function, sou
 from splitledger.learning.offsets import shifted
 from splitledger.learning.tensors import decode
 from splitledger.learning.trunk import Trunk
+from splitledger.results.exported import task_in_words
 from splitledger.results.model import OwnModel
 
 WAY_OUT = "`export --out NAME.safetensors` writes its weights instead: see docs/how-to/results.md."
@@ -66,7 +67,7 @@ def export_warning(job: Job) -> str | None:
 
 def as_program(model: OwnModel, trunk_part: bytes) -> bytes:
     whole = _of_the_parts(*_trained(model, trunk_part))
-    about = _about(model)
+    about = described(model)
     return _program(withholding(whole, about), model.job, model.network, about)
 
 
@@ -87,7 +88,7 @@ def as_weights(model: OwnModel, trunk_part: bytes) -> bytes:
             EXPORTED_OFFSETS,
         )
     recipe = {"build": choice.build, "options": choice.options, "seed": model.job.seed}
-    about = msgspec.json.encode(_about(model) | recipe).decode()
+    about = msgspec.json.encode(described(model) | recipe).decode()
     tensors = {name: each.detach().contiguous().clone() for name, each in held.items()}
     fix = (
         "Export it as `model.pt2`, or keep whatever it draws at random in a parameter or a "
@@ -160,7 +161,7 @@ def _of_the_parts(network: SplitNetwork, offsets: Tensor | None = None) -> nn.Se
 def _program(whole: nn.Module, job: Job, network: BuiltNetwork, about: dict[str, Any]) -> bytes:
     file = io.BytesIO()
     try:
-        with _quietly():
+        with quietly():
             with _lengths_left_open(whole, network.choice):
                 program = torch.export.export(
                     whole,
@@ -174,13 +175,17 @@ def _program(whole: nn.Module, job: Job, network: BuiltNetwork, about: dict[str,
             for studies in sorted({1, 3, job.batch_size, *every_size}):
                 _require_alike(loaded, whole, network.made_up_scans(studies))
     except Exception as error:
-        cause = f"{type(error).__name__}: {str(error).strip().partition(chr(10))[0][:200]}"
         raise UnexportableError(
             f"`network.build` ({network.choice.build}) cannot be exported as a plain PyTorch "
-            f"program ({cause.rstrip('.')}). To be exported, `forward` must neither branch on its "
+            f"program ({cause_of(error)}). To be exported, `forward` must neither branch on its "
             "values nor depend on the batch's size."
         ) from error
     return file.getvalue()
+
+
+def cause_of(error: Exception) -> str:
+    first_line = str(error).strip().partition("\n")[0]
+    return f"{type(error).__name__}: {first_line[:200]}".rstrip(".")
 
 
 def _assumes_a_size(program: torch.export.ExportedProgram) -> bool:
@@ -250,7 +255,7 @@ def _globals_of(thing: object) -> dict[str, Any]:
 
 
 @contextlib.contextmanager
-def _quietly() -> Iterator[None]:
+def quietly() -> Iterator[None]:
     """When it fails, `torch.export` prints pages of the graph that it had so far."""
     before = logging.root.manager.disable
     logging.disable(logging.CRITICAL)
@@ -261,7 +266,8 @@ def _quietly() -> Iterator[None]:
         logging.disable(before)
 
 
-def _about(model: OwnModel) -> dict[str, object]:
+def described(model: OwnModel) -> dict[str, object]:
+    """Returns what goes into `about.json`."""
     return {
         **model.origin,
         "findings": model.findings,
@@ -269,6 +275,9 @@ def _about(model: OwnModel) -> dict[str, object]:
         "input_shape": model.network.input_shape,
         "input": "float32, scans × input_shape; black is -2 and white 2; resized bilinearly with "
         "antialiasing. If it was trained from a Dataset, scaled as that was.",
+        "reading": msgspec.to_builtins(model.reading),
+        "takes_grey": model.untrained.takes_grey,
+        **task_in_words(model.network.task),
         "output": f"for each scan, {model.network.task.prediction}",
         "scan_noise": model.job.privacy.scan_noise,
     }

@@ -9,7 +9,6 @@ At the end the bottom and the head are settled, as those of a snapshot are.
 
 import itertools
 import logging
-import re
 from collections.abc import Callable
 from pathlib import Path
 
@@ -23,7 +22,7 @@ from splitledger.audit.models import as_in_a_snapshot, evaluate
 from splitledger.audit.snapshots import load_part
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Data, Job, Privacy
-from splitledger.config.scans import Scans
+from splitledger.config.scans import Scans, scans_named
 from splitledger.config.versions import NEWEST
 from splitledger.data.opening import findings_of, open_own
 from splitledger.data.sides import Past, Sides
@@ -47,11 +46,9 @@ _ANY_STUDIES = 10**9  # as planned until they have been counted
 
 def scans_at(job: Job, place: str, labels: Path | None, one_study_per_patient: bool) -> Scans:
     """Read as the job's `[scans]` says, if it has one, but from here and into no cache."""
-    like = replace(job.scans or Scans(folder=place), one_study_per_patient=one_study_per_patient)
-    if re.fullmatch(r"\w+(\.\w+)*:\w+", place):
-        return replace(like, folder=None, dataset=place, path=str(Path.cwd()), cache=None)
-    given = replace(like, folder=place, labels=labels and str(labels), dataset=None, cache=None)
-    return given.within(Path.cwd())
+    like = job.scans and replace(job.scans, one_study_per_patient=False)
+    scans = scans_named(place, labels, like)
+    return replace(scans, one_study_per_patient=True) if one_study_per_patient else scans
 
 
 def last_trunk(source: Path) -> bytes:

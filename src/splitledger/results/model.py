@@ -19,6 +19,7 @@ from splitledger.audit.snapshots import describe_damaged
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
+from splitledger.data import sides
 from splitledger.data.opening import findings_of
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.state import HospitalState
@@ -32,6 +33,7 @@ from splitledger.learning.terms import own_terms
 from splitledger.learning.untrained import Untrained
 from splitledger.protocol.entries import TRUNK, Begin
 from splitledger.protocol.steps import digest, private_digest
+from splitledger.results.about import Reading, Window
 from splitledger.results.trunks import Chosen, FromTheDisks, NoServerError, OverTheWire, choose
 from splitledger.storage.files import part_path, settlement_path
 
@@ -53,6 +55,14 @@ class OwnModel:
     def untrained(self) -> Untrained:
         return Untrained(self.own_part, self.network, self.findings)
 
+    @property
+    def reading(self) -> Reading:
+        scans = self.job.scans
+        return Reading(self.job.versions.arithmetic, self._window(), bool(scans and scans.dataset))
+
+    def _window(self) -> Window:
+        return self.job.scans.window if self.job.scans else None
+
 
 @dataclass(frozen=True)
 class TrainedModel(OwnModel):
@@ -60,6 +70,9 @@ class TrainedModel(OwnModel):
     bottom: Part  # built from the secret, as its fixed buffers are the hospital's own too
     chosen: Chosen
     trunk: FromTheDisks | OverTheWire
+
+    def _window(self) -> Window:
+        return _window_of_training(self.config)
 
     def trunk_part(self, path: Path | None) -> bytes:
         """From a file that an operator has sent, or else from the disks. It has its statistics."""
@@ -134,6 +147,20 @@ async def open_model(
         yield TrainedModel(
             job, secret, findings, network, part, origin, config, bottom, chosen, trunk
         )
+
+
+def _window_of_training(config: NodeConfig) -> Window:
+    """Returns the window that trained the model. The node file may have a later job's by now."""
+    if record := sides.read(sides.own_path(Path(config.credentials))):
+        trained = record.window
+    else:  # a model that has come back from the mirror has its checkpoint all the same
+        checkpoint = disks.read_hospital_state(Path(config.state))
+        trained = checkpoint.window if isinstance(checkpoint, HospitalState) else None
+    if trained is None:
+        return config.scans.window if config.scans else None
+    if isinstance(trained, tuple):
+        return (trained[0], trained[1]) if trained else None
+    return trained
 
 
 def _require_usable(logged: Begin, job: Job) -> None:

@@ -11,34 +11,28 @@ from pathlib import Path
 import numpy as np
 import torch
 
-from splitledger.audit.disks import read_hospital_state
-from splitledger.config.node import NodeConfig
 from splitledger.config.scans import Scans
-from splitledger.data import images, sides, sources
+from splitledger.data import images, sources
 from splitledger.data.decoders import Decode, decoded
-from splitledger.data.pictures import Window
 from splitledger.errors import BadInputError, FatalError
-from splitledger.hospital.state import HospitalState
 from splitledger.learning import privacy, settling, untrained
 from splitledger.learning.studies import Floats, Shape
 from splitledger.learning.tensors import decode, from_wire
 from splitledger.protocol.models import NonFiniteError
 from splitledger.protocol.steps import digest
+from splitledger.results.about import ONLY_GREY
+from splitledger.results.exported import EXTERNAL, ExportedModel
 from splitledger.results.model import TrainedModel
 from splitledger.whole_files import DRAFT, copy_whole, make_folder
 
 NewScans = dict[str, Decode]  # by name
-
-_ONLY_GREY = (
-    "it is one grey picture, and every scan that trained this model had channels that differ. Give "
-    "every channel, in the same way as for training."
-)
+Model = TrainedModel | ExportedModel
 
 
-def in_files(paths: list[Path], model: TrainedModel) -> NewScans:
+def in_files(paths: list[Path], model: Model) -> NewScans:
     """A folder stands for all the scans in it and below it."""
     shape = model.network.input_shape
-    reading = shape, _window_of_training(model.config), model.job.versions.arithmetic
+    reading = shape, model.reading.window, model.reading.version
 
     def files() -> Iterator[Path]:
         for path in paths:
@@ -52,55 +46,49 @@ def in_files(paths: list[Path], model: TrainedModel) -> NewScans:
     return {str(path): functools.partial(images.read_scan, path, *reading) for path in files()}
 
 
-def _window_of_training(config: NodeConfig) -> Window:
-    """Returns the window that trained the model. The node file may have a later job's by now."""
-    if record := sides.read(sides.own_path(Path(config.credentials))):
-        trained = record.window
-    else:  # a model that has come back from the mirror has its checkpoint all the same
-        checkpoint = read_hospital_state(Path(config.state))
-        trained = checkpoint.window if isinstance(checkpoint, HospitalState) else None
-    if trained is None:
-        return config.scans.window if config.scans else None
-    if isinstance(trained, tuple):
-        return (trained[0], trained[1]) if trained else None
-    return trained
-
-
-def in_dataset(function: str, model: TrainedModel) -> NewScans:
-    own, shape = model.config.scans, model.network.input_shape
+def in_dataset(function: str, model: Model) -> NewScans:
+    config = None if isinstance(model, ExportedModel) else model.config
+    own, shape = config and config.scans, model.network.input_shape
+    hospital = config.name if config else EXTERNAL
     scans = Scans(dataset=function, path=(own and own.path) or str(Path.cwd()))
     return {
         f"{kind} {index}": sources.Item(dataset, index, shape)
-        for kind, _, dataset in sources.datasets(scans, model.config.name, function)
+        for kind, _, dataset in sources.datasets(scans, hospital, function)
         for index in range(len(dataset))
     }
 
 
 async def predict(
-    model: TrainedModel, scans: NewScans, in_parallel: bool
+    model: Model, scans: NewScans, in_parallel: bool
 ) -> AsyncIterator[tuple[str, Floats | str]]:
     """Yields each scan's name with its predictions, or with its problem and the fix."""
 
     def checked(scan: Floats | str) -> Floats | str:
         if isinstance(scan, str) or model.untrained.takes_grey:
             return scan
-        return _ONLY_GREY if untrained.is_grey(scan, model.network) else scan
+        return ONLY_GREY if untrained.is_grey(scan, model.network) else scan
 
+    async def score(scans: Floats) -> Floats:
+        if isinstance(model, ExportedModel):
+            return model.score(scans)
+        return await _through_the_trunk(model, scans)
+
+    size = model.batch_size if isinstance(model, ExportedModel) else model.job.batch_size
     results = zip(scans, map(checked, decoded(list(scans.values()), in_parallel)), strict=True)
-    while batch := list(itertools.islice(results, model.job.batch_size)):
+    while batch := list(itertools.islice(results, size)):
         shape = model.network.input_shape
         readable = [np.broadcast_to(each, shape) for _, each in batch if not isinstance(each, str)]
-        scores = iter([*await _score(model, np.stack(readable))] if readable else [])
+        scores = iter([*await score(np.stack(readable))] if readable else [])
         for name, each in batch:
             yield name, each if isinstance(each, str) else next(scores)
 
 
-def columns(model: TrainedModel) -> list[str]:
+def columns(model: Model) -> list[str]:
     task, logits = model.network.task, torch.zeros(1, *model.network.logit_shape)
     return list(task.row(task.predict(logits)[0].numpy(), model.findings))
 
 
-def cells(model: TrainedModel, prediction: Floats) -> list[str]:
+def cells(model: Model, prediction: Floats) -> list[str]:
     """Returns a row's cells in full, since a threshold may lie very near 1."""
     row = model.network.task.row(prediction, model.findings)
     row |= dict.fromkeys(model.untrained.columns & row.keys(), "")
@@ -123,7 +111,7 @@ def write_mask(
         raise BadInputError(f"{folder}: {error.strerror}. Give `--masks` another folder.") from None
 
 
-async def _score(model: TrainedModel, scans: Floats) -> Floats:
+async def _through_the_trunk(model: TrainedModel, scans: Floats) -> Floats:
     network, weights = model.network, decode(model.own_part)
     noisy = privacy.noisy_scans(scans, model.job.privacy, model.secret)
     given = network.images(noisy)

@@ -47,6 +47,17 @@ _GLOSSARY = {
         "Brier score", "The mean squared error of the probabilities. Lower is better.", scale="log"
     ),
 }
+_AT_A_THRESHOLD = {
+    "sensitivity": "The share of the positive studies that are called positive.",
+    "specificity": "The share of the negative studies that are called negative.",
+    "positive_predictive_value": "The share of the positive calls that are right.",
+    "negative_predictive_value": "The share of the negative calls that are right.",
+}
+AT_A_THRESHOLD = tuple(_AT_A_THRESHOLD)
+_GLOSSARY |= {
+    name: Figure(name.replace("_", " ").capitalize(), meaning, is_share=True)
+    for name, meaning in _AT_A_THRESHOLD.items()
+}
 _AT_A_SPECIFICITY = {
     "sensitivity": "The share of the positive studies that are found, at the lowest threshold that "
     "correctly rejects at least that share of the negative studies.",
@@ -82,6 +93,23 @@ def added_to(
         if finding in measures and (known := _known(values, truth)):
             measures[finding].others.update(_figures(*known, specificities))
     return measures
+
+
+def add_thresholds(
+    measures: dict[str, Measure],
+    predictions: Floats,
+    labels: Floats,
+    findings: Sequence[str],
+    thresholds: dict[str, float],
+) -> None:
+    """Adds the figures at thresholds that were chosen on other studies, in place."""
+    for finding, values, truth in zip(findings, predictions.T, labels.T, strict=True):
+        if finding in thresholds:
+            known = ~np.isnan(truth)
+            has, is_called = truth[known] > 0.5, values[known] >= thresholds[finding]
+            shares = ((has == is_called)[among] for among in (has, ~has, is_called, ~is_called))
+            for name, is_right in zip(AT_A_THRESHOLD, shares, strict=True):
+                measures[finding].others[name] = float(is_right.mean()) if len(is_right) else None
 
 
 def explain(figure: str) -> Figure | None:

@@ -58,6 +58,11 @@ class Regression(Task):
         self._middle = ((self._low + self._high) / 2).tolist()
         self._unit = ((self._high - self._low) / 4).tolist()
 
+    @property
+    def ranges(self) -> dict[str, Bound]:
+        """The arguments that make this task again."""
+        return {"low": self._low.tolist(), "high": self._high.tolist()}
+
     def logit_shape(self, findings: int, input_shape: Shape) -> Shape:
         if self._low.shape not in ((), (findings,)):
             raise BadInputError(

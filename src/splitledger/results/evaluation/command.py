@@ -152,7 +152,7 @@ def _written(evaluated: site.Evaluated, table: tables.Table | None, out: Path) -
     model, results, rows = evaluated.model, evaluated.results, list(evaluated.predictions())
     name, (number, snapshot) = model.config.name, model.chosen
     predictions, its_page = out / f"{name}.csv", out / f"{name}.html"
-    _write(predictions, _as_csv([rows[0], *(row.values() for row in rows)]))
+    write_predictions(predictions, rows)
     _write(its_page, page.page(evaluated, table))
     return [
         f"{name}, snapshot {number}, after {snapshot.steps:,} steps: "
@@ -164,6 +164,10 @@ def _written(evaluated: site.Evaluated, table: tables.Table | None, out: Path) -
         f"{predictions}.",
         "",
     ]
+
+
+def write_predictions(path: Path, rows: list[dict[str, object]]) -> None:
+    _write(path, _as_csv([rows[0], *(row.values() for row in rows)]))
 
 
 def _as_csv(rows: Iterable[Iterable[object]]) -> str:

@@ -15,8 +15,9 @@ from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead, HeldOut
 from splitledger.learning.intervals import Result, estimate
-from splitledger.learning.studies import Identity, Indices
+from splitledger.learning.studies import Floats, Identity, Indices
 from splitledger.protocol.models import Measure, NonFiniteError
+from splitledger.results.exported import ExportedModel
 from splitledger.results.model import TrainedModel
 
 
@@ -32,15 +33,23 @@ class Evaluated:
         return len({each.group for each in self.identities})
 
     def predictions(self) -> Iterator[dict[str, object]]:
-        """A row for each study, from which every figure can be worked out again."""
-        task, (predictions, labels, _) = self.model.network.task, self.held_out
-        for who, prediction, label in zip(self.identities, predictions, labels, strict=True):
-            cells = task.held_out_row(prediction, label, self.model.findings)
-            cells |= dict.fromkeys(self.model.untrained.columns & cells.keys(), "")
-            row: dict[str, object] = {"file": who.name, "patient": who.patient, "group": who.group}
-            for name, cell in cells.items():
-                row[f"predicted_{name}" if name in row else name] = "" if cell != cell else cell
-            yield row
+        return rows_of(self.model, self.identities, *self.held_out[:2])
+
+
+def rows_of(
+    model: TrainedModel | ExportedModel,
+    identities: list[Identity],
+    predictions: Floats,
+    labels: Floats,
+) -> Iterator[dict[str, object]]:
+    """Yields a row for each study, from which every figure can be worked out again."""
+    for who, prediction, label in zip(identities, predictions, labels, strict=True):
+        cells = model.network.task.held_out_row(prediction, label, model.findings)
+        cells |= dict.fromkeys(model.untrained.columns & cells.keys(), "")
+        row: dict[str, object] = {"file": who.name, "patient": who.patient, "group": who.group}
+        for name, cell in cells.items():
+            row[f"predicted_{name}" if name in row else name] = "" if cell != cell else cell
+        yield row
 
 
 async def evaluate(model: TrainedModel, specificities: Sequence[float]) -> Evaluated:

@@ -1,6 +1,6 @@
 """An evaluation as rows of text, of which the first is the heading, and as JSON."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from splitledger.learning.intervals import Estimate, Result
@@ -34,9 +34,9 @@ def figures_in(results: Mapping[str, Result]) -> list[str]:
     return list(dict.fromkeys(name for result in results.values() for name in result.figures))
 
 
-def at_a_glance(task: Task, results: Mapping[str, Result]) -> Table:
+def at_a_glance(task: Task, results: Mapping[str, Result], also: Sequence[str] = ()) -> Table:
     kinds = list(dict.fromkeys(kind for result in results.values() for kind in result.counts))
-    names = figures_in(results)[:2]
+    names = [name for place, name in enumerate(figures_in(results)) if place < 2 or name in also]
     titles = [f"{task.explain(name).title} (95% interval)" for name in names]
     return [["Finding", *map(str.capitalize, kinds), *titles]] + [
         [

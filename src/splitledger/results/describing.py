@@ -1,0 +1,84 @@
+"""Counts a hospital's studies and labels for a job, which the hospital need not have approved.
+
+So none of the job's code runs, and no scan is decoded: only that code knows the task and the size
+of the network's input.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+
+from splitledger.config.job import Job
+from splitledger.config.scans import Scans
+from splitledger.data import patients, sources
+from splitledger.data.own_studies import some_of
+from splitledger.errors import BadInputError
+from splitledger.learning.studies import Floats
+from splitledger.learning.tasks.findings import Findings, counted
+from splitledger.learning.tasks.regression import Regression
+from splitledger.results.evaluation import tables
+
+_ANY_NUMBERS = Regression(-1e37, 1e37)
+_ANY_SHAPE = (1, 1, 1)
+
+
+def describe(job: Job, name: str, scans: Scans | None, are_numbers: bool) -> dict[str, Any]:
+    """Returns the counts, as `describe --json` prints them."""
+    if not (job.data.findings and scans and scans.folder):
+        raise BadInputError(
+            f"The job does not read a table of labels at {name}. `describe` needs a job with "
+            "`data.findings`, and a `[scans]` with a `folder`."
+        )
+    scans, task = scans.of(name), _ANY_NUMBERS if are_numbers else Findings()
+    wanted = sources.Wanted(job.data.findings, task, _ANY_SHAPE, "", job.versions.arithmetic)
+    origin, studies, problems, names = sources.list_folder(scans, wanted)
+    names.check(origin)
+    if problems:
+        hint = "" if are_numbers else " If the findings are numbers, add `--numbers`."
+        heading = f"{origin}: {len(problems):,} of {name}'s studies cannot be used.{hint}"
+        raise BadInputError("\n  ".join([heading, *some_of(problems, scans)]))
+    given = (study.patient or study.in_path or study.read_patient() for study in studies)
+    by_patient = Counter(patients.digest_in(wanted.arithmetic, each) for each in given)
+    labels = np.array([study.labels for study in studies]).reshape(-1, len(wanted.findings))
+    summed_up = _of_numbers if are_numbers else _of_answers
+    return {
+        "studies": len(studies),
+        "planned_studies": job.planned_of(name),
+        "patients": len(by_patient.keys() - {None}),
+        "studies_without_patient": by_patient[None],
+        "findings": dict(zip(wanted.findings, map(summed_up, labels.T), strict=True)),
+    }
+
+
+def lines(name: str, counts: dict[str, Any]) -> Iterator[str]:
+    yield (
+        f"{name} has {counts['studies']:,} studies, before any is held out. The job plans to train "
+        f"on {counts['planned_studies']:,}."
+    )
+    yield (
+        f"They name {counts['patients']:,} patients, and {counts['studies_without_patient']:,} "
+        "studies have no patient ID."
+    )
+    rows = [[finding, *map(_spelt, own.values())] for finding, own in counts["findings"].items()]
+    headings = map(str.capitalize, next(iter(counts["findings"].values())))
+    yield from tables.aligned([["Finding", *headings], *rows])
+
+
+def _of_answers(labels: Floats) -> dict[str, float | None]:
+    counts = counted(labels)
+    known = sum(counts.values())
+    prevalence = counts["positives"] / known if known else None
+    return {**counts, "unknown": len(labels) - known, "prevalence": prevalence}
+
+
+def _of_numbers(labels: Floats) -> dict[str, float | None]:
+    known = labels[~np.isnan(labels)]
+    figures = np.percentile(known, [0, 50, 100]).tolist() if len(known) else [None] * 3
+    spread = dict(zip(("lowest", "median", "highest"), figures, strict=True))
+    return {"known": len(known), "unknown": len(labels) - len(known), **spread}
+
+
+def _spelt(figure: float | None) -> str:
+    return "–" if figure is None else f"{figure:,}" if isinstance(figure, int) else f"{figure:,.3f}"

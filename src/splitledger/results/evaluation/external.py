@@ -1,0 +1,183 @@
+"""Measures an exported model on all the studies of a labelled folder, on this machine alone.
+
+Nothing is trained, chosen or sent, so this is an external test of a fixed model.
+"""
+
+import itertools
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import torch
+from msgspec.structs import replace
+
+from splitledger.config.names import plain
+from splitledger.config.scans import Scans
+from splitledger.config.versions import NEWEST
+from splitledger.data import cells, sources, split
+from splitledger.data.cache import Known
+from splitledger.data.decoders import decoded
+from splitledger.data.own_studies import identities_of, known_of, some_of
+from splitledger.data.sides import Past
+from splitledger.errors import BadInputError
+from splitledger.learning.intervals import Result, estimate
+from splitledger.learning.studies import Floats, Identity, Indices
+from splitledger.learning.tasks import ranking
+from splitledger.learning.untrained import is_grey
+from splitledger.protocol.models import Measure
+from splitledger.results.about import ONLY_GREY
+from splitledger.results.evaluation import tables
+from splitledger.results.evaluation.subgroups import Grouping
+from splitledger.results.exported import EXTERNAL, ExportedModel
+
+Results = dict[str, Result]  # by finding
+
+
+@dataclass(frozen=True)
+class Tested:
+    identities: list[Identity]
+    predictions: Floats
+    labels: Floats
+    results: Results
+    subgroups: dict[str, dict[str, Results]]  # by column, and then by subgroup
+    warnings: list[str]
+
+    def as_json(self) -> dict[str, Any]:
+        figures = tables.as_json(self.results)
+        for column, subgroups in self.subgroups.items():
+            for name, results in subgroups.items():
+                for finding, own in tables.as_json(results).items():
+                    figures[finding].setdefault("by", {}).setdefault(column, {})[name] = own
+        return figures
+
+    def lines(self, model: ExportedModel) -> Iterator[str]:
+        patients, task = len({each.group for each in self.identities}), model.network.task
+        yield f"{model.path}: {len(self.identities):,} studies of {patients:,} patients."
+        every = {"": self.results}
+        for column, subgroups in self.subgroups.items():
+            every |= {f"\n{column}: {name}": results for name, results in subgroups.items()}
+        for heading, results in every.items():
+            yield from [heading] if heading else []
+            yield from tables.aligned(tables.at_a_glance(task, results, ranking.AT_A_THRESHOLD[:2]))
+        if any(tables.is_thin(each) for results in every.values() for each in results.values()):
+            yield tables.THIN_MEANS
+
+
+def thresholds_in(given: Sequence[str], model: ExportedModel) -> dict[str, float]:
+    """Reads options such as `0.3`, which is for every finding, and `effusion=0.2`."""
+    if given and model.network.task.label_kind != "yes or no":
+        raise BadInputError(f"{model.path} gives no probability for a study. Omit `--threshold`.")
+    found: dict[str, float] = {}
+    for words in sorted(given, key=lambda words: "=" in words):
+        name, _, number = words.rpartition("=")
+        findings = [each for each in model.findings if not name or plain(each) == plain(name)]
+        if not findings or (threshold := cells.number(number)) is None or not 0 <= threshold <= 1:
+            raise BadInputError(
+                f"`--threshold` cannot be {words!r}. Give a probability from 0 to 1, or one of the "
+                f"model's findings with its own, as in `{model.findings[0]}=0.3`."
+            )
+        found |= dict.fromkeys(findings, threshold)
+    return found
+
+
+def evaluate(
+    model: ExportedModel,
+    scans: Scans,
+    groupings: Sequence[Grouping],
+    thresholds: dict[str, float],
+    specificities: Sequence[float],
+    tell: Callable[[str], None],
+) -> Tested:
+    task, findings = model.network.task, model.findings
+    wanted = sources.Wanted(findings, task, model.network.input_shape)._replace(
+        arithmetic=model.reading.version,
+        is_for_a_test=True,
+        by=[grouping.column for grouping in groupings],
+    )
+    scans = replace(scans, window=scans.window or model.reading.window)
+    listing = (
+        sources.list_folder(scans, wanted)
+        if scans.folder
+        else sources.list_dataset(scans, EXTERNAL, wanted)
+    )
+    listing.names.check(listing.origin)
+    studies, known = listing.studies, dict[str, Known]()
+    members = {
+        grouping.column: grouping.members([study.subgroups[place] for study in studies])
+        for place, grouping in enumerate(groupings)
+    }
+    predictions, labels = _scored(model, listing, scans, wanted, known, tell)
+    related = split.Relations(studies, known, NEWEST.arithmetic, Past())
+    identities = identities_of(studies, related, known)
+    groups, numbers = np.array([each.group for each in identities]), np.nan_to_num(predictions)
+
+    def results_of(chosen: Indices) -> Results:
+        def measuring(rows: Indices) -> dict[str, Measure]:
+            given = numbers[chosen[rows]], labels[chosen[rows]], findings
+            measures = task.figures(*given, specificities)
+            if thresholds:
+                ranking.add_thresholds(measures, *given, thresholds)
+            return model.untrained.measured(measures)
+
+        return estimate(task, measuring, groups[chosen])
+
+    tell("computing the intervals")
+    subgroups = {
+        column: {name: results_of(rows) for name, rows in own.items()}
+        for column, own in members.items()
+    }
+    whole, warnings = results_of(np.arange(len(studies))), _warnings(listing, identities, scans)
+    return Tested(identities, predictions, labels, whole, subgroups, list(warnings))
+
+
+def _scored(
+    model: ExportedModel,
+    listing: sources.Listing,
+    scans: Scans,
+    wanted: sources.Wanted,
+    known: dict[str, Known],
+    tell: Callable[[str], None],
+) -> tuple[Floats, Floats]:
+    """Returns every study's predictions and labels, and fills `known`.
+
+    If any study cannot be used there is no result, since to leave some out could bias it.
+    """
+    studies, problems, shape = listing.studies, list(listing.problems), wanted.shape
+    read = decoded([study.decode for study in studies], in_parallel=scans.folder is not None)
+    waiting, batches = zip(studies, read, strict=True), []
+    while some := list(itertools.islice(waiting, model.batch_size)):
+        pairs = []
+        for study, scan in some:
+            if isinstance(scan, str):
+                problems.append(f"{study.name}: {scan}")
+                continue
+            known[study.name] = known_of(study, scan, wanted._replace(arithmetic=NEWEST.arithmetic))
+            channels = scan.reshape(-1, *shape[1:])
+            pair = (channels[:-1], channels[-1:]) if wanted.has_masks else (channels, study.labels)
+            if not model.untrained.takes_grey and is_grey(pair[0], model.network):
+                problems.append(f"{study.name}: {ONLY_GREY}")
+            pairs.append((np.broadcast_to(pair[0], shape), pair[1]))
+        if not problems:
+            pictures, labels = map(np.stack, zip(*pairs, strict=True))
+            scored = torch.from_numpy(model.score(pictures)), torch.from_numpy(labels)
+            batches.append(model.network.task.condense(*scored))
+        tell(f"read {len(known):,} of {len(studies):,} scans")
+    if problems:
+        heading = f"{listing.origin}: {len(problems):,} studies cannot be used."
+        raise BadInputError("\n  ".join([heading, *some_of(problems, scans)]))
+    if not batches:
+        raise BadInputError(f"{listing.origin} lists no study. Add a row for each scan.")
+    predictions, truth = (torch.cat(each).numpy() for each in zip(*batches, strict=True))
+    return predictions, truth
+
+
+def _warnings(listing: sources.Listing, identities: list[Identity], scans: Scans) -> Iterator[str]:
+    if unnamed := listing.names.unnamed:
+        yield f"{listing.origin}: {listing.names.about(unnamed)}"
+    nameless = sum(not each.patient for each in identities)
+    if nameless and not scans.one_study_per_patient:
+        yield (
+            f"{nameless:,} studies have no patient ID, and each counts as another patient. If a "
+            "patient has several, add the column `patient`, or the intervals are too narrow."
+        )

@@ -1,0 +1,88 @@
+"""An exported model, which `predict` and `evaluate` use on one machine and without its run."""
+
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import torch
+
+from splitledger.errors import BadInputError, FatalError, is_passing
+from splitledger.learning.studies import Floats, Shape
+from splitledger.learning.tasks.classes import Classes
+from splitledger.learning.tasks.findings import Findings
+from splitledger.learning.tasks.regression import Regression
+from splitledger.learning.tasks.segmentation import Segmentation
+from splitledger.learning.tasks.task import Task
+from splitledger.learning.untrained import Untrained
+from splitledger.results.about import PROGRAM, about_of
+
+EXTERNAL = "external"  # the hospital's name, for the function that makes a `Dataset`
+_TASKS: dict[str, type[Task]] = {
+    "Classes": Classes,
+    "Findings": Findings,
+    "Regression": Regression,
+    "Segmentation": Segmentation,
+}
+_ONLY_FOR_TRAINING = {"loss", "using", "protection", "answers", "loss_of_answers"}
+
+
+class _Ends(NamedTuple):
+    task: Task
+    input_shape: Shape
+    logit_shape: Shape
+
+
+def task_in_words(task: Task) -> dict[str, Any]:
+    """Returns the keys of `about.json` from which a task can be made again, without users' code.
+
+    A subclass counts as its built-in task if it changes only how the model is trained.
+    """
+    for kind in type(task).__mro__:
+        if kind in _TASKS.values():
+            options = task.ranges if isinstance(task, Regression) else {}
+            return {"task": kind.__name__, "task_options": options}
+        if {name for name in vars(kind) if not name.startswith("_")} - _ONLY_FOR_TRAINING:
+            break
+    return {"task": None, "task_options": {}}
+
+
+class ExportedModel:
+    batch_size = 8
+
+    def __init__(self, path: Path) -> None:
+        if path.suffix != PROGRAM:
+            raise BadInputError(
+                f"{path} is neither a folder nor a {PROGRAM} file. Name a kit, a run's folder, or "
+                f"a model that `splitledger export --out NAME{PROGRAM}` wrote."
+            )
+        about = about_of(path)
+        if about.task not in _TASKS:
+            raise BadInputError(
+                f"{path} was trained with a task of its own, whose code is not in the file. Score "
+                "it in Python with `splitledger.read_scans`: see docs/how-to/results.md."
+            )
+        task = _TASKS[about.task](**about.task_options)
+        self.path, self.findings, self.reading = path, about.findings, about.reading
+        logit_shape = task.logit_shape(len(about.findings), about.input_shape)
+        self.network = _Ends(task, about.input_shape, logit_shape)
+        self.untrained = Untrained(b"", self.network, about.findings, about.untrained)
+        self.untrained.takes_grey = about.takes_grey
+        try:
+            self._module = torch.export.load(path).module()
+        except Exception as error:  # PyTorch has no error of its own for this
+            if is_passing(error):
+                raise
+            raise BadInputError(
+                f"PyTorch {torch.__version__} cannot load {path}. Copy the file again, or export "
+                "the model again with this PyTorch."
+            ) from None
+
+    def score(self, scans: Floats) -> Floats:
+        with torch.no_grad():
+            predictions = self._module(torch.tensor(scans).contiguous()).double()
+        if not (predictions.isfinite() | self.untrained.withheld).all():
+            raise FatalError(
+                f"{self.path} gives NaN or infinity. Check that the scans are scaled as in "
+                "training."
+            )
+        found: Floats = predictions.numpy()
+        return found

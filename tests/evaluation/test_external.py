@@ -1,0 +1,175 @@
+"""An exported model is used and measured on one machine, without its run."""
+
+import csv
+import io
+import json
+import zipfile
+from pathlib import Path
+
+import numpy as np
+import onnx
+import pytest
+import torch
+from onnx.reference import ReferenceEvaluator
+from PIL import Image
+from sklearn.metrics import precision_score, recall_score, roc_auc_score
+
+from splitledger import BadInputError, Findings, read_scans
+from splitledger.config.scans import Scans
+from splitledger.learning.trunk import Trunk
+from splitledger.results import export
+from splitledger.results.about import about_of
+from splitledger.results.evaluation import external
+from splitledger.results.evaluation.subgroups import Grouping
+from splitledger.results.exported import ExportedModel, task_in_words
+from tests.clusters import splitledger, write_job
+from tests.tasks import test_untrained
+from tests.tasks.tasked import Unmeasured, job_of
+
+STUDIES = 64
+JOB = """studies = [56]
+batch_size = 8
+trunk_servers = 1
+[data]
+findings = ["effusion", "mass"]
+[scans]
+folder = "scans"
+window = [0, 3000]
+"""
+
+
+@pytest.fixture(scope="module")
+def home(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """Its pictures have 16 bits, so their scores depend on the window."""
+    home, chance = tmp_path_factory.mktemp("external"), np.random.default_rng(0)
+    (home / "scans").mkdir()
+    rows = ["file,patient,effusion,mass,Sex,age"]
+    for n in range(STUDIES):
+        pixels = chance.integers(1500 + 20 * n + 300 * (n % 3 == 0), size=(40, 40))
+        Image.fromarray(pixels.astype(np.uint16)).save(home / f"scans/{n}.png")
+        sex, mass = ["F", "f", "M", "N/A"][n // 2 % 4], "" if n < 4 else n % 2
+        rows.append(f"{n}.png,p{n // 2},{int(n % 3 == 0)},{mass},{sex},{20 + n}")
+    (home / "scans/labels.csv").write_text("\n".join(rows))
+    splitledger("run", write_job(home, JOB), "--dir", home / "run")
+    splitledger("export", home / "run", "--out", home / "model.pt2")
+    return home
+
+
+def table_of(text: str) -> dict[str, np.ndarray]:
+    heading, *rows = csv.reader(io.StringIO(text))
+    return dict(zip(heading, np.array(rows).T, strict=True))
+
+
+def test_every_export_gives_a_file_the_score_that_the_run_gives_it(home: Path) -> None:
+    of_run, of_file = (
+        table_of(splitledger("predict", home / place, home / "scans").stdout)
+        for place in ("run", "model.pt2")
+    )
+    wanted, found = (np.float64([each["effusion"], each["mass"]]).T for each in (of_run, of_file))
+    np.testing.assert_allclose(found, wanted, atol=1e-5)
+    splitledger("export", home / "run", "--out", path := home / "model.onnx")
+    scans = read_scans(path, of_run["file"][:2])
+    assert scans.max() < 1  # which a stretch would have made 2
+    [found] = ReferenceEvaluator(onnx.load(path)).run(["predictions"], {"scans": scans})
+    np.testing.assert_allclose(found, wanted[:2], atol=1e-5)
+    assert b"site-packages" not in path.read_bytes()
+
+
+def test_the_figures_are_those_of_the_written_predictions(home: Path, tmp_path: Path) -> None:
+    asked = "evaluate", home / "model.pt2", home / "scans", "--out", tmp_path
+    assert "64 studies of 32 patients" in splitledger(*asked).stdout
+    rows = table_of((tmp_path / "model-predictions.csv").read_text())
+    scores, truth = np.float64(rows["effusion"]), np.float64(rows["true_effusion"])
+    options = "--by", "sex", "--threshold", f"Effusion={(threshold := float(sorted(scores)[40]))!r}"
+    found = json.loads(splitledger(*asked, *options, "--json").stdout)
+    effusion, others = found["effusion"], found["effusion"]["others"]
+    assert effusion["low"] < effusion["auroc"] == pytest.approx(roc_auc_score(truth, scores))
+    assert others["sensitivity"]["value"] == recall_score(truth, scores >= threshold)
+    assert others["specificity"]["value"] == recall_score(1 - truth, scores < threshold)
+    precision = precision_score(truth, scores >= threshold)
+    assert others["positive_predictive_value"]["value"] == precision
+    assert "sensitivity" not in found["mass"]["others"] and found["mass"]["positives"] == 30
+    is_woman = np.array([int(patient[1:]) % 4 < 2 for patient in rows["patient"]])
+    women, *_ = (by_sex := effusion["by"]["sex"]).values()
+    assert [*by_sex] == ["F", "M", "unknown"]
+    assert women["auroc"] == pytest.approx(roc_auc_score(truth[is_woman], scores[is_woman]))
+
+
+def test_a_hospital_is_described_without_the_job_s_code(home: Path) -> None:
+    (job := home / "other.toml").write_text(f'{JOB}[network]\nbuild = "unread:build"\npath = "."')
+    (home / "unread.py").write_text("raise SystemExit(9)")
+    found = json.loads(splitledger("describe", job, "--json").stdout)
+    assert (found["studies"], found["patients"]) == (STUDIES, STUDIES // 2)
+    assert [*found["findings"]["mass"].values()] == [30, 30, 4, 0.5]
+    assert "0.344" in splitledger("describe", home / "run").stdout
+
+
+def measured(model: ExportedModel, folder: Path, *by: str, labels=None) -> external.Tested:
+    scans = Scans(folder=str(folder), labels=labels and str(labels))
+    return external.evaluate(model, scans, [*map(Grouping.of, by)], {}, (), lambda _: None)
+
+
+@pytest.mark.parametrize(
+    ("more", "by", "complaint"),
+    [
+        ("\nlabels.csv,p99,0,0,F,1", "sex", "1 studies cannot be used.\n  labels.csv: "),
+        ("\n0.png,p0,1,,M,20", "sex", "`Sex` is both 'F' and 'M'"),
+        ("", "scanner", "`scanner`.*Change `--by`"),
+        ("", "age", "64 subgroups"),
+        ("", "sex:1", "one of its cells is 'F'"),
+    ],
+)
+def test_no_figure_comes_from_a_part_of_the_studies(home, tmp_path, more, by, complaint) -> None:
+    (labels := tmp_path / "ours.csv").write_text((home / "scans/labels.csv").read_text() + more)
+    with pytest.raises(BadInputError, match=complaint):
+        measured(ExportedModel(home / "model.pt2"), home / "scans", by, labels=labels)
+
+
+def test_ranges_include_their_lower_end() -> None:
+    members = Grouping.of("age:65,40").members(["65", "39,5", "", "40", "9"])
+    assert [(name, rows.tolist()) for name, rows in members.items()] == [
+        ("under 40", [1, 4]),
+        ("40 to under 65", [3]),
+        ("65 and over", [0]),
+        ("unknown", [2]),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("task", "trained_on", "heading", "cells"),
+    [
+        ("findings", test_untrained.ALL * [1, np.nan, 1], "a,b,c", ["1,1,0", "0,0,1"]),
+        ("classes", np.eye(3)[np.arange(8) % 3], "class", ["a", "b", "c"]),
+        ("regression", 20 + 50 * test_untrained.ALL, "a,b,c", ["20,30,40", "50,60,70.5"]),
+        ("segmentation", test_untrained.MASKS, "mask", ["mask.png"]),
+    ],
+)
+def test_each_built_in_task_is_measured(tmp_path, task, trained_on, heading, cells) -> None:
+    own, _ = test_untrained.trained(job := job_of(("a", "b", "c"), task=task), trained_on)
+    (path := tmp_path / "it.pt2").write_bytes(export.as_program(own, Trunk(job).initial_state()))
+    pictures = np.random.default_rng(0).integers(256, size=(6, 8, 8), dtype=np.uint8)
+    for name, picture in [*enumerate(pictures), ("mask", pictures[0] % 3)]:
+        Image.fromarray(picture).save(tmp_path / f"{name}.png")
+    rows = [f"{n}.png,{cells[n % len(cells)]}" for n in range(len(pictures))]
+    (tmp_path / "labels.csv").write_text("\n".join([f"file,{heading}", *rows]))
+    found, key = measured(ExportedModel(path), tmp_path).as_json(), own.network.task.metric.lower()
+    assert found["c"][key] is not None
+    assert (found["b"][key] is None) == (task == "findings")  # which no label has trained
+
+
+def test_a_task_counts_as_built_in_only_if_it_measures_alike() -> None:
+    class Weighted(Findings):
+        def loss(self, logits, labels):
+            return 2 * super().loss(logits, labels)
+
+    assert [task_in_words(each())["task"] for each in (Weighted, Unmeasured)] == ["Findings", None]
+
+
+def test_a_file_that_does_not_say_how_to_read_scans_is_refused(tmp_path: Path) -> None:
+    with zipfile.ZipFile(old := tmp_path / "old.pt2", "w") as archive:
+        archive.writestr("old/extra/about.json", '{"findings": ["a"], "input_shape": [1, 8, 8]}')
+    with pytest.raises(BadInputError, match=r"old\.pt2 .* Export the model again"):
+        about_of(old)
+    torch.save({}, other := tmp_path / "other.pt2")
+    with pytest.raises(BadInputError, match=r"other\.pt2 is not a model"):
+        about_of(other)
