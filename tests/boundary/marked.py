@@ -108,13 +108,13 @@ def spill(state: Path) -> None:
     """Makes a trunk server write activations to its disk."""
     from splitledger.trunk.forks import ForkedTrunk
 
-    forward = ForkedTrunk.forward
+    in_shared = ForkedTrunk._in_shared
 
-    def spilling(self, served: bytes, activations):
+    def spilling(self, activations):
         append(state / "spilt", b"odd" + bytes(activations[: 1 << 17]))
-        return forward(self, served, activations)
+        return in_shared(self, activations)
 
-    ForkedTrunk.forward = spilling
+    ForkedTrunk._in_shared = spilling
 
 
 if __name__ == "__main__":

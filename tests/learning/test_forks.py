@@ -16,6 +16,8 @@ from splitledger.learning.network.building import network_of
 from splitledger.learning.trunk import Trunk
 from splitledger.process import ThreadWorkers
 from splitledger.protocol.models import ModelError, NonFiniteError, RoundFacts, TrunkModel
+from splitledger.protocol.steps import digest
+from splitledger.trunk.calls import AwaitedWorkers
 from splitledger.trunk.forks import ForkedTrunk
 
 JOB = Job(studies=(32,))
@@ -109,6 +111,33 @@ def test_a_killed_fork_fails_only_its_own_pass_and_its_successor_has_the_same_bi
     )  # one for each of those, and one for the pass after them
 
 
+def test_a_gradient_in_shared_memory_stays_as_it_is_while_later_passes_run(forks) -> None:
+    trunk, workers = forks[0], AwaitedWorkers(2)
+    served, pulled = trunk.served(trunk.initial_state()), floats(trunk.cut.feature_bytes, 0)
+
+    async def gradient_of(seed: int) -> tuple[memoryview, bytes]:
+        begun = await workers.run(trunk.forward, served, floats(trunk.cut.activation_bytes, seed))
+        return (await workers.run(begun.finish, pulled))[1:]
+
+    async def in_turn() -> list[tuple[memoryview, bytes]]:
+        return [await gradient_of(seed) for seed in range(3)]
+
+    for seed, (gradient, named) in enumerate(asyncio.run(in_turn())):
+        begun = Trunk(JOB).forward(served, floats(trunk.cut.activation_bytes, seed))
+        assert gradient == begun.backward(pulled)[1] and digest(gradient) == named
+
+
+def test_a_suspended_fork_does_not_stop_the_event_loop_however_much_it_is_sent(forks) -> None:
+    trunk, fork_server = forks
+    served = bytes(trunk.served(trunk.initial_state()))  # which goes through the socket
+    activations = floats(trunk.cut.activation_bytes, 0)
+    features = trunk.infer(served, activations)
+    fork_server.children()[0].suspend()
+    with pytest.raises(ModelError, match="has been killed"):
+        asyncio.run(AwaitedWorkers(1).run(trunk.infer, served, activations))
+    assert trunk.infer(served, activations) == features
+
+
 HANGING = """
 import os, time
 from torch import nn
@@ -130,13 +159,17 @@ def build(setting):
 """
 
 
-def test_a_fork_that_hangs_is_ended_once_its_pass_is_given_up(tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_awaited", [True, False])
+def test_a_fork_that_hangs_is_ended_once_its_pass_is_given_up(
+    tmp_path: Path, is_awaited: bool
+) -> None:
     (tmp_path / "hanging.py").write_text(HANGING)
     job = Job(studies=(2,), network=NetworkChoice(build="hanging:build", path=str(tmp_path)))
 
     async def give_up(trunk: ForkedTrunk, fork_server: psutil.Process) -> None:
         served, size_bytes = trunk.served(trunk.initial_state()), trunk.cut.activation_bytes
-        workers, activations = ThreadWorkers(1, "passes"), floats(size_bytes, 0)
+        workers = AwaitedWorkers(1) if is_awaited else ThreadWorkers(1, "passes")
+        activations = floats(size_bytes, 0)
         (tmp_path / "hanging.py.hang").touch()
         hung = asyncio.create_task(workers.run(trunk.infer, served, activations))
         while not (tmp_path / "hanging.py.hung").exists():
@@ -151,4 +184,4 @@ def test_a_fork_that_hangs_is_ended_once_its_pass_is_given_up(tmp_path: Path) ->
             await asyncio.sleep(0.05)
 
     with forked(job) as (trunk, fork_server):
-        asyncio.run(race(give_up(trunk, fork_server), trunk.keep_ending_the_stopped()))
+        asyncio.run(race(give_up(trunk, fork_server), trunk.end_with_the_fork_server()))

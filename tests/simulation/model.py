@@ -9,7 +9,16 @@ import hashlib
 from collections.abc import Callable
 
 from splitledger.config.job import Job
-from splitledger.protocol.models import Buffer, Cut, Measure, NonFiniteError, RoundFacts, Scores
+from splitledger.protocol.models import (
+    Buffer,
+    Cut,
+    Gradients,
+    Measure,
+    NonFiniteError,
+    RoundFacts,
+    Scores,
+)
+from splitledger.protocol.steps import digest
 from tests.simulation.world import World
 
 CUT = Cut(activation_bytes=64, feature_bytes=16)
@@ -142,6 +151,10 @@ class TrunkHashPass:
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
         gradient = self._overflows.check(mix(self._so_far, _value(feature_gradient)))
         return memoryview(_tensor(b"BACK", CUT.activation_bytes, self._studies, gradient)), gradient
+
+    def finish(self, feature_gradient: Buffer) -> Gradients:
+        activation_gradient, gradient = self.backward(feature_gradient)
+        return Gradients(activation_gradient, gradient, digest(gradient))
 
 
 class TrunkHashes:

@@ -38,7 +38,7 @@ def test_a_hung_pass_does_not_wait_for_a_long_lease(monkeypatch) -> None:
     run, is_to_hang = FakeWorkers.run, []
 
     async def hanging_once(self: FakeWorkers, function, *args):
-        if function.__name__ == "backward" and is_to_hang and is_to_hang.pop():
+        if function.__name__ == "finish" and is_to_hang and is_to_hang.pop():
             await asyncio.Future()  # until it is given up, and its fork is ended
         return await run(self, function, *args)
 

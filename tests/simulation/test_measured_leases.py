@@ -26,7 +26,7 @@ def slow_down(monkeypatch, what: str, by_s: float) -> None:
     run, keep = FakeWorkers.run, Replicas.keep_gradient
 
     async def compute(self, function, *args):
-        await asyncio.sleep(by_s if function.__name__ == "backward" else 0)
+        await asyncio.sleep(by_s if function.__name__ == "finish" else 0)
         return await run(self, function, *args)
 
     async def replicate(self, *args):

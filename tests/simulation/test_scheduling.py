@@ -70,7 +70,7 @@ def test_they_finish_together_too_when_a_step_takes_seconds(monkeypatch) -> None
     run = FakeWorkers.run
 
     async def slow_backward(self: FakeWorkers, function, *args):
-        await asyncio.sleep(4 if function.__name__ == "backward" else 0)
+        await asyncio.sleep(4 if function.__name__ == "finish" else 0)
         return await run(self, function, *args)
 
     monkeypatch.setattr(FakeWorkers, "run", slow_backward)

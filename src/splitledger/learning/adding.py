@@ -3,6 +3,9 @@
 Every processor rounds that alike, and NumPy can do it. So it belongs to no numeric profile, and a
 trunk server does it in its own process, which has no PyTorch. NumPy lets go of Python's lock while
 it computes, so the server's event loop goes on however large the trunk is.
+
+A pass in bfloat16 leaves the lower 16 bits of nearly all its gradient's tensors zero. Those tensors
+are sent and stored without them, and get them back as they are added. A sum always has 32 bits.
 """
 
 from collections.abc import Sequence
@@ -11,7 +14,15 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from splitledger.learning.layout import Allocate, Arrays, empty_like, private_memory, split, views
+from splitledger.learning.layout import (
+    BFLOAT16,
+    Allocate,
+    Arrays,
+    empty_like,
+    private_memory,
+    split,
+    views,
+)
 from splitledger.protocol.models import Buffer
 
 KEPT = "optimiser."  # begins the name of all in a state that is not a weight
@@ -40,22 +51,79 @@ def ahead(state: Arrays, name: str, out: NDArray[Any] | None = None) -> NDArray[
         return np.asarray(np.add(state[name], lead, out=out))
 
 
-def add_up(total: Buffer | None, gradients: Sequence[tuple[float, Buffer]]) -> memoryview:
+def pack_narrowly(gradient: Arrays, allocate: Allocate) -> memoryview:
+    """Returns a table in which each tensor has 16 bits if that loses nothing, and otherwise 32."""
+    arrays = dict(gradient)
+    for name, values in gradient.items():
+        if not np.bitwise_or.reduce(values.view(np.uint32), axis=None) & 0xFFFF:
+            arrays[name] = np.broadcast_to(np.zeros((), BFLOAT16), values.shape)
+    table = empty_like(arrays, allocate)
+    for name, room in views(table).items():
+        if room.dtype == BFLOAT16:
+            bits = gradient[name].view(np.uint32)
+            np.right_shift(bits, 16, out=room.view(np.uint16), casting="unsafe")
+        else:
+            np.copyto(room, gradient[name])
+    return table
+
+
+def add_up(
+    total: Buffer | None,
+    gradients: Sequence[tuple[float, Buffer]],
+    allocate: Allocate | None = None,
+) -> memoryview:
     """Adds weighted gradients to `total` one by one. A `total` that is writable is used up."""
-    tables = [*([total] if total else []), *(gradient for _, gradient in gradients)]
-    missing = [name for name, values in views(tables[0]).items() if marks_missing(values)]
-    for arrays in map(views, tables[1:] if missing else ()):
-        missing = [name for name in missing if marks_missing(arrays[name])]
-    result = _writable(total) if total else _zeros_like(tables[0])
-    sums, terms = _values(result), [(weight, _values(each)) for weight, each in gradients]
-    for start in range(0, len(sums), _BLOCK_VALUES):
-        block = slice(start, start + _BLOCK_VALUES)
-        for weight, values in terms:
-            sums[block] += values[block] if weight == 1 else values[block] * np.float32(weight)
-    for name, values in views(result).items() if missing else ():
+    if total:
+        result = _writable(total)
+    else:
+        shapes = {name: each.shape for name, each in views(gradients[0][1]).items()}
+        zeros = {name: np.broadcast_to(np.float32(0), shapes[name]) for name in shapes}
+        result = empty_like(zeros, allocate or private_memory)
+    header, values = split(result)
+    tables = [gradient for _, gradient in gradients]
+    missing = _missing_in_all([result, *tables] if total else tables)
+    weights = [weight for weight, _ in gradients]
+    if all(split(table)[0] == header for table in tables):  # so all tensors can be added as one
+        terms = [np.frombuffer(split(table)[1], np.float32) for table in tables]
+        _add(np.frombuffer(values, np.float32), weights, terms, is_new=not total)
+    else:
+        tensors = list(map(views, tables))
+        for name, sums in views(result).items():
+            terms = [each[name].reshape(-1) for each in tensors]
+            _add(sums.reshape(-1), weights, terms, is_new=not total)
+    for name, sums in views(result).items() if missing else ():
         if name in missing:
-            values.fill(MISSING)
+            sums.fill(MISSING)
     return result
+
+
+def _add(sums: NDArray[Any], weights: list[float], terms: list[NDArray[Any]], is_new: bool) -> None:
+    for start in range(0, len(sums), _BLOCK_VALUES):
+        block = sums[start : start + _BLOCK_VALUES]
+        if is_new:
+            block.fill(0)
+        for weight, term in zip(weights, terms, strict=True):
+            values = _widened(term[start : start + _BLOCK_VALUES])
+            block += values if weight == 1 else values * np.float32(weight)
+
+
+def _widened(values: NDArray[Any]) -> NDArray[Any]:
+    if values.dtype != BFLOAT16:
+        return values
+    bits = values.view(np.uint16).astype(np.uint32)
+    bits <<= 16
+    return bits.view(np.float32)
+
+
+def _missing_in_all(tables: list[Buffer]) -> set[str]:
+    def is_missing(values: NDArray[Any]) -> bool:
+        flat = values.reshape(-1)
+        return marks_missing(_widened(flat[:1])) and marks_missing(_widened(flat))
+
+    missing = {name for name, values in views(tables[0]).items() if is_missing(values)}
+    for arrays in map(views, tables[1:] if missing else ()):
+        missing = {name for name in missing if is_missing(arrays[name])}
+    return missing
 
 
 def marks_missing(values: NDArray[Any]) -> bool:
@@ -65,18 +133,6 @@ def marks_missing(values: NDArray[Any]) -> bool:
     return not values.any() and bool(np.signbit(values).all())
 
 
-def _values(gradient: Buffer) -> NDArray[np.float32]:
-    """Returns all of a gradient's values as one array, as its tensors are all added alike."""
-    return np.frombuffer(split(gradient)[1], np.float32)
-
-
 def _writable(total: Buffer) -> memoryview:
     view = memoryview(total)
     return np.frombuffer(view, np.uint8).copy().data if view.readonly else view
-
-
-def _zeros_like(gradient: Buffer) -> memoryview:
-    header, _ = split(gradient)
-    table = np.zeros(len(gradient), np.uint8).data
-    table[: len(header)] = header
-    return table

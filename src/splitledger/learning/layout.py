@@ -6,27 +6,26 @@ make are exactly the library's, as the log has their digests. The library still 
 not been checked against a digest, because `views` trusts the header.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from typing import Any
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from splitledger.protocol.models import Allocate as Allocate
 from splitledger.protocol.models import Buffer
 
 Arrays = dict[str, NDArray[Any]]
-Allocate = Callable[[int], memoryview]  # writable memory of so many bytes
+BFLOAT16 = np.dtype([("bfloat16", "<u2")])  # NumPy has no such numbers, but can hold their bits
 
 # In the order in which a table stores its tensors. Those of one kind stand in the order of names.
-_KINDS = {
-    name: np.dtype(kind)
-    for name, kind in zip(
-        ("U64", "I64", "F64", "C64", "F32", "U32", "I32", "F16", "U16", "I16", "I8", "U8", "BOOL"),
-        ("<u8", "<i8", "<f8", "<c8", "<f4", "<u4", "<i4", "<f2", "<u2", "<i2", "i1", "u1", "?"),
-        strict=True,
-    )
+_CODES: dict[str, Any] = {
+    **{"U64": "<u8", "I64": "<i8", "F64": "<f8", "C64": "<c8", "F32": "<f4", "U32": "<u4"},
+    **{"I32": "<i4", "BF16": BFLOAT16, "F16": "<f2", "U16": "<u2", "I16": "<i2", "I8": "i1"},
+    **{"U8": "u1", "BOOL": "?"},
 }
+_KINDS = {name: np.dtype(code) for name, code in _CODES.items()}
 _PLACES = {kind: (place, name) for place, (name, kind) in enumerate(_KINDS.items())}
 
 

@@ -28,7 +28,7 @@ That depends on nothing but the round's inputs, so every server and every replay
 import contextlib
 import functools
 import logging
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import torch
 from blake3 import blake3
@@ -37,9 +37,9 @@ from splitledger.config.job import Job
 from splitledger.config.versions import FIRST
 from splitledger.errors import BadInputError
 from splitledger.learning import hyperparameters, optimisers, owners
-from splitledger.learning.adding import KEPT, add_up, served_of
+from splitledger.learning.adding import KEPT, add_up, pack_narrowly, served_of
 from splitledger.learning.fine_tuning import FineTuning
-from splitledger.learning.layout import Allocate, header_of, pack, private_memory, views
+from splitledger.learning.layout import Allocate, Arrays, header_of, pack, private_memory, views
 from splitledger.learning.measuring import add_batch
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.tensors import (
@@ -55,12 +55,14 @@ from splitledger.learning.tensors import (
 )
 from splitledger.protocol.models import (
     Buffer,
+    Gradients,
     ModelError,
     NonFiniteError,
     RoundFacts,
     TrunkPass,
     TrunkSizes,
 )
+from splitledger.protocol.steps import digest
 
 log = logging.getLogger(__name__)
 
@@ -89,6 +91,8 @@ class Trunk:
         It computes with this process's numerics. `trunk/forks.py` has one with the job's.
         """
         self._precision = functools.partial(torch.autocast, "cpu", torch.bfloat16, in_bfloat16)
+        is_narrow = in_bfloat16 and job.versions.arithmetic != FIRST.arithmetic
+        self._pack = pack_narrowly if is_narrow else pack
         self._start = start
         self._job = job
         self._network = network_of(job)
@@ -120,7 +124,9 @@ class Trunk:
     @_users_code()
     def forward(self, served: Buffer, activations: Buffer) -> TrunkPass:
         with self._precision():
-            return _Pass(self._network, self._weights(served), activations, self._centring)
+            return _Pass(
+                self._network, self._weights(served), activations, self._centring, self._pack
+            )
 
     @_users_code()
     def measure(self, served: Buffer, activations: Buffer, so_far: bytes) -> bytes:
@@ -165,7 +171,12 @@ class Trunk:
     def shared(self, served: Buffer) -> bytes:
         return bytes(served)
 
-    def add(self, total: Buffer | None, gradients: Sequence[tuple[float, Buffer]]) -> bytes:
+    def add(
+        self,
+        total: Buffer | None,
+        gradients: Sequence[tuple[float, Buffer]],
+        allocate: Allocate | None = None,
+    ) -> bytes:
         return bytes(add_up(total, gradients))
 
     def advance(self, state: Buffer, total: Buffer, facts: RoundFacts) -> bytes:
@@ -282,7 +293,12 @@ def _key(network: BuiltNetwork, received: torch.Tensor) -> bytes:
 
 class _Pass:
     def __init__(
-        self, network: BuiltNetwork, weights: Tensors, activations: Buffer, centring: float
+        self,
+        network: BuiltNetwork,
+        weights: Tensors,
+        activations: Buffer,
+        centring: float,
+        pack_gradient: Callable[[Arrays, Allocate], memoryview],
     ) -> None:
         received = network.wire.unpack(activations).requires_grad_()
         forward = network.trunk.train(weights, received, _key(network, received))
@@ -290,12 +306,20 @@ class _Pass:
         # Every activation reaches every feature of its study, so 16 MiB need not be searched.
         require_finite("the activations or the trunk's features are", [forward.output])
         self._held = [(received, forward, network.wire.bitmaps_in(activations))]
-        self._network, self._centring = network, centring
+        self._network, self._centring, self._pack = network, centring, pack_gradient
         self.gradient_norm = 0.0
         self.features = bytes(to_wire(forward.output))
 
-    @_users_code()
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
+        activation_gradient, gradient = self._backward(feature_gradient, private_memory)
+        return activation_gradient, bytes(gradient)
+
+    def finish(self, feature_gradient: Buffer, allocate: Allocate | None = None) -> Gradients:
+        activation_gradient, gradient = self._backward(feature_gradient, allocate or private_memory)
+        return Gradients(activation_gradient, gradient, digest(gradient))
+
+    @_users_code()
+    def _backward(self, feature_gradient: Buffer, allocate: Allocate) -> tuple[memoryview, Buffer]:
         received, forward, bitmaps = self._held.pop()
         pulled = from_wire(feature_gradient, self._network.feature_shape)
         if self._centring and not is_missing(pulled):
@@ -304,4 +328,6 @@ class _Pass:
         activation_gradient = gradients.pop("activations")
         gradients = {name: gradients[name] for name in self._network.trunk.trained}
         self.gradient_norm = require_finite("the trunk's gradient is", gradients.values())
-        return self._network.wire.pack_gradient(activation_gradient, bitmaps), encode(gradients)
+        arrays = {name: each.detach().numpy() for name, each in gradients.items()}
+        table = self._pack(arrays, allocate)
+        return self._network.wire.pack_gradient(activation_gradient, bitmaps), table

@@ -9,12 +9,13 @@ Every call may block for as long as it computes, and calls may come from several
 
 import math
 import statistics
-from collections.abc import Sequence
-from typing import Protocol
+from collections.abc import Callable, Sequence
+from typing import NamedTuple, Protocol
 
 import msgspec
 
 Buffer = bytes | bytearray | memoryview
+Allocate = Callable[[int], memoryview]  # writable memory of so many bytes
 
 
 class NonFiniteError(Exception):
@@ -179,6 +180,12 @@ class HospitalModel(Protocol):
         """Scores the held-out studies, given the results of each batch of them."""
 
 
+class Gradients(NamedTuple):
+    of_activations: memoryview
+    of_trunk: Buffer
+    trunk_digest: bytes
+
+
 class TrunkPass(Protocol):
     """One batch on its way through the trunk."""
 
@@ -191,6 +198,12 @@ class TrunkPass(Protocol):
 
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
         """Returns the activation gradient and the trunk gradient, and lets go of all else."""
+
+    def finish(self, feature_gradient: Buffer, allocate: Allocate | None = None) -> Gradients:
+        """Does what `backward` does with a copy less, and hashes the trunk's gradient.
+
+        That gradient may lie in memory from `allocate`, or keep all of the pass's memory alive.
+        """
 
 
 class TrunkModel(Protocol):
@@ -227,10 +240,16 @@ class TrunkModel(Protocol):
     def infer(self, served: Buffer, activations: Buffer, statistics: bytes = b"") -> bytes:
         """The features for scoring: without dropout, and by a hospital's running statistics."""
 
-    def add(self, total: Buffer | None, gradients: Sequence[tuple[float, Buffer]]) -> Buffer:
+    def add(
+        self,
+        total: Buffer | None,
+        gradients: Sequence[tuple[float, Buffer]],
+        allocate: Allocate | None = None,
+    ) -> Buffer:
         """Adds weighted gradients to `total` one by one, so that grouping changes no bit.
 
-        A `total` that an earlier call has returned may be used up.
+        A `total` that an earlier call has returned may be used up. Without a `total`, the result
+        may lie in memory from `allocate`.
         """
 
     def advance(self, state: Buffer, total: Buffer, facts: RoundFacts) -> Buffer:

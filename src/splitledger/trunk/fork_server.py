@@ -39,6 +39,7 @@ from splitledger.protocol.models import (
     TrunkSizes,
 )
 from splitledger.trunk import shared_memory
+from splitledger.trunk.calls import Call, Wait, blocking
 
 if TYPE_CHECKING:
     from splitledger.learning.trunk import Trunk
@@ -82,46 +83,76 @@ class Answer(msgspec.Struct, tag=True):
 
     size_bytes: int = 0  # of the activations' gradient in the shared memory
     gradient_norm: float = 0.0
+    gradient_bytes: int = 0  # of the trunk's gradient, which ends where the shared memory does
+    gradient_digest: bytes = b""
     error: str = ""
     is_passing: bool = False
 
 
-def send(connection: socket.socket, message: msgspec.Struct, *blobs: Buffer) -> None:
+def sending(connection: socket.socket, message: msgspec.Struct, *blobs: Buffer) -> Call[None]:
     """Sends a blob in shared memory as its descriptor, and any other as it is, without a copy."""
     files = [shared_memory.file_of(blob) for blob in blobs]
     sizes = [(len(blob), file is not None) for blob, file in zip(blobs, files, strict=True)]
     head = msgspec.msgpack.encode((message, sizes))
-    head = len(head).to_bytes(8) + head
     shared = [file for file in files if file is not None]
-    sent_bytes = socket.send_fds(connection, [head], shared) if shared else 0
     inline = (blob for blob, file in zip(blobs, files, strict=True) if file is None)
-    for part in filter(None, (head[sent_bytes:], *inline)):
-        connection.sendall(part)
+    parts = [memoryview(part) for part in (len(head).to_bytes(8) + head, *inline)]
+    while parts:
+        try:
+            sent_bytes, shared = socket.send_fds(connection, parts, shared), []
+        except BlockingIOError:
+            yield Wait(connection, is_to_write=True)
+            continue
+        while parts and sent_bytes >= len(parts[0]):
+            sent_bytes -= len(parts.pop(0))
+        parts[:1] = [part[sent_bytes:] for part in parts[:1]]
 
 
-def receive(connection: socket.socket, kind: Any) -> tuple[Any, list[Buffer]]:
-    begun, files, flags, _ = socket.recv_fds(connection, 8, _MOST_BLOBS)
+def receiving(connection: socket.socket, kind: Any) -> Call[tuple[Any, list[Buffer]]]:
+    while True:
+        try:
+            begun, files, flags, _ = socket.recv_fds(connection, 8, _MOST_BLOBS)
+            break
+        except BlockingIOError:
+            yield Wait(connection)
     try:
         if flags & socket.MSG_CTRUNC:
             raise OSError(errno.EMFILE, "no descriptor is free for shared memory")
-        head = _read(connection, int.from_bytes(begun + _read(connection, 8 - len(begun))))
-        message, sizes = msgspec.msgpack.decode(head, type=tuple[kind, list[tuple[int, bool]]])
-        return message, [
-            shared_memory.attach(files.pop(0), size) if is_shared else _read(connection, size)
-            for size, is_shared in sizes
-        ]
+        begun += yield from _reading(connection, 8 - len(begun))
+        head = yield from _reading(connection, int.from_bytes(begun))
+        message, sizes = _decoder_of(kind).decode(head)
+        blobs: list[Buffer] = []
+        for size, is_shared in sizes:
+            if is_shared:
+                blobs.append(shared_memory.attach(files.pop(0), size))
+            else:
+                blobs.append((yield from _reading(connection, size)))
+        return message, blobs
     finally:
         for file in files:
             os.close(file)
 
 
-def _read(connection: socket.socket, size: int) -> bytes:
-    data = b""
-    while len(data) < size:
-        if not (more := connection.recv(size - len(data), socket.MSG_WAITALL)):
+send, receive = blocking(sending), blocking(receiving)
+
+
+@functools.cache
+def _decoder_of(kind: Any) -> msgspec.msgpack.Decoder[Any]:
+    return msgspec.msgpack.Decoder(tuple[kind, list[tuple[int, bool]]])
+
+
+def _reading(connection: socket.socket, size_bytes: int) -> Call[bytes]:
+    parts = []
+    while size_bytes:
+        try:
+            parts.append(connection.recv(size_bytes, socket.MSG_WAITALL))
+        except BlockingIOError:
+            yield Wait(connection)
+            continue
+        if not parts[-1]:
             raise ConnectionError("it has ended")
-        data += more
-    return data
+        size_bytes -= len(parts[-1])
+    return b"".join(parts)
 
 
 def _tell(connection: socket.socket, error: Exception) -> None:
@@ -209,12 +240,17 @@ class _Computer:
         except (ModelError, NonFiniteError, BadInputError) as error:
             _tell(self._socket, error)
 
+    def _room_for_gradient(self, size_bytes: int) -> memoryview:
+        activation_bytes = self._job.batch_size * self._trunk.cut.activation_bytes
+        assert activation_bytes + size_bytes <= len(self._shared)
+        return self._shared[-size_bytes:]
+
     def _obey(self, order: Order, *blobs: Buffer) -> tuple[Answer, Buffer]:
         held, self._pass = self._pass, None
         if order.verb == "backward" and held:
-            packed, gradient = held.backward(blobs[0])
+            packed, gradient, named = held.finish(blobs[0], self._room_for_gradient)
             self._shared[: len(packed)] = packed
-            return Answer(len(packed), held.gradient_norm), gradient
+            return Answer(len(packed), held.gradient_norm, len(gradient), named), b""
         del held  # a pass that was refused on its way
         if order.facts:
             return Answer(), self._round(order.verb, order.facts, *blobs)

@@ -2,12 +2,12 @@
 
 Each pass has a *fork* to itself, from the upload until its gradient is sent. So no pass waits
 for another's interpreter, and a crash or a lack of memory costs that one step. The activations, and
-then their gradient, lie in memory that the fork shares with the server. A fork that has finished
-waits for the next pass. Rounds have forks of their own. Each version of the trunk lies once in
-memory, however many forks read it (`shared_memory.py`).
+then both gradients, lie in memory that the fork shares with the server. A fork that has finished
+waits for the next pass, which uses the same pages. Rounds have forks of their own. Each version of
+the trunk lies once in memory, however many forks read it (`shared_memory.py`).
 
 All forks come from the fork server (`fork_server.py`), a program that has the trunk's numerics and
-has built the network. A call here only passes the work on, and blocks until it is done.
+has built the network. A call here only passes the work on, and waits for it (`calls.py`).
 """
 
 import asyncio
@@ -22,9 +22,9 @@ import signal
 import socket
 import subprocess
 import sys
-import threading
+import time
 import weakref
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NoReturn
 
@@ -37,20 +37,34 @@ from splitledger.config.timing import LOOK_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning.adding import add_up, served_of
 from splitledger.monitoring.logs import started_as
-from splitledger.process import dying_with_us, given_up
+from splitledger.process import dying_with_us
 from splitledger.protocol.entries import Begin
 from splitledger.protocol.models import (
+    Allocate,
     Buffer,
     Cut,
+    Gradients,
     ModelError,
     NonFiniteError,
     RoundFacts,
     TrunkPass,
     TrunkSizes,
 )
+from splitledger.protocol.ports import R
 from splitledger.protocol.steps import digest
 from splitledger.trunk import shared_memory
-from splitledger.trunk.fork_server import Answer, Built, Forked, Order, Setup, receive, send
+from splitledger.trunk.calls import Call, Wait, blocking
+from splitledger.trunk.fork_server import (
+    Answer,
+    Built,
+    Forked,
+    Order,
+    Setup,
+    receive,
+    receiving,
+    send,
+    sending,
+)
 
 log = logging.getLogger(__name__)
 
@@ -62,7 +76,7 @@ _ERRORS = {each.__name__: each for each in (ModelError, NonFiniteError, BadInput
 
 
 def beside_a_pass(weights_bytes: int) -> int:
-    """Its fork, the version that it keeps alive, and the server's own copy of its gradient."""
+    """Its fork, the version that it keeps alive, and its gradient in shared memory."""
     return max(FORK_BYTES, 2 * weights_bytes)
 
 
@@ -78,7 +92,6 @@ class ForkedTrunk:
         """The calling thread must outlive it. What it sets aside lies in the folder `aside`."""
         self._job, self._aside = job, str(aside.absolute()) if aside else None
         self._idle: dict[str, list[_Fork]] = collections.defaultdict(list)
-        self._asked: dict[_Fork, threading.Event] = {}  # with the event of `given_up`
         self._fork_server, theirs = socket.socketpair()
         with theirs:
             process = subprocess.Popen(
@@ -87,7 +100,7 @@ class ForkedTrunk:
                 pass_fds=[theirs.fileno()],
                 preexec_fn=dying_with_us(),
             )
-        self._fork_server_pid, self._fork_server_status = process.pid, process.poll
+        self._fork_server_pid = process.pid
         self.close = weakref.finalize(self, _end, process, self._fork_server)
         with contextlib.suppress(ConnectionError):  # which `_built` will find too
             send(self._fork_server, Setup(job, started_as, self._aside), start or b"")
@@ -127,7 +140,7 @@ class ForkedTrunk:
 
     def room(self, size_bytes: int) -> memoryview | None:
         with contextlib.suppress(ModelError):  # which `forward` will meet again
-            return self._share(size_bytes).data
+            return self._share().data[:size_bytes]
         return None
 
     def initial_state(self) -> Buffer:
@@ -139,19 +152,29 @@ class ForkedTrunk:
     def shared(self, served: Buffer) -> Buffer:
         return shared_memory.shared(served)
 
-    def add(self, total: Buffer | None, gradients: Sequence[tuple[float, Buffer]]) -> Buffer:
-        return add_up(total, gradients)
+    def add(
+        self,
+        total: Buffer | None,
+        gradients: Sequence[tuple[float, Buffer]],
+        allocate: Allocate | None = None,
+    ) -> Buffer:
+        return add_up(total, gradients, allocate)
 
-    def forward(self, served: Buffer, activations: Buffer) -> TrunkPass:
-        return _ForkedPass(self._in_shared(activations), served)
-
-    def measure(self, served: Buffer, activations: Buffer, so_far: bytes) -> bytes:
+    @blocking
+    def forward(self, served: Buffer, activations: Buffer) -> Call[TrunkPass]:
         shared = self._in_shared(activations)
-        return shared.fork.read("measure", served, len(shared), so_far)
+        features = yield from shared.fork.reading("forward", served, len(activations))
+        return _ForkedPass(shared, features)
 
-    def infer(self, served: Buffer, activations: Buffer, statistics: bytes = b"") -> bytes:
+    @blocking
+    def measure(self, served: Buffer, activations: Buffer, so_far: bytes) -> Call[bytes]:
         shared = self._in_shared(activations)
-        return shared.fork.read("infer", served, len(shared), statistics)
+        return (yield from shared.fork.reading("measure", served, len(activations), so_far))
+
+    @blocking
+    def infer(self, served: Buffer, activations: Buffer, statistics: bytes = b"") -> Call[bytes]:
+        shared = self._in_shared(activations)
+        return (yield from shared.fork.reading("infer", served, len(activations), statistics))
 
     def advance(self, state: Buffer, total: Buffer, facts: RoundFacts) -> Buffer:
         return self._for_rounds(Order("advance", facts=facts), state, total)
@@ -175,27 +198,16 @@ class ForkedTrunk:
         finally:
             self._idle["rounds"] = [fork]  # a second would keep its owners' memory too
 
-    async def keep_ending_the_stopped(self) -> NoReturn:
-        """A call cannot be cancelled, so a paused or hung fork would keep its credit for good.
-
-        One that is seen stopped only once may be waking from a pause of the whole server.
-        """
-        before: set[int] = set()
-        looks: dict[threading.Event, int] = {}
-        while True:
-            await asyncio.sleep(LOOK_S)
-            if self._fork_server_status() is not None:
-                _end_without_fork_server()
-            for pid in before & (stopped := set(_stopped_in_family(self._fork_server_pid))):
-                log.warning("kills its worker process %d, which has been suspended", pid)
-                with contextlib.suppress(OSError):
-                    os.kill(pid, signal.SIGKILL)
-            before = stopped
-            unwanted = {event: fork for fork, event in self._asked.copy().items() if event.is_set()}
-            looks = {event: looks.get(event, 0) + 1 for event in unwanted}
-            for event in (event for event in unwanted if looks[event] == _LOOKS_OF_GRACE):
-                log.warning("kills a worker process, which has not ended work that was given up")
-                unwanted[event].kill()
+    async def end_with_the_fork_server(self) -> None:
+        """Kills this process once the fork server has ended, which is otherwise silent."""
+        ended, loop = asyncio.Event(), asyncio.get_running_loop()
+        assert self._built
+        loop.add_reader(descriptor := self._fork_server.fileno(), ended.set)
+        try:
+            await ended.wait()
+        finally:
+            loop.remove_reader(descriptor)
+        _end_without_fork_server()
 
     @functools.cached_property
     def _built(self) -> tuple[Built, Buffer]:
@@ -209,10 +221,10 @@ class ForkedTrunk:
             raise _error_in(built, state)
         return built, shared_memory.checked(state)
 
-    def _share(self, size_bytes: int) -> "_Shared":
+    def _share(self) -> "_Shared":
         """Its fork is idle again once no view of it is left."""
         fork = self._take("passes")
-        shared = _Shared((size_bytes,), np.uint8, fork.memory)
+        shared = _Shared((len(fork.memory),), np.uint8, fork.memory)
         shared.fork = fork
         weakref.finalize(shared, self._idle["passes"].append, fork)
         return shared
@@ -220,8 +232,8 @@ class ForkedTrunk:
     def _in_shared(self, activations: Buffer) -> "_Shared":
         if isinstance(room := memoryview(activations).obj, _Shared):
             return room
-        shared = self._share(len(activations))
-        shared[:] = np.frombuffer(activations, np.uint8)
+        shared = self._share()
+        shared[: len(activations)] = np.frombuffer(activations, np.uint8)
         return shared
 
     def _take(self, work: str) -> "_Fork":
@@ -239,7 +251,10 @@ class ForkedTrunk:
     def _fork(self, work: str) -> "_Fork":
         try:
             shared_bytes = self._job.batch_size * self.cut.activation_bytes
-            return _Fork(self._fork_server, work, shared_bytes, self._asked)
+            # No gradient is longer than a version, unless its header is. Unused pages are free.
+            shared_bytes += 2 * self.served_bytes if work == "passes" else 0
+            shared_bytes += -shared_bytes % mmap.PAGESIZE
+            return _Fork(self._fork_server, self._fork_server_pid, work, shared_bytes)
         except ConnectionError:
             _end_without_fork_server()
             raise
@@ -252,11 +267,7 @@ def _end_without_fork_server() -> None:
 
 class _Fork:
     def __init__(
-        self,
-        fork_server: socket.socket,
-        work: str,
-        shared_bytes: int,
-        asked: dict["_Fork", threading.Event],
+        self, fork_server: socket.socket, fork_server_pid: int, work: str, shared_bytes: int
     ) -> None:
         """Its memory is new, since a fork that was given up may still be writing to its own."""
         self._socket, theirs = socket.socketpair()
@@ -265,15 +276,8 @@ class _Fork:
             file.truncate(shared_bytes)
             self.memory = memoryview(mmap.mmap(file.fileno(), shared_bytes))
             socket.send_fds(fork_server, [work.encode()], [theirs.fileno(), file.fileno()])
-        self._pid, self._asked = 0, asked
-
-    def kill(self) -> None:
-        """Whoever waits for its answer is let go, even if the kernel cannot end it yet."""
-        if self._pid and not self.has_ended():
-            with contextlib.suppress(OSError):
-                os.kill(self._pid, signal.SIGKILL)
-        with contextlib.suppress(OSError):
-            self._socket.shutdown(socket.SHUT_RDWR)
+        self._socket.setblocking(False)
+        self._pid, self._fork_server_pid = 0, fork_server_pid
 
     def has_ended(self) -> bool:
         if self._socket.fileno() < 0:
@@ -281,27 +285,59 @@ class _Fork:
         (poll := select.poll()).register(self._socket, select.POLLHUP)
         return bool(poll.poll(0))
 
-    def read(self, verb: str, served: Buffer, size_bytes: int, *more: bytes) -> bytes:
+    def reading(self, verb: str, served: Buffer, size_bytes: int, *more: bytes) -> Call[bytes]:
         """Returns the result for the activations that are in its shared memory."""
-        return bytes(self.ask(Order(verb, size_bytes), served, *more)[1])
+        return bytes((yield from self.asking(Order(verb, size_bytes), served, *more))[1])
 
-    def ask(self, order: Order, *blobs: Buffer) -> tuple[Answer, Buffer]:
+    def asking(self, order: Order, *blobs: Buffer) -> Call[tuple[Answer, Buffer]]:
         try:
-            if event := given_up.get():
-                self._asked[self] = event
-            self._pid = self._pid or receive(self._socket, Forked)[0].pid
-            send(self._socket, order, *blobs)
-            answer, [result] = receive(self._socket, Answer)
-        except (OSError, MemoryError) as error:
+            answer, result = yield from self._watching(self._exchanging(order, *blobs))
+        except BaseException as error:
             self.close()  # or the next pass could be given this one's answer
-            raise ModelError(f"the worker process was lost: {error!r}") from error
-        finally:
-            self._asked.pop(self, None)
+            if isinstance(error, OSError | MemoryError):
+                raise ModelError(f"the worker process was lost: {error!r}") from error
+            raise
         if answer.is_passing:  # oneDNN never makes a kernel again, once it has lacked the memory
             self.close()
         if answer.error:
             raise _error_in(answer, result)
         return answer, result
+
+    ask = blocking(asking)
+
+    def _exchanging(self, order: Order, *blobs: Buffer) -> Call[tuple[Answer, Buffer]]:
+        self._pid = self._pid or (yield from receiving(self._socket, Forked))[0].pid
+        yield from sending(self._socket, order, *blobs)
+        yield Wait(self._socket)  # as a read would come too early
+        answer, [result] = yield from receiving(self._socket, Answer)
+        return answer, result
+
+    def _watching(self, call: Call[R]) -> Call[R]:
+        """Makes a call, and kills a fork that would keep its pass's memory and credit for good.
+
+        One that is seen suspended only once may be waking from a pause of the whole server.
+        """
+        look_s, suspended_looks, unwanted_looks = time.monotonic() + LOOK_S, 0, 0
+        try:
+            wait = next(call)
+            while True:
+                wait = call.send(is_given_up := (yield wait))
+                if time.monotonic() < look_s:
+                    continue
+                look_s, pid = time.monotonic() + LOOK_S, self._pid or self._fork_server_pid
+                suspended_looks = suspended_looks + 1 if _is_suspended(pid) else 0
+                unwanted_looks += is_given_up
+                if suspended_looks == 2:
+                    log.warning("kills its worker process %d, which has been suspended", pid)
+                    _kill(pid)
+                if unwanted_looks == _LOOKS_OF_GRACE:
+                    log.warning(
+                        "kills a worker process, which has not ended work that was given up"
+                    )
+                    _kill(self._pid)
+        except StopIteration as end:
+            result: R = end.value
+            return result
 
 
 class _Shared(np.ndarray[tuple[int], np.dtype[np.uint8]]):
@@ -309,24 +345,37 @@ class _Shared(np.ndarray[tuple[int], np.dtype[np.uint8]]):
 
 
 class _ForkedPass:
-    def __init__(self, shared: _Shared, served: Buffer) -> None:
-        self._shared, self.gradient_norm = shared, 0.0
-        self.features = shared.fork.read("forward", served, len(shared))
+    def __init__(self, shared: _Shared, features: bytes) -> None:
+        self._shared, self.features, self.gradient_norm = shared, features, 0.0
 
-    def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
-        answer, gradient = self._shared.fork.ask(Order("backward"), feature_gradient)
-        self.gradient_norm = answer.gradient_norm
-        return self._shared.data[: answer.size_bytes], bytes(gradient)
+    @blocking
+    def backward(self, feature_gradient: Buffer) -> Call[tuple[memoryview, bytes]]:
+        activation_gradient, gradient, _ = yield from self._finishing(feature_gradient)
+        return activation_gradient, bytes(gradient)
+
+    @blocking
+    def finish(self, feature_gradient: Buffer, allocate: Allocate | None = None) -> Call[Gradients]:
+        return self._finishing(feature_gradient)
+
+    def _finishing(self, feature_gradient: Buffer) -> Call[Gradients]:
+        answer, _ = yield from self._shared.fork.asking(Order("backward"), feature_gradient)
+        self.gradient_norm, memory = answer.gradient_norm, self._shared.data
+        return Gradients(
+            memory[: answer.size_bytes], memory[-answer.gradient_bytes :], answer.gradient_digest
+        )
 
 
-def _stopped_in_family(parent: int) -> Iterator[int]:
-    family = [parent]
-    with contextlib.suppress(OSError):
-        family += map(int, Path(f"/proc/{parent}/task/{parent}/children").read_text().split())
-    for pid in family:
-        with contextlib.suppress(OSError):
-            if Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].startswith("T"):
-                yield pid
+def _is_suspended(pid: int) -> bool:
+    with contextlib.suppress(OSError):  # it has ended, which its socket will show
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].startswith("T")
+    return False
+
+
+def _kill(pid: int) -> NoReturn:
+    """Lets the caller go on at once, even if the kernel cannot end the process yet."""
+    if pid:
+        os.kill(pid, signal.SIGKILL)
+    raise ConnectionError("it has been killed")
 
 
 def _error_in(answer: Answer, words: Buffer) -> Exception:

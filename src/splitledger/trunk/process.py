@@ -19,7 +19,7 @@ from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.network.approval import require_code
 from splitledger.ledger.client import EtcdLedger
-from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
+from splitledger.process import ThreadWorkers, live_in
 from splitledger.protocol.budget import budget_for, holds_a_pass, left_by_rounds
 from splitledger.protocol.machines import FEWEST_ZONES, Machines
 from splitledger.protocol.messages import MOST_STRIPES
@@ -34,6 +34,7 @@ from splitledger.transport.network import TlsNetwork
 from splitledger.transport.routes import is_inbox
 from splitledger.transport.session import CHUNK_BYTES
 from splitledger.transport.upkeep import keep_up, watch
+from splitledger.trunk.calls import AwaitedWorkers
 from splitledger.trunk.forks import ForkedTrunk, beside_a_pass, beside_the_rounds
 from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
 from splitledger.trunk.log.salvage import start_again_for, take_back_if_due
@@ -100,7 +101,7 @@ async def run_server(config: NodeConfig, closing: Closing | None = None) -> None
 
         def run(server: TrunkServer) -> Work:
             work = server.run_closed(closing) if closing else server.run()
-            return race(work, model.keep_ending_the_stopped())
+            return race(work, model.end_with_the_fork_server())
 
         rounds_bytes = beside_the_rounds(model.sizes)
         await _live(config, job, make, run, not closing, rounds_bytes)
@@ -132,7 +133,7 @@ async def _live(
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     members = [member.client for member in config.members.values()]
     random.shuffle(members)  # so that the servers spread over them
-    passes = ThreadWorkers(job.numerics.passes_at_once(config.threads), "passes", PASS_NICENESS)
+    passes = AwaitedWorkers(job.numerics.passes_at_once(config.threads))
     rounds, gauge = ThreadWorkers(_ROUNDS_THREADS, "rounds"), Gauge(state)
     log.info("starting in run %s, on %s", config.run, config.listen)
 

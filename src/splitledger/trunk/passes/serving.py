@@ -40,7 +40,7 @@ from splitledger.protocol.messages import (
     Submission,
     Vote,
 )
-from splitledger.protocol.models import Buffer, ModelError, TrunkModel, TrunkPass
+from splitledger.protocol.models import Buffer, Gradients, ModelError, TrunkModel, TrunkPass
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import (
     Args,
@@ -50,7 +50,7 @@ from splitledger.protocol.ports import (
     Workers,
     declined_if_non_finite,
 )
-from splitledger.protocol.steps import MOST_NUMBER, Blob, Step, StepId, digest, microseconds
+from splitledger.protocol.steps import MOST_NUMBER, Blob, Step, StepId, microseconds
 from splitledger.trunk.aggregation.versions import Served, Versions
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.log.archive import LogView
@@ -316,20 +316,12 @@ class Passes:
         reach("trunk.forwarded")
         return trunk_pass
 
-    async def _backward(
-        self, granted: Granted, studies: int, trunk_pass: TrunkPass
-    ) -> tuple[memoryview, bytes, bytes]:
-        """Returns the activations' gradient, and the trunk's with its digest."""
-
-        def backward(feature_gradient: Buffer) -> tuple[memoryview, bytes, bytes]:
-            activation_gradient, gradient = trunk_pass.backward(feature_gradient)
-            return activation_gradient, gradient, digest(gradient)
-
+    async def _backward(self, granted: Granted, studies: int, trunk_pass: TrunkPass) -> Gradients:
         size_bytes = studies * self._model.cut.feature_bytes
         with granted.hospitals_turn():
             granted.payloads.wish = await granted.channel.receive(FeatureGradient)
             feature_gradient = await granted.channel.receive_payload(size_bytes)
-        gradients = await self._compute(backward, feature_gradient)
+        gradients = await self._compute(trunk_pass.finish, feature_gradient)
         reach("trunk.backwarded")
         return gradients
 
@@ -365,7 +357,7 @@ class Passes:
             raise DeclinedError("not-ready")
 
     async def _keep_while_in_touch(
-        self, blob: Blob, gradient: bytes, serial: bytes
+        self, blob: Blob, gradient: Buffer, serial: bytes
     ) -> tuple[str, ...]:
         """A server that is cut off would otherwise offer a replica to every other in turn."""
 
