@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import math
 import selectors
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
@@ -90,6 +91,20 @@ class Signal:
 def _end(waiter: asyncio.Future[bool], is_in_time: bool) -> None:
     if not waiter.done():
         waiter.set_result(is_in_time)
+
+
+class Ration:
+    """Lets something happen `burst` times at once, and after that at a steady rate."""
+
+    def __init__(self, burst: int) -> None:
+        self._burst = burst
+        self._next_s = -math.inf
+
+    async def take(self, every_s: float) -> None:
+        """Waits for the next turn. If one is left, this returns without yielding to other tasks."""
+        if (wait_s := self._next_s - (at_s := now_s())) > 0:
+            await asyncio.sleep(wait_s)
+        self._next_s = max(self._next_s, at_s - (self._burst - 1) * every_s) + every_s
 
 
 async def race(*coroutines: Coroutine[Any, Any, T]) -> T:

@@ -23,7 +23,7 @@ Role = Literal["hospital", "trunk"]
 _CONSTANTS: dict[tuple[str, ...], list[float]] = {
     ("trunk.log.reader.TRIM_ENTRIES",): [1, 1, 5, 1000],
     ("trunk.log.reader.TRIM_EVERY_S",): [0.2, 1.0, 5.0],
-    ("trunk.coordination.coordinator.MOST_ENTRIES",): [2, 256],
+    ("trunk.coordination.commits.MOST_ENTRIES",): [2, 256],
     ("trunk.log.reader.MAX_UNWRITTEN",): [10, 5000],
     ("trunk.log.reader._PAGE_ENTRIES",): [3, 500],
     ("trunk.log.archive.CHECKPOINT_RECORDS",): [1, 10, 1000],

@@ -12,7 +12,7 @@ from splitledger.config.timing import FIRST_LEASE_S
 from splitledger.protocol.entries import GroupCommit, Seal
 from splitledger.protocol.messages import Recompute
 from splitledger.protocol.ports import DeclinedError
-from splitledger.trunk.coordination import coordinator
+from splitledger.trunk.coordination import commits
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.passes.serving import Passes
 from splitledger.trunk.passes.shares import Shares
@@ -68,7 +68,7 @@ def test_steps_are_saved_when_the_ledger_is_what_limits_their_rate(monkeypatch) 
         return await propose(self, entry, **named)
 
     monkeypatch.setattr(LogReader, "propose", slowly)
-    monkeypatch.setattr(coordinator, "MOST_ENTRIES", 2)
+    monkeypatch.setattr(commits, "MOST_ENTRIES", 2)
     with running(Job(studies=(320,) * 20, trunk_servers=2, lease_s=1.0)) as alliance:
         assert finishes(alliance, within_s=30) and not dead
         assert outcomes(alliance)["refused"] < outcomes(alliance)["saved"] / 10

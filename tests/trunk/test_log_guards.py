@@ -304,7 +304,8 @@ async def test_a_server_hands_in_no_other_servers_save(server: Lone) -> None:
     coordinator, own = coordinator_of(server, []), replace(prepare(step(1)), server=T1)
     coordinator._hear(T1, report_of(prepare(step(0)), own))
     coordinator._hear(T2, report_of(seal := Seal(step(0).id, 1)))
-    assert list(coordinator._entries) == [own, seal]
+    commits = coordinator._commits
+    assert [*commits._saves, *commits._seals.values()] == [own, seal]
 
 
 # The reader.

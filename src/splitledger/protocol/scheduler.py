@@ -196,7 +196,7 @@ class Scheduler:
         self._answered: dict[str, dict[int, Running | None]] = collections.defaultdict(dict)
         self._started_s: dict[str, float] = {}
         self._steps, self._cycles = _Usual(GUESSED_STEP_S), _Usual(0.0)
-        self._step_s = GUESSED_STEP_S  # as it was at the last decision
+        self.step_s = GUESSED_STEP_S  # as it was at the last decision
         self._step_s_at: dict[str, float] = {}  # a running mean
 
     def note(self, server: str, report: Report, now_s: float) -> None:
@@ -218,7 +218,7 @@ class Scheduler:
         batches = state.batches_by_hospital()
         slow = set(self._lags.slowness.slow)
         quick = self._of_the_quick(state, {n: of for n, of in batches.items() if n not in slow})
-        self._step_s, starts = quick.step_s, schedule(quick, now_s)
+        self.step_s, starts = quick.step_s, schedule(quick, now_s)
         if slow:
             starts |= schedule(self._of_the_slow(quick, batches), now_s)
         for (asked_at, request), server in starts.items():
@@ -236,7 +236,7 @@ class Scheduler:
         self._steps.note(ended.hospital, took_s := max(_LEAST_S, now_s - ended.since_s))
         if ended.hospital in self._lags.slowness.slow:
             return
-        usual_s = self._step_s_at.get(ended.server, max(took_s, self._step_s))
+        usual_s = self._step_s_at.get(ended.server, max(took_s, self.step_s))
         self._step_s_at[ended.server] = usual_s + (min(took_s, 2 * usual_s) - usual_s) / 8
 
     def _of_the_quick(self, state: State, batches: Mapping[str, Batches]) -> Situation:

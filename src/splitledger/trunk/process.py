@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from splitledger.concurrency import Waits, race
 from splitledger.config.job import Job, load_job
-from splitledger.config.node import NodeConfig
+from splitledger.config.node import NodeConfig, host_of
 from splitledger.errors import BadInputError, DrainedError, FatalError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials
@@ -121,6 +121,14 @@ async def run_server(config: NodeConfig, closing: Closing | None = None) -> None
         await _live(config, job, make, lambda it: it.run_closed(closing), is_open=False)
 
 
+def _members_nearest_first(config: NodeConfig) -> list[str]:
+    """Returns the members' addresses. One on this machine saves two hops in every commit."""
+    members = [member.client for member in config.members.values()]
+    random.shuffle(members)  # so that the servers spread over them
+    own = host_of(config.servers[config.name]) if config.name in config.servers else None
+    return sorted(members, key=lambda address: host_of(address) != own)
+
+
 async def _live(
     config: NodeConfig,
     job: Job,
@@ -131,8 +139,7 @@ async def _live(
 ) -> None:
     """Makes a server for each generation of the ledger, and runs it."""
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
-    members = [member.client for member in config.members.values()]
-    random.shuffle(members)  # so that the servers spread over them
+    members = _members_nearest_first(config)
     passes = AwaitedWorkers(job.numerics.passes_at_once(config.threads))
     rounds, gauge = ThreadWorkers(_ROUNDS_THREADS, "rounds"), Gauge(state)
     log.info("starting in run %s, on %s", config.run, config.listen)

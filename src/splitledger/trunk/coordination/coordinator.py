@@ -3,7 +3,7 @@
 It dials every server, hears their reports, and makes three things of them:
 
 - **credits,** by `protocol/scheduler.py`;
-- **group commits,** because every write to the ledger wakes every server;
+- **group commits,** by `commits.py`;
 - **heartbeats,** which say who is live, how much of the log each has, and which sites are slow.
 
 It keeps nothing that the servers' next reports would not tell a successor.
@@ -12,33 +12,29 @@ It keeps nothing that the servers' next reports would not tell a successor.
 import asyncio
 import collections
 import logging
-import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
 from splitledger.concurrency import Signal, now_s, race
 from splitledger.config.timing import (
-    COMMIT_S_A_SERVER,
     HEARTBEAT_S,
-    LONGEST_COMMIT_S,
     SCHEDULE_AT_LEAST_EVERY_S,
     SCHEDULE_S_A_HOSPITAL,
     timing,
 )
-from splitledger.protocol.entries import GroupCommit, Save, Seal
+from splitledger.protocol.entries import Seal
 from splitledger.protocol.lags import Lags
 from splitledger.protocol.messages import Attach, Credits, Heartbeat, Report, Slowness
 from splitledger.protocol.ports import LinkError, Network
 from splitledger.protocol.scheduler import Scheduler
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.coordination.attendance import Attendance
+from splitledger.trunk.coordination.commits import Commits, commit_every_s
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 
 log = logging.getLogger(__name__)
-
-MOST_ENTRIES = 512  # in a group commit
 
 
 @dataclass
@@ -60,8 +56,7 @@ class Coordinator:
         self._posts: dict[str, Callable[[Heartbeat | Credits], None]] = {}
         self._heard: dict[str, Report] = {}  # the last from each live server
         self._silences: collections.Counter[str] = collections.Counter()  # in looks
-        self._committing_since_s = math.inf
-        self._entries: dict[Save | Seal, None] = {}
+        self._commits = Commits(self._archive, self._reader, self._commit_every_s)
         self._reports = 0  # how many have come
         self._reported = Signal()
 
@@ -69,7 +64,7 @@ class Coordinator:
         await race(
             self._keep_links(),
             self._schedule(),
-            self._commit(),
+            self._commits.run(),
             self._notice_silence(),
             self._beat(),
         )
@@ -123,8 +118,10 @@ class Coordinator:
         self._scheduler.note(server, report, now_s())
         self._lags.note(report, now_s())
         self._attendance.seen(report.hospitals)
-        own = (each for each in report.entries if isinstance(each, Seal) or each.server == server)
-        self._entries |= dict.fromkeys(own)
+        if report.entries:
+            self._commits.add(
+                each for each in report.entries if isinstance(each, Seal) or each.server == server
+            )
         self._reports += 1
         self._reported.notify()
 
@@ -144,8 +141,7 @@ class Coordinator:
 
     async def _schedule(self) -> None:
         while True:
-            # A step that started now would spend its lease queueing for a group commit.
-            is_backed_up = len(self._entries) > MOST_ENTRIES
+            is_backed_up = self._commits.is_backed_up
             starts = {} if is_backed_up else self._scheduler.decide(self._state, now_s())
             answers: dict[str, dict[int, str]] = collections.defaultdict(dict)
             for (asked_at, request), server in starts.items():
@@ -163,24 +159,8 @@ class Coordinator:
 
     # Group commits.
 
-    async def _commit(self) -> None:
-        while True:
-            await self._reported.until(lambda: self._entries or self._committing_since_s < math.inf)
-            next_s = now_s() + min(LONGEST_COMMIT_S, COMMIT_S_A_SERVER * len(self._heard))
-            self._entries = dict.fromkeys(filter(self._could_count, self._entries))
-            entries = tuple(self._entries)[:MOST_ENTRIES]
-            for entry in entries:
-                del self._entries[entry]
-            self._committing_since_s = min(self._committing_since_s, now_s())
-            if await self._reader.propose(GroupCommit(entries)):  # or they are handed in again
-                self._committing_since_s = math.inf
-            await asyncio.sleep(next_s - now_s())
-
-    def _could_count(self, entry: Save | Seal) -> bool:
-        """One that cannot would only keep the others waiting, until their leases had expired."""
-        if isinstance(entry, Seal):
-            return not self._state.is_over(entry.step)
-        return not (self._state.is_over(entry.step.id) or self._state.prepared(entry.step.id))
+    def _commit_every_s(self) -> float:
+        return commit_every_s(self._scheduler.step_s, len(self._heard))
 
     # Heartbeats.
 
@@ -204,7 +184,7 @@ class Coordinator:
 
     def _heartbeat(self) -> Heartbeat:
         state, heard = self._state, self._heard
-        commits = now_s() - self._committing_since_s < timing().failover_s
+        commits = self._commits.unanswered_s < timing().failover_s
         live = filter(heard.__contains__, state.roster.ring if self.hears_others else ())
         return Heartbeat(
             is_fit=self._reader.ready and commits and self._closes_rounds(),

@@ -1,8 +1,9 @@
 """Proposes entries for each step that this server has granted, until the log decides the step.
 
 A step is *open* here from its submission until the log has decided it, which may be long after its
-hospital has hung up. Its `Save` is proposed until `protocol/lease.py` has a verdict. Once the step
-is its hospital's oldest, that `Seal` or `Refuse` is proposed until the log shows an outcome.
+hospital has hung up. Its `Save` is proposed until `protocol/lease.py` has a verdict. That `Seal` or
+`Refuse` is then proposed until the log shows an outcome. Either counts only for its hospital's
+oldest step. A `Refuse` waits for that here, and a `Seal` at the coordinator.
 """
 
 import asyncio
@@ -70,7 +71,8 @@ class Proposals:
 
     async def _decide(self, step: StepId, verdict: Seal | Refuse) -> None:
         state = self._log.state
-        await self._log.until(lambda: state.is_next(step) or state.is_over(step))
+        if isinstance(verdict, Refuse):
+            await self._log.until(lambda: state.is_next(step) or state.is_over(step))
         while not state.is_over(step):
             if isinstance(verdict, Seal):
                 await self._commit(verdict, lambda: state.is_over(step))

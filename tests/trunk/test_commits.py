@@ -1,0 +1,80 @@
+"""When the coordinator writes the entries that servers hand in, and in what order."""
+
+import asyncio
+
+from splitledger.protocol.entries import GroupCommit, Refuse, Save, Seal, decode_entry
+from splitledger.trunk.coordination.commits import WRITES_AT_ONCE, Commits
+from tests.protocol.scripts import prepare, step
+from tests.signing import honest
+from tests.trunk.lone import Lone, alone, started
+
+SAVES = [honest(prepare(step(sequence))) for sequence in range(4)]
+SEALS = [Seal(save.step.id, 1) for save in SAVES]
+
+
+async def committing(server: Lone, every_s: float = 1.0) -> Commits:
+    await server.follows_the_ledger()
+    commits = Commits(server.archive, server.reader, lambda: every_s)
+    await started(commits.run())
+    return commits
+
+
+def written(server: Lone) -> list[list[Save | Seal]]:
+    entries = map(decode_entry, server.ledger.entries)
+    return [list(entry.entries) for entry in entries if isinstance(entry, GroupCommit)]
+
+
+@alone
+async def test_an_entry_does_not_wait_for_an_earlier_write(server: Lone) -> None:
+    commits, append = await committing(server), server.ledger.append
+    server.ledger.append = lambda _: asyncio.Future()
+    commits.add(SAVES[:1])
+    await asyncio.sleep(0.05)
+    server.ledger.append = append
+    commits.add(SAVES[:2])
+    await asyncio.sleep(0.05)
+    assert written(server) == [SAVES[1:2]]
+
+
+@alone
+async def test_entries_gather_only_once_the_ration_is_used_up(server: Lone) -> None:
+    commits, entries = await committing(server), [*SAVES, *SEALS]
+    for entry in entries:
+        commits.add([entry])
+        await asyncio.sleep(0.05)
+    assert written(server) == [[entry] for entry in entries[:WRITES_AT_ONCE]]
+    await asyncio.sleep(1)
+    assert written(server)[WRITES_AT_ONCE:] == [entries[WRITES_AT_ONCE:]]
+
+
+@alone
+async def test_a_hospitals_seals_share_a_write_in_their_order(server: Lone) -> None:
+    commits = await committing(server)
+    for entries in SAVES, SEALS[:0:-1], SEALS[:1]:
+        commits.add(entries)
+        await asyncio.sleep(0.1)
+    assert written(server) == [SAVES, SEALS] and server.state.saved == 4
+
+
+@alone
+async def test_a_seal_is_written_once_the_step_before_is_refused(server: Lone) -> None:
+    commits = await committing(server)
+    for entry in SAVES[1], SEALS[1], Seal(step(1000).id, 1):
+        commits.add([entry])
+        await asyncio.sleep(0.1)
+    await server.reader.propose(honest(Refuse(step(0), "no-room")))
+    await asyncio.sleep(0.1)
+    assert written(server) == [SAVES[1:2], SEALS[1:2]] and server.state.saved == 1
+    assert not commits._seals  # or a server could fill the coordinator's memory with them
+
+
+@alone
+async def test_it_finds_out_by_itself_that_the_ledger_is_back(server: Lone) -> None:
+    commits = await committing(server, every_s=0.01)
+    server.ledger.is_down = True
+    commits.add(SAVES)
+    await asyncio.sleep(2)
+    assert commits.unanswered_s > 1.9
+    server.ledger.is_down = False
+    await asyncio.sleep(0.5)
+    assert commits.unanswered_s == 0 and written(server) == [[]]
