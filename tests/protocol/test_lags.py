@@ -77,6 +77,13 @@ def test_one_hitch_does_not_give_the_only_quick_sites_half_away() -> None:
     assert books.slow(after_s=1.1) == "abc"
 
 
+def test_a_quick_pass_does_not_make_up_for_two_long_lags() -> None:
+    books = Books(a=2, b=2, c=2, q=0.2)
+    for slow in "abc", "":
+        assert books.slow(Lag("q", 5.0, is_over=True)) == "q"
+        assert books.slow(whole("q", 0.2)) == slow
+
+
 def test_a_site_is_no_measure_while_it_is_slow_even_beside_those_that_it_had_made_slow() -> None:
     books = Books(a=2, b=2, c=2, q=0.2)
     assert books.slow(Lag("q", 3.9)) == "abcq"

@@ -270,6 +270,27 @@ def test_slow_and_quick_sites_have_credits_of_their_own() -> None:
     assert server.report(0.1, [second, quick], [first], memory=Memory(1)) == [quick]
 
 
+def test_a_trial_does_not_cost_a_slow_site_its_turn() -> None:
+    server, slow, room = Server(), JOB.hospitals[1:3], Memory(slow_passes=1)
+    server.scheduler = Scheduler(4, 100, lags := Lags(Slowness(0.1, [slow[0]])))
+    assert server.report(0.0, [request(slow[0])], memory=room)
+    assert server.report(1.0, [request(slow[1])], memory=room)
+    lags.slowness = Slowness(0.1, [*slow])
+    served, tried = map(request, slow)
+    assert server.report(60.0, [served, tried], memory=room) == [tried]
+
+
+def test_a_slow_sites_credit_is_kept_while_it_moves_to_the_server_that_has_it() -> None:
+    server, slow, room = Server(), JOB.hospitals[1:3], Memory(slow_passes=1)
+    server.scheduler = Scheduler(4, 100, Lags(Slowness(0.1, [*slow])))
+    moving, there = map(request, slow)
+    server.scheduler.note("elsewhere", Report(Health(0, True), 1, [moving], [], [], []), 0.0)
+    server.report(0.0, memory=room)
+    assert server.report(0.1, [there], memory=room) == []
+    moved = replace(request(slow[0]), may_move=False)
+    assert server.report(0.2, [there, moved], memory=room) == [moved]
+
+
 def test_a_new_coordinator_counts_the_steps_that_run_already() -> None:
     assert Server().report(0.0, [request("hospital-0")], running=[request("hospital-1")]) == []
 

@@ -47,7 +47,7 @@ LONGEST_SPACING_S = 2.0  # for which a small site is held back between steps, un
 GUESSED_STEP_S = 0.33  # how long a step holds its credit, until a coordinator has timed one
 LONGEST_ASK_S = 30.0  # a step that has had no credit by then asks again
 MEMORY_WAIT_S = 5.0  # a pass waits this long for memory, or a lease if that is longer
-SCHEDULE_S_A_HOSPITAL = 25e-6  # between two looks at the queue, which take longer as it grows
+SCHEDULE_S_A_HOSPITAL = 50e-6  # between two looks at the queue, which take longer as it grows
 SCHEDULE_AT_LEAST_EVERY_S = 0.02  # while a step waits, as its spacing may run out
 
 # Hospitals.
@@ -74,6 +74,7 @@ GRACE_S = 3 * HEARTBEAT_S  # a server that is unheard, or behind the log, then t
 CANDIDATES_APART_S = 0.25  # servers stand for election one after another
 COMMIT_S_A_SERVER = 0.001  # the more servers a write wakes, the further apart writes are under load
 LONGEST_COMMIT_S = 0.064
+REPORT_S_A_SERVER = 0.0005  # under load, so that the coordinator hears 2,000 a second at most
 PROPOSE_AGAIN_S = 0.4  # if an entry that was handed to the coordinator is not in the log by then
 ROUND_S = 2.5  # a coordinator that takes longer over a small trunk's round asks to be replaced
 REMAKE_S = 60.0  # that a server spends on one hospital's old version, at first, before the next's

@@ -53,6 +53,9 @@ class _Site:
     last_s: float | None = None  # the last lag that has shown anything
     shown_s: float = -math.inf  # when that was
     waited_s: float = 0.0  # for that pass, even if it was cut short
+    waits_s: collections.deque[float] = field(  # the same, of the last passes that are over
+        default_factory=lambda: collections.deque([0.0, 0.0], 3 * CHANCES)
+    )
     active_s: float = -math.inf  # when it last wanted anything
     slow_since_s: float = math.inf
     is_on_trial: bool = False
@@ -60,13 +63,15 @@ class _Site:
 
 
 def _quickest_s(sites: list[_Site]) -> float:
-    """The quick sites are forgiven a hitch, unless all have lagged too long even beside the rest.
+    """The quick sites are forgiven a hitch, unless all lately lagged too long even beside the rest.
 
     Or one site could make all others slow with a quick pass, and keep their half with the next.
     """
     least_s = min((min(site.lately_s) for site in sites), default=math.inf)
     longest_s = longest_lag_s(Slowness(least_s))
-    waits_s = [site.waited_s for site in sites if min(site.lately_s) < longest_s]
+    quick = (site for site in sites if min(site.lately_s) < longest_s)
+    # One quick pass makes up for one long lag, but not for two.
+    waits_s = [max(site.waited_s, sorted(site.waits_s)[-2]) for site in quick]
     if not waits_s:
         return least_s
     next_s = _quickest_s([site for site in sites if min(site.lately_s) >= longest_s])
@@ -132,6 +137,8 @@ class Lags:
             self._trials_earned += 2 * site.is_on_trial  # so that many newcomers are soon through
         site.last_s, site.shown_s, site.is_on_trial = lag_s, now_s, False
         site.waited_s = lag.for_s
+        if lag.is_over:
+            site.waits_s.append(lag.for_s)
 
     def judge(self, hospitals: Collection[str], now_s: float) -> Slowness:
         sites = {name: self._sites[name] for name in hospitals}

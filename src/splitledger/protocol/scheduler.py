@@ -42,7 +42,7 @@ import statistics
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
-from splitledger.config.timing import GUESSED_STEP_S, LONGEST_SPACING_S
+from splitledger.config.timing import ANSWER_S, GUESSED_STEP_S, LONGEST_SPACING_S
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.lags import Lags
 from splitledger.protocol.messages import Report, Request, Slowness
@@ -194,7 +194,11 @@ class Scheduler:
         self._reports: dict[str, Report] = {}
         # By server and ticket: the requests that have been answered. None if one holds no credit.
         self._answered: dict[str, dict[int, Running | None]] = collections.defaultdict(dict)
+        self._unanswered: dict[str, list[Waiting]] = {}  # by server
         self._started_s: dict[str, float] = {}
+        # Without the steps that a site ran on trial, or each trial would cost it its place.
+        self._started_slow_s: dict[str, float] = {}
+        self._sent_on: dict[str, Running] = {}  # by slow site: the credit that is kept for it
         self._steps, self._cycles = _Usual(GUESSED_STEP_S), _Usual(0.0)
         self.step_s = GUESSED_STEP_S  # as it was at the last decision
         self._step_s_at: dict[str, float] = {}  # a running mean
@@ -204,14 +208,22 @@ class Scheduler:
         for ticket in answered.keys() - {each.ticket for each in report.waiting + report.running}:
             if (ended := answered.pop(ticket)) and ticket not in report.turned_away:
                 self._note_duration(ended, now_s)
-            elif ended and self._started_s.get(ended.hospital) == ended.since_s:
-                self._started_s[ended.hospital] = ended.before_s
+            elif ended:
+                self._give_the_turn_back(ended)
         for request in report.running:
             answered.setdefault(request.ticket, Running(server, request.hospital, now_s))
+        unanswered = (each for each in report.waiting if each.ticket not in answered)
+        self._unanswered[server] = [Waiting(server, request) for request in unanswered]
+
+    @property
+    def is_awaited(self) -> bool:
+        """Whether any step waits for a credit."""
+        return any(self._unanswered.values())
 
     def forget(self, server: str) -> None:
         self._reports.pop(server, None)
         self._answered.pop(server, None)
+        self._unanswered.pop(server, None)
         self._step_s_at.pop(server, None)
 
     def decide(self, state: State, now_s: float) -> dict[Waiting, str]:
@@ -220,16 +232,26 @@ class Scheduler:
         quick = self._of_the_quick(state, {n: of for n, of in batches.items() if n not in slow})
         self.step_s, starts = quick.step_s, schedule(quick, now_s)
         if slow:
-            starts |= schedule(self._of_the_slow(quick, batches), now_s)
+            starts |= schedule(self._of_the_slow(quick, batches, now_s), now_s)
         for (asked_at, request), server in starts.items():
             hospital, running = request.hospital, None
             if server == asked_at:
-                before_s = self._started_s.get(hospital, -math.inf)
+                started_s = self._started_slow_s if hospital in slow else self._started_s
+                before_s = started_s.get(hospital, -math.inf)
                 running = Running(server, request.hospital, now_s, before_s)
-                self._started_s[hospital] = now_s
+                started_s[hospital] = now_s
                 self._cycles.note(hospital, request.cycle_us / 1e6)
+                self._sent_on.pop(hospital, None)
+            elif hospital in slow:
+                self._sent_on[hospital] = Running(server, hospital, now_s)
             self._answered[asked_at][request.ticket] = running
+            self._unanswered[asked_at].remove(Waiting(asked_at, request))
         return starts
+
+    def _give_the_turn_back(self, ended: Running) -> None:
+        for started_s in self._started_s, self._started_slow_s:
+            if started_s.get(ended.hospital) == ended.since_s:
+                started_s[ended.hospital] = ended.before_s
 
     def _note_duration(self, ended: Running, now_s: float) -> None:
         """One step says little of its server, since its site may be what is slow."""
@@ -263,10 +285,17 @@ class Scheduler:
             on_trial=on_trial,
         )
 
-    def _of_the_slow(self, quick: Situation, everyone: Mapping[str, Batches]) -> Situation:
+    def _of_the_slow(
+        self, quick: Situation, everyone: Mapping[str, Batches], now_s: float
+    ) -> Situation:
         """They may run as many steps as the quick sites leave of the job's cap, and half anyway."""
         batches = {name: of for name, of in everyone.items() if name not in quick.batches}
         waiting, running = self._steps_of(batches)
+        # Their credits are few. If none were kept for a step that is sent to another server, a site
+        # that waits at that server would take it every time.
+        arrived = {step.request.hospital for step in waiting if not step.request.may_move}
+        kept = (each for each in self._sent_on.values() if now_s - each.since_s < ANSWER_S)
+        running += [each for each in kept if each.hospital in batches.keys() - arrived]
         return quick._replace(
             waiting=waiting,
             running=running,
@@ -276,6 +305,7 @@ class Scheduler:
             },
             most_running=max(quick.most_running // 2, quick.most_running - len(quick.running)),
             batches=batches,
+            started_s=self._started_slow_s,
             step_s=self._steps.among(batches),
             step_s_at={},
             cycle_s=self._cycle_s(everyone, self._steps.among(everyone)),
@@ -284,12 +314,8 @@ class Scheduler:
         )
 
     def _steps_of(self, sites: Collection[str]) -> tuple[list[Waiting], list[Running]]:
-        waiting = [
-            Waiting(server, request)
-            for server, report in self._reports.items()
-            for request in report.waiting
-            if request.ticket not in self._answered[server] and request.hospital in sites
-        ]
+        unanswered = (step for steps in self._unanswered.values() for step in steps)
+        waiting = [step for step in unanswered if step.request.hospital in sites]
         answered = (step for steps in self._answered.values() for step in steps.values())
         return waiting, [step for step in answered if step and step.hospital in sites]
 

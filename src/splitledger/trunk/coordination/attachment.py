@@ -13,8 +13,8 @@ import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
-from splitledger.concurrency import Signal, now_s, race
-from splitledger.config.timing import GRACE_S, HEARTBEAT_S, timing
+from splitledger.concurrency import Ration, Signal, now_s, race
+from splitledger.config.timing import GRACE_S, HEARTBEAT_S, REPORT_S_A_SERVER, timing
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import Save, Seal
 from splitledger.protocol.messages import (
@@ -35,6 +35,8 @@ from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers
 
 log = logging.getLogger(__name__)
+
+_REPORTS_AT_ONCE = 3  # which is what one step needs
 
 
 @dataclass
@@ -141,10 +143,12 @@ class Attachment:
         if election != self._election:
             log.info("is coordinated by %s, since election %d", coordinator, election)
         self._election, self._link = election, (link := object())
+        ration = Ration(_REPORTS_AT_ONCE)
         try:
             while self._link is link:
                 post(self._report())
                 await self._news.until(lambda: self._has_news, HEARTBEAT_S)
+                await ration.take(REPORT_S_A_SERVER * len(self._peers.ready))
             raise DeclinedError("fenced")
         finally:
             if self._link is link:

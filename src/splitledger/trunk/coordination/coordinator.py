@@ -16,7 +16,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
-from splitledger.concurrency import Signal, now_s, race
+from splitledger.concurrency import Ration, Signal, now_s, race
 from splitledger.config.timing import (
     HEARTBEAT_S,
     SCHEDULE_AT_LEAST_EVERY_S,
@@ -35,6 +35,8 @@ from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 
 log = logging.getLogger(__name__)
+
+_LOOKS_A_STEP, _LOOKS_AT_ONCE = 32, 4  # at the queue for credits, in the time that a step takes
 
 
 @dataclass
@@ -57,7 +59,7 @@ class Coordinator:
         self._heard: dict[str, Report] = {}  # the last from each live server
         self._silences: collections.Counter[str] = collections.Counter()  # in looks
         self._commits = Commits(self._archive, self._reader, self._commit_every_s)
-        self._reports = 0  # how many have come
+        self._has_news = False  # for the scheduler
         self._reported = Signal()
 
     async def run(self) -> None:
@@ -122,7 +124,7 @@ class Coordinator:
             self._commits.add(
                 each for each in report.entries if isinstance(each, Seal) or each.server == server
             )
-        self._reports += 1
+        self._has_news = True
         self._reported.notify()
 
     def _lose(self, server: str, why: str) -> None:
@@ -140,22 +142,23 @@ class Coordinator:
     # Credits.
 
     async def _schedule(self) -> None:
-        while True:
-            is_backed_up = self._commits.is_backed_up
-            starts = {} if is_backed_up else self._scheduler.decide(self._state, now_s())
-            answers: dict[str, dict[int, str]] = collections.defaultdict(dict)
-            for (asked_at, request), server in starts.items():
-                answers[asked_at][request.ticket] = server
-            for asked_at, servers in answers.items():
-                self._post(asked_at, Credits(servers))
-            await self._until_reported(SCHEDULE_S_A_HOSPITAL * len(self._state.accounts))
+        """Looks at the queue at once while few steps run, and for many reports together if not."""
+        scheduler, ration = self._scheduler, Ration(_LOOKS_AT_ONCE)
+        while await self._reported.until(lambda: scheduler.is_awaited):
+            every_s = min(SCHEDULE_AT_LEAST_EVERY_S, scheduler.step_s / _LOOKS_A_STEP)
+            await ration.take(max(every_s, SCHEDULE_S_A_HOSPITAL * len(self._state.accounts)))
+            self._has_news = False
+            if not self._commits.is_backed_up:
+                self._hand_out_credits()
+            if scheduler.is_awaited:
+                await self._reported.until(lambda: self._has_news, SCHEDULE_AT_LEAST_EVERY_S)
 
-    async def _until_reported(self, at_least_s: float) -> None:
-        reports = self._reports
-        await asyncio.sleep(at_least_s)
-        is_awaited = any(report.waiting for report in self._heard.values())
-        within_s = SCHEDULE_AT_LEAST_EVERY_S if is_awaited else None
-        await self._reported.until(lambda: self._reports > reports, within_s)
+    def _hand_out_credits(self) -> None:
+        answers: dict[str, dict[int, str]] = collections.defaultdict(dict)
+        for (asked_at, request), server in self._scheduler.decide(self._state, now_s()).items():
+            answers[asked_at][request.ticket] = server
+        for asked_at, servers in answers.items():
+            self._post(asked_at, Credits(servers))
 
     # Group commits.
 
