@@ -1,9 +1,10 @@
 """When the coordinator writes the entries that servers hand in, and in what order."""
 
 import asyncio
+from unittest import mock
 
 from splitledger.protocol.entries import GroupCommit, Refuse, Save, Seal, decode_entry
-from splitledger.trunk.coordination.commits import WRITES_AT_ONCE, Commits
+from splitledger.trunk.coordination.commits import Commits
 from tests.protocol.scripts import prepare, step
 from tests.signing import honest
 from tests.trunk.lone import Lone, alone, started
@@ -38,13 +39,14 @@ async def test_an_entry_does_not_wait_for_an_earlier_write(server: Lone) -> None
 
 @alone
 async def test_entries_gather_only_once_the_ration_is_used_up(server: Lone) -> None:
-    commits, entries = await committing(server), [*SAVES, *SEALS]
+    with mock.patch(f"{Commits.__module__}.WRITES_A_STEP", 4):
+        commits, entries = await committing(server), [*SAVES, *SEALS]
     for entry in entries:
         commits.add([entry])
         await asyncio.sleep(0.05)
-    assert written(server) == [[entry] for entry in entries[:WRITES_AT_ONCE]]
+    assert written(server) == [[entry] for entry in SAVES]
     await asyncio.sleep(1)
-    assert written(server)[WRITES_AT_ONCE:] == [entries[WRITES_AT_ONCE:]]
+    assert written(server)[4:] == [SEALS]
 
 
 @alone

@@ -72,6 +72,7 @@ PROGRESS_EVERY_S = 5.0  # of a rebuild
 HEARTBEAT_S = 0.25  # each hears from the other at least this often
 GRACE_S = 3 * HEARTBEAT_S  # a server that is unheard, or behind the log, then takes no more work
 CANDIDATES_APART_S = 0.25  # servers stand for election one after another
+FEW_STEPS = 8  # while no more run, nothing is gathered: no report, credit or entry waits for others
 COMMIT_S_A_SERVER = 0.001  # the more servers a write wakes, the further apart writes are under load
 LONGEST_COMMIT_S = 0.064
 REPORT_S_A_SERVER = 0.0005  # under load, so that the coordinator hears 2,000 a second at most

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from splitledger.concurrency import Ration, Signal, now_s, race
-from splitledger.config.timing import GRACE_S, HEARTBEAT_S, REPORT_S_A_SERVER, timing
+from splitledger.config.timing import FEW_STEPS, GRACE_S, HEARTBEAT_S, REPORT_S_A_SERVER, timing
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import Save, Seal
 from splitledger.protocol.messages import (
@@ -36,7 +36,7 @@ from splitledger.trunk.membership.peers import Peers
 
 log = logging.getLogger(__name__)
 
-_REPORTS_AT_ONCE = 3  # which is what one step needs
+_REPORTS_OF_A_STEP = 3  # for its credit, its `Save` and its `Seal`
 
 
 @dataclass
@@ -143,7 +143,7 @@ class Attachment:
         if election != self._election:
             log.info("is coordinated by %s, since election %d", coordinator, election)
         self._election, self._link = election, (link := object())
-        ration = Ration(_REPORTS_AT_ONCE)
+        ration = Ration(_REPORTS_OF_A_STEP * FEW_STEPS)
         try:
             while self._link is link:
                 post(self._report())

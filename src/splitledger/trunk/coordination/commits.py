@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
 from splitledger.concurrency import Ration, Signal, now_s, race
-from splitledger.config.timing import COMMIT_S_A_SERVER, LONGEST_COMMIT_S
+from splitledger.config.timing import COMMIT_S_A_SERVER, FEW_STEPS, LONGEST_COMMIT_S
 from splitledger.protocol.entries import GroupCommit, Save, Seal
 from splitledger.protocol.steps import StepId
 from splitledger.trunk.log.archive import LogView
@@ -25,7 +25,7 @@ from splitledger.trunk.log.reader import LogReader
 
 MOST_ENTRIES = 512  # in a group commit
 WRITES_AT_ONCE = 4
-WRITES_A_STEP = 16  # in the time that a step takes. So up to 8 steps at once need not share any.
+WRITES_A_STEP = 2 * FEW_STEPS  # in the time that a step takes
 
 
 def commit_every_s(step_s: float, servers: int) -> float:
@@ -46,7 +46,7 @@ class Commits:
         self._under_way: set[Save | Seal] = set()
         self._unanswered_since_s = math.inf
         self._has_failed = False  # so an empty write must show that the ledger takes them again
-        self._ration = Ration(WRITES_AT_ONCE)
+        self._ration = Ration(WRITES_A_STEP)
         self._gathering = asyncio.Lock()
         self._changed = Signal()
 

@@ -18,6 +18,7 @@ from functools import partial
 
 from splitledger.concurrency import Ration, Signal, now_s, race
 from splitledger.config.timing import (
+    FEW_STEPS,
     HEARTBEAT_S,
     SCHEDULE_AT_LEAST_EVERY_S,
     SCHEDULE_S_A_HOSPITAL,
@@ -36,7 +37,7 @@ from splitledger.trunk.log.reader import LogReader
 
 log = logging.getLogger(__name__)
 
-_LOOKS_A_STEP, _LOOKS_AT_ONCE = 32, 4  # at the queue for credits, in the time that a step takes
+_LOOKS_A_STEP = 4 * FEW_STEPS  # at the queue for credits, in the time that a step takes
 
 
 @dataclass
@@ -143,7 +144,7 @@ class Coordinator:
 
     async def _schedule(self) -> None:
         """Looks at the queue at once while few steps run, and for many reports together if not."""
-        scheduler, ration = self._scheduler, Ration(_LOOKS_AT_ONCE)
+        scheduler, ration = self._scheduler, Ration(_LOOKS_A_STEP)
         while await self._reported.until(lambda: scheduler.is_awaited):
             every_s = min(SCHEDULE_AT_LEAST_EVERY_S, scheduler.step_s / _LOOKS_A_STEP)
             await ration.take(max(every_s, SCHEDULE_S_A_HOSPITAL * len(self._state.accounts)))
