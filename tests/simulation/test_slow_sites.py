@@ -184,7 +184,7 @@ def test_a_site_that_is_quick_and_slow_in_turn_keeps_nobody_for_a_lease(
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow pass may hold for a lease")
 def test_such_a_site_keeps_nobody_for_a_lease_with_any_seed(monkeypatch) -> None:
-    for seed in range(1, 40):
+    for seed in 57, *range(1, 200):  # about one in twenty fails, and the first is known to
         with monkeypatch.context() as own:
             test_a_site_that_is_quick_and_slow_in_turn_keeps_nobody_for_a_lease(own, 2, 1, seed)
 
