@@ -144,9 +144,9 @@ def test_a_hospital_that_hangs_in_every_step_never_stalls_another_twice_running(
     with training(job, credits=1) as alliance, pytest.MonkeyPatch.context() as patch:
         world, (hung, *healthy), turn_back = alliance.world, alliance.hospitals, Exchange.turn_back
 
-        async def late(self: Exchange, gradient: bytes) -> memoryview:
+        async def late(self: Exchange, *args) -> memoryview:
             await asyncio.sleep(5 if asyncio.get_running_loop() is hung.process else 0)
-            return await turn_back(self, gradient)
+            return await turn_back(self, *args)
 
         world.run(lambda: world.now_s > FROM_S)
         patch.setattr(Exchange, "turn_back", late)
