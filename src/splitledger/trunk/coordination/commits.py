@@ -121,7 +121,8 @@ class Commits:
                 yield seal
 
     def _take_entries(self) -> tuple[Save | Seal, ...]:
-        entries = (*self._seals_in_turn(), *self._saves)[:MOST_ENTRIES]
+        due: list[Save | Seal] = [*self._seals_in_turn(), *self._saves]
+        entries = tuple(due[:MOST_ENTRIES])
         for entry in entries:
             if isinstance(entry, Seal):
                 del self._seals[entry.step]
