@@ -30,6 +30,7 @@ patient whose ID is the header's own no longer counts as a second one. The place
 group, which leaks nothing. To drop such a cell instead would leak whenever the guess is wrong. If the table has other IDs
 than the headers, a list of numbers that mean nobody covered 0 and a row of nines, but an unlisted word still leaked. So a
 header also links if just one of the table's IDs that share it has no other header. A placeholder has many, and a patient one.
+[That still leaked](bugs/a-remark-in-the-table-parted-a-patient.md), so the draw no longer tries to tell which ID is wrong.
 
 **A job that starts from a run of 0.2.0 draws its patients as that run did.** The first design only tested the old digests
 against the record of trained patients. That was safe, but the new digest of `000017` draws another lot. Nine in ten of the

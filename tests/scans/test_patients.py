@@ -103,3 +103,29 @@ def test_a_patient_keeps_the_side_that_a_run_of_arithmetic_1_gave(tmp_path, then
     assert sides_of(later) == sides_of(earlier) and not later.warnings()
     everyone = job_on(tmp_path, share=0.99)
     assert sides_of(open_own(everyone, NAME, Past(inherited=earlier.sides()))) == sides_of(earlier)
+
+
+NAMES, HEADERS = ([f"{prefix}{number}" for number in range(40)] for prefix in ("P", "MRN"))
+WORDS = [f"see note {number}" for number in range(40)]
+DOUBTFUL = {
+    "words that each stand once": ([*NAMES, *WORDS], HEADERS * 2),
+    "two words for one patient": ([*HEADERS, *NAMES, *WORDS], HEADERS * 3),
+    "the patient's other file has no header": (
+        [*HEADERS, *HEADERS[:22], *WORDS[22:]],
+        [*[""] * 40, *HEADERS],
+    ),
+}
+
+
+@pytest.mark.parametrize("case", DOUBTFUL)
+def test_the_draw_parts_no_studies_that_a_header_may_link(tmp_path: Path, case: str) -> None:
+    site(tmp_path, *DOUBTFUL[case])
+    trained, held_out = sides_of(open_own(job_on(tmp_path, share=0.5), NAME))
+    assert trained and held_out and not trained & held_out
+
+
+def test_headers_that_would_link_most_patients_are_overruled(tmp_path: Path) -> None:
+    """An anonymiser has numbered the studies of each export, in which patients come in turn."""
+    site(tmp_path, NAMES * 2, [*HEADERS, *HEADERS[1:], HEADERS[0]])
+    trained, held_out = sides_of(open_own(job_on(tmp_path, share=0.5), NAME))
+    assert len(trained) > 10 and len(held_out) > 10 and not trained & held_out

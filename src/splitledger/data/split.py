@@ -26,6 +26,7 @@ Digest = Callable[[str], bytes | None]  # of a patient's ID
 
 _IN_WORDS = {"pixels": "pixels", "file": "file"}  # every other mark is a patient's
 _MAY_BE_NOBODY = {patients.digest_of(each) for each in ("0", *("9" * n for n in range(2, 13)))}
+_MOST_ALIASES = 10  # an overruled ID that more patients share is an anonymiser's
 
 
 class Division(NamedTuple):
@@ -51,7 +52,9 @@ class Relations:
         self._marks = _telling(self._ids, arithmetic)
         for study in studies:
             self._marks[study.name][:0] = self._content(study)
-        self.groups = self._grouped()  # in the order of each group's first study
+        if arithmetic >= 2:
+            self._link_the_doubtful()
+        self.groups = self._grouped(self._marks)  # in the order of each group's first study
 
     def divide(self, share: float, past: Past) -> Division:
         lots = [1.0 if self._is_most(group) else self._lot(group) for group in self.groups]
@@ -166,7 +169,22 @@ class Relations:
             for each in group
         ]
 
-    def _grouped(self) -> list[list[Study]]:
+    def _link_the_doubtful(self) -> None:
+        """Keeps together the drawn studies that may be one patient's, unless they are the most.
+
+        A wrong link costs the draw nothing. But it would refuse a hospital's own division.
+        """
+        drawn = {s.name: self._ids[s.name] for s in self._studies if s.is_held_out is None}
+        wider = dict(self._marks)
+        for name, mark in _doubtful(drawn):
+            if mark not in wider[name]:
+                wider[name] = [*wider[name], mark]
+        if wider != self._marks:
+            for group in self._grouped(wider):
+                if not self._is_most(group):
+                    self._marks.update((each.name, wider[each.name]) for each in group)
+
+    def _grouped(self, marks: dict[str, list[Mark]]) -> list[list[Study]]:
         leaders = list(range(len(self._studies)))
 
         def leader_of(index: int) -> int:
@@ -177,7 +195,7 @@ class Relations:
 
         first_with: dict[Mark, int] = {}
         for index, study in enumerate(self._studies):
-            for mark in self._marks[study.name]:
+            for mark in marks[study.name]:
                 leaders[leader_of(index)] = leader_of(first_with.setdefault(mark, index))
         groups: dict[int, list[Study]] = {}
         for index, study in enumerate(self._studies):
@@ -226,3 +244,21 @@ def _telling(ids: dict[str, list[Mark]], arithmetic: int) -> dict[str, list[Mark
         return [("patient", first[1]), first, *filter(links, others)]
 
     return {name: marks(*each) if each else [] for name, each in ids.items()}
+
+
+def _doubtful(ids: dict[str, list[Mark]]) -> Iterator[tuple[str, Mark]]:
+    """Yields each study's name with each overruled ID that few patients share.
+
+    The table may have a slip, a remark or a second pseudonym where the header is right. And if the
+    two mostly agree, a header also names the patient who has that ID in the table alone.
+    """
+    overruled = [(name, each[0][1], other) for name, each in ids.items() for other in each[1:]]
+    aliases, agreement = defaultdict[Mark, set[bytes]](set), Counter[str]()
+    for _, patient, (place, other) in overruled:
+        aliases[place, other].add(patient)
+        agreement[place] += 1 if other == patient else -1
+    for name, _, (place, other) in overruled:
+        if len(aliases[place, other]) <= _MOST_ALIASES:
+            yield name, (place, other)
+            if agreement[place] > 0:
+                yield name, ("patient", other)
