@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from splitledger.config.files import write_toml
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import Privacy
-from splitledger.config.policy import Policy
+from splitledger.config.policy import Policy, asked_of_the_sites
 from splitledger.config.versions import FIRST
 from splitledger.console.terminal.jobs import in_full
 from splitledger.errors import BadInputError
@@ -119,3 +119,13 @@ def test_a_hospital_that_takes_its_consent_back_keeps_its_model(tmp_path: Path) 
         kits.edit(SITE, f"{KEY} = true", f"{KEY} = false")
         splitledger("evaluate", kits.kit(SITE))
         assert KEY in splitledger("replay", kits.kit(SITE), status=2).stderr
+
+
+@pytest.mark.parametrize("epsilon", [5.5, 1e9])
+def test_an_epsilon_that_flips_hardly_a_label_is_no_protection(kit: RunFolder, epsilon) -> None:
+    job, config = replace(kit.job(), privacy=Privacy(label_epsilon=epsilon)), load_kit(kit.root)
+    assert KEY in (label_refusal(job, config) or "") and KEY in "".join(asked_of_the_sites(job))
+    assert not label_refusal(replace(job, privacy=Privacy(label_epsilon=5)), config)
+    assert not label_refusal(job, replace(config, policy=Policy(allow_unprotected_labels=True)))
+    has_trained(kit)
+    assert not label_refusal(job.with_versions(FIRST), config)

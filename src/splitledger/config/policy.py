@@ -12,6 +12,8 @@ from splitledger.config.files import Section
 from splitledger.config.job import Job, Positive
 from splitledger.errors import BadInputError
 
+_WEAKEST_EPSILON = 5  # which flips one label in 150
+
 
 class Policy(Section, frozen=True, kw_only=True):
     model_code: tuple[str, ...] = ("stand-in",)  # the digests of the networks that may run here
@@ -92,12 +94,23 @@ class Policy(Section, frozen=True, kw_only=True):
             )
 
 
+def why_unprotected(job: Job) -> str | None:
+    """Returns a sentence that says why the job's labels are unprotected, or None."""
+    if (epsilon := job.privacy.label_epsilon) is None:
+        return "The job has no `privacy.label_epsilon`, so a trunk server could read every label."
+    if epsilon > _WEAKEST_EPSILON:
+        return (
+            f"The job's `privacy.label_epsilon` is {epsilon:g}. Above {_WEAKEST_EPSILON}, a trunk "
+            "server could read nearly every label."
+        )
+    return None
+
+
 def asked_of_the_sites(job: Job) -> Iterator[str]:
     """Tells an operator what this job needs of the hospitals' policies, which it cannot see."""
-    if job.privacy.label_epsilon is None:
+    if why := why_unprotected(job):
         yield (
-            "The job has no `privacy.label_epsilon`, so a trunk server could read every label. "
-            "Outside a trial, each hospital refuses the job unless its policy has "
+            f"{why} Outside a trial, each hospital refuses the job unless its policy has "
             "`allow_unprotected_labels = true`."
         )
     if job.training.keeps_best:

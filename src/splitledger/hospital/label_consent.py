@@ -1,7 +1,7 @@
 """Decides whether a hospital takes part in a job that does not protect its labels.
 
-Without `privacy.label_epsilon`, a trunk server can read every label from the gradients. A hospital
-refuses such a job, unless one of its own records says otherwise:
+Without `privacy.label_epsilon`, or with a large one, a trunk server can read the labels from the
+gradients. A hospital refuses such a job, unless one of its own records says otherwise:
 
 - Its policy has `allow_unprotected_labels`.
 - Its secret was made by `run` or `provision --trial`, whose user can undo label protection anyway.
@@ -14,7 +14,7 @@ from pathlib import Path
 
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
-from splitledger.config.policy import Policy
+from splitledger.config.policy import Policy, why_unprotected
 from splitledger.config.versions import FIRST
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials, write_private
@@ -30,15 +30,14 @@ def require_label_consent(job: Job, config: NodeConfig) -> None:
 
 def label_refusal(job: Job, config: NodeConfig) -> str | None:
     """Returns why the hospital refuses the job for its labels' sake, if it does."""
-    if job.privacy.label_epsilon is not None or _began_unasked(job, config):
+    if not (why := why_unprotected(job)) or _began_unasked(job, config):
         return None
     is_allowed = (config.policy or Policy()).allow_unprotected_labels
     if is_allowed or Credentials(Path(config.credentials)).is_of_a_trial():
         return None
     return (
-        "The job has no `privacy.label_epsilon`, so a trunk server could read every label of this "
-        "hospital. Ask for a job with that key, or accept the risk under `[policy]` in this "
-        "hospital's node file, with `allow_unprotected_labels = true`."
+        f"{why} Ask for a job that protects the labels, or accept the risk under `[policy]` in "
+        "this hospital's node file, with `allow_unprotected_labels = true`."
     )
 
 
@@ -50,7 +49,7 @@ def note_asked(job: Job, config: NodeConfig) -> None:
 
 
 def _began_unasked(job: Job, config: NodeConfig) -> bool:
-    if job.privacy.label_epsilon is not None or job.versions != FIRST:
+    if not why_unprotected(job) or job.versions != FIRST:
         return False
     has_trained = config.history_path.exists() and config.history_path.stat().st_size > 0
     return has_trained and not Path(config.credentials, _ASKED).exists()
