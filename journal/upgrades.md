@@ -60,6 +60,25 @@ The longest gap was always in a member's turn, presumably the leader's. Three ea
 the node before it. The test then left out the whole gap in which the hospital itself was down, and the table is of that
 form. It now counts that gap up to the moment at which the hospital was told to stop. One run of that form had 1.49 s.
 
+## Following the runbook
+
+The section on upgrades was followed word for word on 1b877438, by a model that had written none of it. Seven virtual
+environments stood for the machines, and 0.2.0 was installed into each with pip. The alliance was no trial, and ran under
+`serve`. Only its ports were edited, as all nodes shared one machine. Signals took the place of systemd.
+
+| When | The jobs | Result |
+|---|---|---|
+| From 0.2.0, to another wire | One had finished. One with a `[start]` had saved 5,930 of 10,000 steps. One was approved and waiting. | One hospital trained on while the other still ran 0.2.0. In all, 7 steps were refused. `predict` wrote the same file as before. |
+| Then one node at a time, to the next patch number | The third job was running. | A machine took about half a minute, with its installation. In all, 11 steps were refused. |
+
+`verify` and `replay` then passed for all three jobs, in the operator's kit and in both hospitals' kits. Three things
+made the reader stumble, and the page now deals with each:
+
+- The waiting job had no `label_epsilon`, and kept stopping at the hospital that had not yet accepted that in its policy.
+  The changelog says so, but no step sent the hospital there. The job went on once the key was set, without a restart.
+- `status` fails for the first seconds after the servers have started.
+- 0.2.0 tells a hospital to "install the run's release", which sounds like the old one. It cannot `predict` meanwhile.
+
 ## Another PyTorch
 
 `export` computes no weight, but it compared the whole fingerprint. It now accepts another version, with a warning.
