@@ -4,15 +4,19 @@ Run as a program, this file is a node that takes its own machine for the end of 
 """
 
 import asyncio
+import collections
 import itertools
+import re
 import signal
 import sys
 from pathlib import Path
 
 from splitledger import cli
-from splitledger.config.node import role_of
+from splitledger.config.node import load_node, role_of
 from splitledger.hospital import link
-from splitledger.protocol.messages import Stripe
+from splitledger.hospital.egress import anchor_path
+from splitledger.protocol.messages import Activations, Ask, Stripe
+from splitledger.protocol.steps import digest
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.routes import Routes
 
@@ -49,6 +53,35 @@ def test_stripes_carry_the_same_bits_whatever_fails(tmp_path: Path) -> None:
     assert not any("Traceback" in words for words in said)
     for nodes in said[:2], said[2:]:
         assert any("breaks a lane" in words for words in nodes)
+    assert all("its stripes match their line" in words for words in said[:2])
+
+
+def hold_stripes_to_the_egress_record(record: Path) -> None:
+    """Fails a hospital if a stripe leaves before its line is synced, or is no part of that line."""
+    send, tickets, steps, parts = TlsChannel.send, {}, {}, collections.defaultdict(dict)
+
+    def check(stripe: Stripe, payload: memoryview, peer: str) -> None:
+        synced = record.read_text()[: int(anchor_path(record).read_text().split()[0])]
+        line = rf" {peer} Activations {steps[stripe.ticket]} (\d+) (\w+) "
+        [(size_bytes, due)] = re.findall(line, synced)
+        left = parts[stripe.ticket]
+        assert stripe.index not in left
+        left[stripe.index] = bytes(payload)
+        if sum(map(len, left.values())) >= int(size_bytes):
+            assert digest(b"".join(left[index] for index in sorted(left))).hex() == due
+            print("its stripes match their line", file=sys.stderr, flush=True)
+            del parts[stripe.ticket], steps[stripe.ticket]
+
+    async def check_and_send(channel: TlsChannel, message, payload=b"") -> None:
+        if isinstance(message, Ask):
+            tickets[channel] = message.ticket
+        elif isinstance(message, Activations) and message.submission and not payload:
+            steps[tickets.pop(channel)] = message.submission.step.id.local_text
+        elif isinstance(message, Stripe):
+            check(message, payload, channel.peer)
+        await send(channel, message, payload)
+
+    TlsChannel.send = check_and_send
 
 
 def take_the_path_for_long_and_faulty() -> None:
@@ -67,4 +100,6 @@ def take_the_path_for_long_and_faulty() -> None:
 
 if __name__ == "__main__":
     take_the_path_for_long_and_faulty()
+    if sys.argv[1] == "hospital":
+        hold_stripes_to_the_egress_record(load_node(Path(sys.argv[2])).egress_path)
     cli.main()

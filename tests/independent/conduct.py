@@ -150,7 +150,13 @@ def numbers(evidence: Evidence, *_):
         tickets = sorted(ask["message"][1][1] for ask in life.frames("sent", "Ask"))
         if tickets and tickets[-1] >= len(tickets) + len(life.of("opened")):  # some never left
             yield f"{life.node} did not number its asks one after another"
+        proposed = (frame["message"][1] for frame in life.frames("sent", "Propose"))
+        incarnations = {entry[2] for entry in proposed if entry[0] == "Join"}
         for ask in life.frames("sent", "Ask"):
+            if ask["message"][1][0] not in incarnations:
+                yield f"{life.node} has a ticket of no incarnation of its own"
+            if ask["message"][6] > 8:
+                yield f"{life.node} asked for {ask['message'][6]} stripes"
             lease_s = ask["message"][4]
             if not (lease_s == math.ceil(job.lease_s) if job.lease_s else 10 <= lease_s <= 3600):
                 yield f"{life.node} asked for a lease of {lease_s} s"
