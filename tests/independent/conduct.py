@@ -25,9 +25,9 @@ RSS_SLACK_MIB = 256  # versions, sums and kernels, none of which grow with the l
 _STEP = r"\[\[H N N\] N\]"
 _STEPS = rf"\[({_STEP} ?){{0,64}}\]"
 _SAYINGS = re.compile(
-    rf"\[(Ask \[N N\] N (True|False) N N N N|Recompute N N (True|False) (None|D) (True|False)"
+    rf"\[(Ask \[N N\] N (True|False) N N N|Recompute N N (True|False) (None|D) (True|False)"
     rf"|Activations N (None|\[{_STEP} N S\])"
-    rf"|FeatureGradient None|Vote {_STEP} N N D D S"
+    rf"|FeatureGradient None N|Vote {_STEP} N N D D S"
     r"|Follow N N D (True|False)|AskRevoked \[N N N\]|AskSnapshots|Failure R"
     r"|Propose \[SettledPart N H N D (None|D) S D\]"
     rf"|Propose \[(Refuse {_STEP} R|Part N H N D (None|D)|Waive H N (None|N) N"
