@@ -5,6 +5,7 @@ Nothing here retries or has a deadline. Every failure is a `MemberError`.
 """
 
 import contextlib
+import re
 import ssl
 from collections.abc import AsyncIterator, Iterator
 from typing import TypeVar
@@ -25,6 +26,9 @@ from splitledger.protocol.ports import DamagedError
 
 Reply = TypeVar("Reply")
 
+_SYNCS = re.compile(
+    rb"\netcd_disk_wal_fsync_duration_seconds_sum ([\d.e+-]+)\n\w+_count ([\d.e+]+)"
+)
 _ALARMS = (b"database space exceeded", b"corrupt cluster")
 
 
@@ -71,6 +75,13 @@ class Status(Struct, rename="camel"):
     header: Header
     leader: int = 0
     raft_index: int = 0
+
+
+class Syncs(Struct):
+    """Counts the syncs of one etcd's write-ahead log since it started."""
+
+    total_s: float
+    number: float
 
 
 class _Done(Struct):
@@ -154,6 +165,19 @@ class Gateway:
 
     async def status(self) -> Status:
         return await self._call("maintenance/status", {}, Status)
+
+    async def syncs(self) -> Syncs:
+        with _as_member_error(self.address):
+            plain = {"Accept-Encoding": "identity"}
+            async with self._session.get(f"https://{self.address}/metrics", headers=plain) as page:
+                found = _SYNCS.search(await page.read())
+        if not found:
+            raise MemberError(f"{self.address}: it does not report its syncs")
+        return Syncs(float(found[1]), float(found[2]))
+
+    async def hand_over(self, peer_id: int) -> None:
+        """Has the leader pass the lead on."""
+        await self._call("maintenance/transfer-leadership", {"targetID": str(peer_id)}, dict)
 
     async def peers(self) -> list[Peer]:
         return (await self._call("cluster/member/list", {}, _Peers)).members

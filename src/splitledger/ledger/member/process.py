@@ -10,9 +10,11 @@ them only what the operator has signed: the revoked certificates, and the ledger
 """
 
 import asyncio
+import collections
 import contextlib
 import itertools
 import logging
+import random
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
@@ -45,6 +47,7 @@ from splitledger.ledger.member.recovery_endpoint import (
     RecoveryEndpoints,
 )
 from splitledger.ledger.member.rules import QUORUM, Found
+from splitledger.ledger.member.slow_leader import keep_relieving
 from splitledger.ledger.member.startup import Startup
 from splitledger.process import ThreadWorkers, say_waiting, waiting_path
 from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, Addresses, CheckIn
@@ -71,11 +74,12 @@ async def run_member(config: NodeConfig) -> None:
     with exclusive(Path(config.state)), contextlib.closing(network):
         async with (
             open_session(others_tls, dials_afresh=True) as by_address,
+            open_session(others_tls) as kept_open,
             open_session(own_tls) as to_own,
         ):
             while True:
                 member, number = (
-                    _Member(config, network.trust, by_address, to_own),
+                    _Member(config, network.trust, by_address, kept_open, to_own),
                     revocations.generation.number,
                 )
                 await race(
@@ -109,6 +113,7 @@ class _Member:
         config: NodeConfig,
         trust: Trust,
         by_address: aiohttp.ClientSession,
+        kept_open: aiohttp.ClientSession,
         to_own: aiohttp.ClientSession,
     ) -> None:
         self._trust = trust
@@ -124,6 +129,12 @@ class _Member:
             for name, member in config.members.items()
             if name != config.name
         }
+        # A handshake would count as slowness. Nothing that these answer bears on safety.
+        self._timed = {
+            name: Gateway(kept_open, each.address) for name, each in self._others.items()
+        }
+        self._timed[config.name] = self._own
+        self._commits_s = collections.deque([0.0], maxlen=2)  # how long its last probes took
         job = Credentials(Path(config.credentials)).job
         self._endpoints = RecoveryEndpoints(config.members, generation.number, by_address, job)
         self._disk = Disk(config, generation.number)
@@ -144,6 +155,7 @@ class _Member:
         while True:
             way_in = await self._wait_for_a_way_in()
             self._failed_to_start = self._has_voted = False
+            self._commits_s.extend([0.0, 0.0])
             try:
                 why = await self._serve(way_in)
             except OSError as error:
@@ -233,6 +245,7 @@ class _Member:
                     self._until_long(),
                     self._until_damaged(folder),
                     self._until_revoking(),
+                    keep_relieving(self._config.name, self._timed, lambda: max(self._commits_s)),
                 )
             finally:
                 await stop(settling, noting)
@@ -283,14 +296,16 @@ class _Member:
     ) -> str:
         """Probes our etcd until one of the reasons to give it up holds, and returns that."""
         while True:
+            asked_s = now_s()
             if why := await race(self._outlast_any_stall(), self._until_outnumbered(way_in)):
                 return why
             if settling.done():
+                self._commits_s.append(now_s() - asked_s)
                 self._say_waiting(None)
             peers = await self._briefly(self._own.peers)
             if peers and not member_ids.are_in_order(peers, self._config.members):
                 return "its cluster's members differ from those in the node file"
-            await asyncio.sleep(LOOK_S)
+            await asyncio.sleep(LOOK_S * random.uniform(0.5, 1.5))  # out of step with any stutter
 
     async def _until_long(self) -> str:
         """This asks for no commit, which the first member to give its etcd up may prevent."""

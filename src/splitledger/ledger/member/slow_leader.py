@@ -1,0 +1,86 @@
+"""Takes the lead over from an etcd that is slow beside the others.
+
+Raft replaces a leader that is silent, but not one whose disk or processor is slow, and every commit
+waits for the leader. So when a follower's commits are slow, it compares how long each member takes
+to answer and to sync. If the leader alone is far slower, the follower asks it to hand over. If
+several are slow, as on an overloaded machine, nothing changes. Raft makes any hand-over safe, so a
+wrong judgement costs only an election. journal/slow-nodes.md has the measurements.
+"""
+
+import asyncio
+import contextlib
+import logging
+import random
+import statistics
+from collections.abc import Callable, Collection, Mapping
+from typing import NamedTuple, NoReturn
+
+from splitledger.concurrency import now_s
+from splitledger.config.timing import LOOK_S, MEMBER_PATIENCE_S
+from splitledger.ledger.gateway import Gateway, MemberError
+
+log = logging.getLogger(__name__)
+
+_SLOW_S = 0.08  # a commit that takes less is not worth an election
+_COMPARING_S = 1.0
+_FEWEST_ANSWERS = 3
+_REST_S = 10.0  # after a hand-over
+
+
+class _Pace(NamedTuple):
+    member_id: int
+    delay_s: float  # of an answer and of a sync together
+
+
+def is_far_slower(leader_s: float, followers_s: Collection[float]) -> bool:
+    """It takes two followers to judge, since a member finds itself quick and a distant one slow."""
+    return len(followers_s) >= 2 and leader_s > _SLOW_S + 2 * max(followers_s)
+
+
+async def keep_relieving(
+    name: str, members: Mapping[str, Gateway], commit_s: Callable[[], float]
+) -> NoReturn:
+    """Runs beside one member's etcd. `commit_s` says how long that etcd's commits take now."""
+    while True:
+        await asyncio.sleep(LOOK_S / 2)
+        if commit_s() > _SLOW_S:
+            with contextlib.suppress(MemberError, TimeoutError):  # the member's own loop sees to it
+                async with asyncio.timeout(2 * MEMBER_PATIENCE_S):
+                    has_asked = await _relieve_if_slow(name, members)
+                await asyncio.sleep(_REST_S if has_asked else 0)
+
+
+async def _relieve_if_slow(name: str, members: Mapping[str, Gateway]) -> bool:
+    status = await members[name].status()
+    if status.leader in (0, status.header.member_id):
+        return False
+    found = await asyncio.gather(*map(_pace_of, members.values()))
+    paces = {each: pace for each, pace in zip(members, found, strict=True) if pace}
+    leader = next((each for each in paces if paces[each].member_id == status.leader), None)
+    followers_s = [pace.delay_s for each, pace in paces.items() if each != leader]
+    if not (leader and name in paces and is_far_slower(paces[leader].delay_s, followers_s)):
+        return False
+    await members[leader].hand_over(status.header.member_id)  # which fails if it no longer leads
+    log.warning(
+        "has taken the lead from %s, which needs %.2f s to answer and to sync. The others need at "
+        "most %.2f s. Check that machine's disk and load.",
+        *(leader, paces[leader].delay_s, max(followers_s)),
+    )
+    return True
+
+
+async def _pace_of(member: Gateway) -> _Pace | None:
+    """Returns None for a member that does not answer."""
+    answers_s: list[float] = []
+    with contextlib.suppress(MemberError, TimeoutError):
+        async with asyncio.timeout(MEMBER_PATIENCE_S):
+            until_s, before = now_s() + _COMPARING_S, await member.syncs()
+            while now_s() < until_s or len(answers_s) < _FEWEST_ANSWERS:
+                # At random, or a machine that runs in bursts could be asked only during those.
+                await asyncio.sleep(random.uniform(0.05, 0.25))
+                asked_s, status = now_s(), await member.status()
+                answers_s.append(now_s() - asked_s)
+            after = await member.syncs()
+        sync_s = (after.total_s - before.total_s) / max(1, after.number - before.number)
+        return _Pace(status.header.member_id, statistics.median(answers_s) + sync_s)
+    return None
