@@ -150,11 +150,16 @@ def each_role_keeps_to_its_own(kits: Kits) -> None:
             m.Version(0),
         ],
         "ledger-0": [m.CheckIn(0, "")],
-        "operator": [m.Examine(), m.Propose(Mark(0)), m.Propose(Retire("trunk-1")), lists],
+        "operator": [m.Propose(Mark(0)), m.Propose(Retire("trunk-1")), lists],
     }
     # A trunk server's `serve` may do these too, as the server could write them to the ledger.
     for who in (issue(kits, "hospital-1"), issue(kits, "ledger-0")):
-        for opening in (m.Inspect(), m.Propose(Retire("hospital-0")), m.Propose(Stop())):
+        for opening in (
+            m.Inspect(),
+            m.Examine(),
+            m.Propose(Retire("hospital-0")),
+            m.Propose(Stop()),
+        ):
             assert answer(kits, who, opening) == "forbidden", opening
     for name in own_openings:
         who = issue(kits, name)

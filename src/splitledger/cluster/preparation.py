@@ -57,7 +57,12 @@ def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]
     job = _tried(load_job(job_file).with_versions(versions_of_run(folder.root)), job_file, folder)
     _check_folder(job, job_file, folder)
     _check_job(job, job_file)
-    inherited = {} if logbook_path(folder).exists() else inherited_files(job, job_file, folder)
+    inherited = {}
+    if not logbook_path(folder).exists():
+        from splitledger.operations.estimates import check_room
+
+        check_room(job, job_file, folder.root)
+        inherited = inherited_files(job, job_file, folder)
     with contextlib.ExitStack() as stack:
         try:
             stack.enter_context(exclusive(folder.launcher))

@@ -135,12 +135,12 @@ class Disks(Section, frozen=True, kw_only=True):
     # For `run`. Elsewhere each hospital names its mirror in its node file. With a mirror, a
     # hospital that lost its state after 5,000 steps saved new steps within 9 s, where a rebuild
     # made about 3 steps a second. It is off because `run` keeps both copies in one folder. Turn it
-    # on with `history_mib`, or to rehearse the loss of a disk. See journal/disks.md.
+    # on so that history can be pruned, or to rehearse a lost disk. See journal/disks.md.
     mirror: bool = False
     # Limits the sums and checkpoints on any one trunk server. With 2,048, a job of DenseNet-121
     # kept at most 1,529 MiB instead of 6,650 MiB. It is off because a kit cannot replay pruned
-    # steps, and a hospital that then loses both its state disk and its mirror is lost. Set it if
-    # the servers' disks cannot hold the whole history. See journal/disks.md.
+    # steps, so by default a server prunes only once history has half of the room on its disk. Set
+    # it to leave more room for later jobs, or to keep more history. See journal/disks.md.
     history_mib: Count | None = None
     # Lets `history_mib` and `prune` delete history although a hospital has no mirror. Its gain was
     # not measured apart from theirs. It is off because such a hospital cannot then recover from the

@@ -22,7 +22,7 @@ from splitledger.buffers import aligned_buffer
 from splitledger.concurrency import now_s
 from splitledger.config.policy import Policy
 from splitledger.config.timing import LONGEST_CONVERSATION_S, RETRY_SOON_S
-from splitledger.errors import FatalError
+from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.stripes import Lanes, Striping
 from splitledger.protocol.entries import (
     ROUNDED_TO,
@@ -51,6 +51,7 @@ from splitledger.protocol.messages import (
     Listen,
     Measured,
     News,
+    NoRoom,
     Propose,
     Recompute,
     Redirect,
@@ -92,6 +93,14 @@ Outgoing = (
 Turn = Callable[[], Awaitable[None]]  # returns when a message may leave
 
 _decode = msgspec.msgpack.Decoder(Outgoing).decode
+
+
+class NoRoomError(BadInputError):
+    """The servers' disks could not hold the job's history if this hospital joined."""
+
+    def __init__(self, said: NoRoom) -> None:
+        super().__init__(said.why)
+        self.has_begun = said.has_begun
 
 
 @dataclass(frozen=True)
@@ -430,7 +439,11 @@ class Boundary:
             raise _stopped(Evaluation)
         async with self._dial(server) as (outlet, channel):
             await outlet.send(Propose(entry))
-            await channel.receive(Done)
+            said = await channel.receive_any()
+            if isinstance(said, NoRoom) and isinstance(entry, Join) and entry.incarnation == 1:
+                raise NoRoomError(said)
+            if not isinstance(said, Done):
+                raise LinkError(f"{server} violates the protocol")
 
     def _may_share(self, evaluation: Evaluation) -> bool:
         """No count may be small or exact, whatever the code that made it has done."""

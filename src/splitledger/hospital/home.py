@@ -14,9 +14,16 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from splitledger.concurrency import Signal, Waits, now_s, race, stop
-from splitledger.config.timing import ANSWER_S, NO_NEWS_S, RETRY_SOON_S, STRANDED_S, timing
+from splitledger.config.timing import (
+    ANSWER_S,
+    NO_NEWS_S,
+    RETRY_SOON_S,
+    ROOM_EVERY_S,
+    STRANDED_S,
+    timing,
+)
 from splitledger.errors import ClosedError, FatalError
-from splitledger.hospital.boundary import Boundary, Parcel
+from splitledger.hospital.boundary import Boundary, NoRoomError, Parcel
 from splitledger.hospital.measuring import Measurement
 from splitledger.hospital.servers import Servers
 from splitledger.protocol.entries import Join, NoScore, Part, Refuse, Score, Waive
@@ -165,6 +172,12 @@ class HomeServer:
                     await self.insist(what, unless_settled)
                 except ClosedError:  # it may still rebuild its model, and the job may be reopened
                     self._servers.leave_home()
+                except NoRoomError as error:
+                    if not error.has_begun:
+                        raise
+                    # A running job would fail at its end if this hospital kept stopping.
+                    with self._waits.on(f"room on the servers' disks. {str(error).rstrip('.')}"):
+                        await self._changed.until(is_settled, 6 * ROOM_EVERY_S)
                 await self._changed.until(is_settled, ANSWER_S)
 
     async def share(self, score: Score | NoScore) -> None:

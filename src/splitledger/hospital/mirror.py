@@ -33,6 +33,7 @@ from splitledger.errors import FatalError, StartAgainError
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import Store
+from splitledger.protocol.disk_needs import prunes_to_fit
 from splitledger.protocol.entries import Waive, encode
 from splitledger.protocol.ports import MirrorFiles, Papers, Parts, Records, Row
 
@@ -41,6 +42,7 @@ log = logging.getLogger(__name__)
 _CHECKPOINT = re.compile(r"checkpoint-([0-9]{1,18})(\.draft)?")
 _SNAPSHOT = re.compile(r"snapshot-([0-9]{1,18})")
 _SEAL_BYTES = 16
+_WAIVING_TURNS = 4  # between waivers of steps, if the servers have half of their disks to spare
 _LAST_COPY_TURNS = 8  # for so many turns a share may be silent, before a hospital ends without it
 
 
@@ -90,11 +92,12 @@ class Mirror:
         await asyncio.Event().wait()
 
     async def keep_waiving(self) -> None:
-        while True:
+        for turn in itertools.count(1):
             await asyncio.sleep(MIRROR_EVERY_S)
             if self._does_without and self._job.disks.history_mib:
                 self._store.is_checkpoint_wanted = True
-            await self._waive(self._store.state.incarnation)
+            is_due = bool(self._files) and prunes_to_fit(self._job) and not turn % _WAIVING_TURNS
+            await self._waive(self._store.state.incarnation, is_due)
 
     async def waive_the_rest(self, join_again: Callable[[], Awaitable[int]]) -> None:
         """After `finish`. The servers may be gone by now, and then keep more than is needed.
@@ -115,14 +118,14 @@ class Mirror:
         """Only if the job says so, as the state disk is then the only copy."""
         return self._job.disks.prune_unmirrored and not self._files
 
-    async def _waive(self, incarnation: int) -> None:
-        """Steps alone are worth an entry only if the job bounds its history.
+    async def _waive(self, incarnation: int, is_due: bool = False) -> None:
+        """Waives what is new. Steps alone are worth an entry only with `history_mib`, or when due.
 
         A hospital that does without a mirror waives once in any case, as its consent to `prune`.
         """
         store, before = self._store, self._waived
         now = _Progress(store.checkpointed_steps, 0) if self._does_without else self._mirrored
-        has_more_steps = self._job.disks.history_mib and now.steps > before.steps
+        has_more_steps = (is_due or self._job.disks.history_mib) and now.steps > before.steps
         will_waive = self._job.disks.history_mib and store.state.batches.left
         is_consent = self._does_without and not will_waive and self._consented_as != incarnation
         if has_more_steps or is_consent or now.snapshots > before.snapshots:

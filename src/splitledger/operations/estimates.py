@@ -5,38 +5,44 @@ measured in this process, which starts as a node does, and what training holds i
 journal/disks.md compares the figures with what happened.
 """
 
-import datetime
 import functools
 import math
+import os
 import resource
 import shutil
-import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 import psutil
+from msgspec.structs import replace
 
-from splitledger.config.job import Job
+from splitledger.config.job import Disks, Job
 from splitledger.errors import BadInputError
 from splitledger.hospital.store import CHECKPOINT_FACTS
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.parts import Part
 from splitledger.learning.numerics import slowness_of
-from splitledger.learning.stopwatch import time_trunk
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import sizes_of
+from splitledger.operations.duration import duration
 from splitledger.protocol.budget import SMALL_BYTES, bytes_for_passes
+from splitledger.protocol.disk_needs import (
+    FEWEST_ROUNDS,
+    JOURNAL_BYTES,
+    DiskNeeds,
+    planned_snapshots,
+    prunes_to_fit,
+    spelt,
+)
 from splitledger.protocol.models import TrunkSizes
-from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, history_bytes, rounds_within
+from splitledger.protocol.rounds import history_bytes
 from splitledger.trunk.aggregation.versions import LATELY_KEPT, SCORERS_KEPT
 from splitledger.trunk.forks import beside_a_pass, beside_the_rounds
 from splitledger.trunk.replicas.placement import REPLICAS
 
 MEMBER_DISK_BYTES = 128 << 20  # which etcd reserves at once
-_LOG_STEP_BYTES = 400
 _RECORDS_STEP_BYTES = 1000  # at a hospital: its history, its egress record and its losses
-_JOURNAL_BYTES = 4 << 20  # SQLite's
 _SERVER_BYTES = 80 << 20  # a server's own process and its rounds' fork, beside its fork server
 _MEMORY_SLACK = 1.25  # nodes took up to a quarter more than what is counted here
 _UNEVEN = 1.5  # times its share of the open steps, at the busiest server
@@ -55,26 +61,29 @@ class Estimate:
         self._weights_bytes, self._frozen_bytes = sizes.weights_bytes, sizes.frozen_bytes
         self._state_bytes = self._state_bytes_of(self._network.trunk) - sizes.frozen_bytes
         self._open_steps = self._job.in_flight * len(self._job.hospitals)
+        self._share = min(1, REPLICAS / self._job.trunk_servers)
+        trunk = self._weights_bytes, self._state_bytes, self._frozen_bytes
+        self.disk_needs = DiskNeeds(self._job, self._job.total_steps, *trunk)
 
     @property
     def least_history_mib(self) -> int:
-        """History goes one checkpoint at a time, and hospitals take a while to mirror."""
-        rounds = 3 * CHECKPOINT_ROUNDS
-        return math.ceil(history_bytes(rounds, self._weights_bytes, self._state_bytes) / 2**20)
+        size_bytes = history_bytes(FEWEST_ROUNDS, self._weights_bytes, self._state_bytes)
+        return math.ceil(size_bytes / 2**20)
 
-    @property
-    def server_disk_bytes(self) -> int:
-        job, sizes = self._job, (self._weights_bytes, self._state_bytes)
-        rounds = job.total_steps // job.round_steps
-        if job.disks.history_mib:  # if the hospitals let it be pruned
-            fitting = rounds_within(job.disks.history_mib << 20, *sizes)
-            rounds = min(rounds, fitting // 2 + CHECKPOINT_ROUNDS)
-        gradients = 2 * job.round_steps + self._open_steps
-        replicated = history_bytes(rounds, *sizes) + gradients * self._weights_bytes
-        log_bytes = job.total_steps * _LOG_STEP_BYTES + _JOURNAL_BYTES
-        share = min(1, REPLICAS / job.trunk_servers)
-        snapshot_bytes = self._state_bytes + 2 * self._frozen_bytes  # which is also a replica
-        return round(share * replicated) + snapshot_bytes + log_bytes
+    def server_disk_bytes(self, is_pruned: bool) -> int:
+        return self.disk_needs.taken_bytes(self._share, is_pruned)
+
+    def server_room_bytes(self, is_pruned: bool) -> int:
+        """Returns the room that a server needs, which includes what it keeps free."""
+        return self.disk_needs.needed_bytes(self._share, is_pruned)
+
+    def folder_room_bytes(self, is_pruned: bool) -> int:
+        """Returns the room that all the nodes need together."""
+        job = self._job
+        hospitals_bytes = sum(map(self.hospital_disk_bytes, job.hospitals))
+        others_bytes = (len(job.servers) - 1) * self.server_disk_bytes(is_pruned)
+        members_bytes = len(job.members) * MEMBER_DISK_BYTES
+        return self.server_room_bytes(is_pruned) + others_bytes + hospitals_bytes + members_bytes
 
     @property
     def server_memory_bytes(self) -> int:
@@ -96,9 +105,11 @@ class Estimate:
         """Without its scans and their cache."""
         own = self._network.bottom, self._network.head
         gradients_bytes = CHECKPOINT_FACTS * sum(part.weights_bytes for part in own)
-        states = 3 * self._job.in_flight + 1  # a checkpoint, its journal, and the final snapshot
+        snapshots = planned_snapshots(self._job)
+        # It has a checkpoint and its journal, and a checkpoint and a part for each snapshot.
+        states = (2 + snapshots) * self._job.in_flight + snapshots
         steps_bytes = self._job.steps_of(hospital) * _RECORDS_STEP_BYTES
-        return states * self._own_state_bytes + gradients_bytes + steps_bytes + _JOURNAL_BYTES
+        return states * self._own_state_bytes + gradients_bytes + steps_bytes + JOURNAL_BYTES
 
     @property
     def hospital_memory_bytes(self) -> int:
@@ -124,22 +135,6 @@ class Estimate:
         trained_bytes = sum(part.initial[name].nbytes for name in part.trained)
         return part.weights_bytes + (1 + keeps_two + (part.name == "trunk")) * trained_bytes
 
-    def least_time(self, cores: int) -> datetime.timedelta:
-        """With every node on this machine. It times a pass, and leaves out all but arithmetic."""
-        job, bottom = self._job, self._network.bottom
-        trunk_s = time_trunk(job).trunk_s
-        scans, began_s = self._network.made_up_scans(job.batch_size), time.monotonic()
-        bottom.infer(bottom.initial, scans)
-        step_s = trunk_s + 3 * (time.monotonic() - began_s)  # going backward takes twice as long
-        most_steps = max(map(job.steps_of, job.hospitals))
-        least_s = step_s * max(job.total_steps / cores, most_steps / job.in_flight)
-        for pace in job.pace:
-            step_mbit = job.batch_size * self._network.cut.activation_bytes * 8e-6
-            if pace.link_mbit_s and not self._network.cut_format.startswith("sparse"):
-                steps = max(map(job.steps_of, job.targets(pace.target)))
-                least_s = max(least_s, steps * step_mbit / pace.link_mbit_s)
-        return datetime.timedelta(seconds=math.ceil(least_s))
-
 
 def check_history(job: Job, path: Path) -> None:
     if job.disks.history_mib and job.disks.history_mib < (least := Estimate(job).least_history_mib):
@@ -149,36 +144,71 @@ def check_history(job: Job, path: Path) -> None:
         )
 
 
+def check_room(job: Job, path: Path, root: Path) -> None:
+    """Refuses a new job of `run` whose history cannot fit, and names the settings that would."""
+    estimate, free_bytes = Estimate(job), _free_bytes(root)
+    needed_bytes = estimate.folder_room_bytes(_is_pruned(job))
+    if estimate.disk_needs.is_small or needed_bytes <= free_bytes:
+        return
+    least_bytes = Estimate(replace(job, disks=Disks(mirror=True))).folder_room_bytes(True)
+    changes = [] if job.disks.mirror else ["set `mirror = true`"]
+    changes += ["remove `history_mib`"] if job.disks.history_mib else []
+    fix = "Free some space, or give `--dir` a folder on a larger disk."
+    if least_bytes < needed_bytes:
+        how = f"If you {' and '.join(changes)} under `[disks]`, old history is pruned to fit"
+        if least_bytes <= free_bytes:
+            fix = f"{how}, and {spelt(least_bytes)} are enough."
+        else:
+            fix = f"{how}, but the run still needs {spelt(least_bytes)}. {fix}"
+    if least_bytes > free_bytes and job.training.keeps_best:
+        fix += " With `keep_best` or `patience`, every epoch's snapshot is kept, so lower `epochs`."
+    raise BadInputError(
+        f"{path}: this run needs up to {spelt(needed_bytes)} of disk, but {root} has only "
+        f"{spelt(free_bytes)} free. {fix}"
+    )
+
+
 def on_one_machine(job: Job, root: Path, cores: int) -> Iterator[str]:
     """What `run` says before it trains."""
-    estimate, servers = Estimate(job), len(job.servers)
+    estimate, is_pruned = Estimate(job), _is_pruned(job)
     own_disks = list(map(estimate.hospital_disk_bytes, job.hospitals))
-    disk_bytes = servers * estimate.server_disk_bytes + sum(own_disks) + 4 * MEMBER_DISK_BYTES
-    memory_bytes = servers * estimate.server_memory_bytes
+    memory_bytes = len(job.servers) * estimate.server_memory_bytes
     memory_bytes += len(job.hospitals) * estimate.hospital_memory_bytes
+    free_bytes = _free_bytes(root)
+    server_bytes = estimate.server_disk_bytes(is_pruned)
+    whole_bytes = estimate.server_disk_bytes(is_pruned=False)
+    if is_pruned and prunes_to_fit(job):
+        server_bytes = min(whole_bytes, server_bytes + free_bytes // 2 // len(job.servers))
     yield (
-        f"Each trunk server needs up to about {spelt(estimate.server_disk_bytes)} of disk and "
+        f"Each trunk server needs up to about {spelt(server_bytes)} of disk and "
         f"{spelt(estimate.server_memory_bytes)} of memory. Each hospital needs up to "
         f"{spelt(max(own_disks))} of disk and {spelt(estimate.hospital_memory_bytes)} of memory. "
-        f"With the default `[numerics]`, the computing alone needs {estimate.least_time(cores)}, "
-        "and the run takes longer."
+        f"On {cores} idle cores, the run takes about {duration(job, cores)}."
     )
     if slowness := slowness_of(job.numerics.trunk):
         yield slowness
-    if disk_bytes > (free_bytes := shutil.disk_usage(root).free):
+    if prunes_to_fit(job) and server_bytes < whole_bytes:
+        yield "The whole history would fill over half of the free disk, so it will be pruned."
+    if (disk_bytes := estimate.folder_room_bytes(is_pruned)) > free_bytes:
         yield (
             f"The run needs about {spelt(disk_bytes)} of disk, but only {spelt(free_bytes)} are "
-            "free. Free some space, or set `mirror = true` and `history_mib` under `[disks]`."
+            "free. Free some space."
         )
     if memory_bytes > (available_bytes := psutil.virtual_memory().available):
         yield (
             f"The nodes may need up to {spelt(memory_bytes)} of memory, but only "
             f"{spelt(available_bytes)} are available. Use fewer servers, or lower `in_flight`."
         )
-    if job.disks.history_mib and not (job.disks.mirror or job.disks.prune_unmirrored):
+    if job.disks.history_mib and not is_pruned:
         yield "No history can be pruned without mirrors. Set `mirror = true` under `[disks]`."
 
 
-def spelt(size_bytes: int) -> str:
-    is_large = size_bytes >= 1 << 30
-    return f"{size_bytes / 2**30:,.1f} GiB" if is_large else f"{size_bytes / 2**20:,.0f} MiB"
+def _is_pruned(job: Job) -> bool:
+    """Says whether the hospitals of a `run` let its history be pruned as it trains."""
+    return job.disks.mirror or bool(job.disks.history_mib and job.disks.prune_unmirrored)
+
+
+def _free_bytes(folder: Path) -> int:
+    """Returns the room on the disk of a folder, which may be yet to be made."""
+    above = (folder, *folder.absolute().parents)
+    return shutil.disk_usage(next(filter(os.path.exists, above))).free

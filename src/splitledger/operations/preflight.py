@@ -35,6 +35,7 @@ from splitledger.learning.studies import Studies
 from splitledger.ledger.member.etcd import find_etcd
 from splitledger.operations import openssl
 from splitledger.operations.probe import Probed, probe
+from splitledger.protocol.disk_needs import spelt
 from splitledger.protocol.lease import is_tight, lease_for
 from splitledger.protocol.models import ModelError, NonFiniteError
 from splitledger.storage.files import is_in_use, make_folder, write_durably
@@ -281,22 +282,27 @@ class _Machine:
         return f"{self._job.network.build}, whose activations travel as {cut_format}"
 
     def _room(self) -> str:
-        from splitledger.operations.estimates import Estimate, check_history, spelt
+        from splitledger.operations.estimates import Estimate, check_history
 
         job, name, state = self._job, self._config.name, Path(self._config.state)
         check_history(job, Path(self._config.job))
         estimate = Estimate(job)
         if role_of(name) == "trunk":
-            disk_bytes, memory_bytes = estimate.server_disk_bytes, estimate.server_memory_bytes
-            fix = "Free some space, or limit the history with `disks.history_mib` in the job."
+            disk_bytes, least_bytes = map(estimate.server_room_bytes, (False, True))
+            memory_bytes = estimate.server_memory_bytes
         else:
-            disk_bytes = estimate.hospital_disk_bytes(name)
-            memory_bytes, fix = estimate.hospital_memory_bytes, "Free some space."
+            disk_bytes = least_bytes = estimate.hospital_disk_bytes(name)
+            memory_bytes = estimate.hospital_memory_bytes
         words = (
             f"the node needs about {spelt(disk_bytes)} of disk and {spelt(memory_bytes)} of memory"
         )
+        if least_bytes < disk_bytes:
+            words += f" ({spelt(least_bytes)} of disk if every hospital has a mirror)"
         if disk_bytes > (free_bytes := shutil.disk_usage(state).free):
-            raise DoubtError(f"{words}, but {state} has only {spelt(free_bytes)} free. {fix}")
+            mirrors = ", or give every hospital a mirror" if least_bytes <= free_bytes else ""
+            raise DoubtError(
+                f"{words}, but {state} has only {spelt(free_bytes)} free. Free some space{mirrors}."
+            )
         if memory_bytes > (total_bytes := psutil.virtual_memory().total):
             raise DoubtError(
                 f"{words}, but this machine has {spelt(total_bytes)}. Use a machine with more "

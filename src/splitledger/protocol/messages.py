@@ -206,10 +206,20 @@ class Item(msgspec.Struct, frozen=True, array_like=True):
     fact: Fact
 
 
+Words = Annotated[str, msgspec.Meta(pattern=r"^[^\x00-\x1f\x7f-\x9f]{1,500}\Z")]
+
+
+class NoRoom(Tagged, frozen=True):
+    """Turns down a hospital's first `Join`: see `trunk/membership/room.py`."""
+
+    why: Words
+    has_begun: bool  # the job has saved steps
+
+
 class Stranded(Tagged, frozen=True):
     """Precedes the answer to `Follow` if the server can reach no server on a second machine."""
 
-    waiting: Annotated[str, msgspec.Meta(pattern=r"^[^\x00-\x1f\x7f-\x9f]{1,500}\Z")]  # in words
+    waiting: Words
 
 
 class News(Tagged, frozen=True):
@@ -633,6 +643,7 @@ Message = (
     | Propose
     | Follow
     | Stranded
+    | NoRoom
     | News
     | AskSnapshots
     | Snapshots

@@ -47,6 +47,7 @@ _OPENINGS: dict[str, tuple[type[Message], ...]] = {
     "trunk": (
         *(Attach, PreVote, Store, Fetch, AddUp, Version, FetchVersion, FetchLog),
         AskHoldings,
+        Examine,  # for the room on its disk
         Inventory,  # of a closed job
         *(Inspect, Propose),  # for `serve`, which watches its job
     ),

@@ -18,6 +18,7 @@ from splitledger.protocol.budget import Budget, bytes_for_passes
 from splitledger.protocol.entries import (
     Add,
     Begin,
+    Join,
     NoScore,
     Order,
     Part,
@@ -49,6 +50,7 @@ from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
 from splitledger.trunk.log.feeds import Feeds
 from splitledger.trunk.membership.lifecycle import Lifecycle
 from splitledger.trunk.membership.reserve import Reserve
+from splitledger.trunk.membership.room import Room
 from splitledger.trunk.membership.stranding import Stranding
 from splitledger.trunk.passes.admission import Admission
 from splitledger.trunk.passes.proposals import Proposals
@@ -101,6 +103,7 @@ class TrunkServer(Keeper):
             job.round_steps, archive, reader, peers, replicas, versions, states, sums
         )
         self._reserve = Reserve(peers, versions, ports.disk, waits)
+        self._room = Room(job, state, reader, peers, versions, ports.disk, network, waits)
         self._pruning = Pruning(job.disks.history_mib, state, reader, versions, waits)
 
         # Steps.
@@ -169,6 +172,8 @@ class TrunkServer(Keeper):
                 self._election.run(),
                 self._stranding.run(),
                 self._reserve.run(),
+                self._room.run(),
+                self._pruning.keep_to_the_disk(self._job, self._room.fitting_rounds),
                 self._coordinate_when_elected(),
             )
 
@@ -284,6 +289,9 @@ class TrunkServer(Keeper):
         if not may_propose(channel.peer, entry, is_own_serve):
             raise DeclinedError("forbidden")
         is_wanted = role_of(channel.peer) != "hospital" or await self._screen(channel.peer, entry)
+        if is_wanted and isinstance(entry, Join) and (no := await self._room.objection_to(entry)):
+            await channel.send(no)
+            return
         if is_wanted and isinstance(entry, Part) and entry.statistics:
             await self._statistics.keep_for_good(entry.party, entry.snapshot, entry.statistics)
         is_able = self._reader.ready or isinstance(entry, Add)  # all the others may have left

@@ -1,4 +1,7 @@
-"""Keeps the rounds' sums and checkpoints within the job's `disks.history_mib`, on the coordinator.
+"""Keeps the rounds' sums and checkpoints within a limit.
+
+The coordinator keeps to the job's `disks.history_mib`. If the job sets none, each server goes by
+the room on its own disk. So history, and with it replay, is given up only when it fills a disk.
 
 It keeps about half of what would fit, which leaves the other half for the rounds that close while
 hospitals catch up with their mirrors. It only proposes: `State.prunable` says what may go. No step
@@ -7,10 +10,13 @@ ever waits for room, since one absent hospital would then hold up all the others
 
 import asyncio
 import logging
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits
+from splitledger.config.job import Job
 from splitledger.config.timing import LOOK_S
+from splitledger.protocol.disk_needs import prunes_to_fit
 from splitledger.protocol.entries import Prune
 from splitledger.protocol.rounds import checkpoint_of, rounds_within
 from splitledger.protocol.state import State
@@ -43,6 +49,16 @@ class Pruning:
                         await self._prune()
         await asyncio.Event().wait()
 
+    async def keep_to_the_disk(self, job: Job, fitting_rounds: Callable[[], int | None]) -> None:
+        """Runs on every server, and prunes once history has half of the room on this disk."""
+        state = self._state
+        while prunes_to_fit(job):
+            await asyncio.sleep(LOOK_S)
+            may_prune = self._reader.ready and checkpoint_of(state.prunable) > state.pruned
+            if may_prune and (most_rounds := fitting_rounds()) is not None:
+                await self._propose(self._oldest_within(most_rounds))
+        await asyncio.Event().wait()
+
     @property
     def _most_rounds(self) -> int:
         size_bytes, versions = (self._history_mib or 0) << 20, self._versions
@@ -50,14 +66,19 @@ class Pruning:
 
     def due(self) -> int:
         """The version before which all could be pruned now."""
-        state = self._state
-        oldest = min(state.version - self._most_rounds // 2, state.prunable)
-        return checkpoint_of(max(0, oldest)) if self._history_mib else 0
+        return self._oldest_within(self._most_rounds) if self._history_mib else 0
+
+    def _oldest_within(self, most_rounds: int) -> int:
+        oldest = min(self._state.version - most_rounds // 2, self._state.prunable)
+        return checkpoint_of(max(0, oldest))
 
     async def _prune(self) -> None:
         await asyncio.sleep(LOOK_S)
-        if (version := self.due()) > self._state.pruned:
-            await self._reader.propose(Prune(None, version))
+        await self._propose(self.due())
+
+    async def _propose(self, oldest: int) -> None:
+        if oldest > self._state.pruned:
+            await self._reader.propose(Prune(None, oldest))
 
     def _in_the_way(self) -> list[str]:
         oldest = self._state.version - self._most_rounds

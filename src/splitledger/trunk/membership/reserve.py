@@ -11,14 +11,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits
+from splitledger.protocol.disk_needs import reserve_bytes
 from splitledger.protocol.messages import Disk
 from splitledger.trunk.aggregation.versions import Versions
 from splitledger.trunk.membership.peers import Peers
-
-_LOG_BYTES = 4 << 20
-_LATE_BLOBS = 8  # gradients and sums of the steps that start before every server has heard
-_STATES = 3  # a checkpoint, and a snapshot as a replica and as a part
-_FROZEN_COPIES = 2  # only the snapshot has the frozen weights
 
 
 @dataclass
@@ -33,8 +29,7 @@ class Reserve:
         """Only the coordinator sees the state grow, so this allows for an optimiser's moments."""
         weights_bytes = self._versions.weights_bytes
         state_bytes = max(self._versions.state_bytes, 3 * weights_bytes)
-        states_bytes = _STATES * state_bytes + _FROZEN_COPIES * self._versions.frozen_bytes
-        return _LOG_BYTES + _LATE_BLOBS * weights_bytes + states_bytes
+        return reserve_bytes(weights_bytes, state_bytes, self._versions.frozen_bytes)
 
     def has_room(self) -> bool:
         disk = self._disk()

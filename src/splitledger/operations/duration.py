@@ -1,0 +1,110 @@
+"""Estimates how long a job takes with all its nodes on this machine.
+
+It times one step's arithmetic and one round, with the job's own kernels and threads. What the nodes
+spend on moving, storing and deciding is added by the byte and by the step. The run then lasts as
+long as the slowest of its cores, its rounds, its largest hospital and its links needs.
+journal/disks.md compares the result with real runs.
+"""
+
+import contextlib
+import datetime
+import math
+import time
+from collections.abc import Callable
+from typing import NamedTuple, TypeVar
+
+from splitledger.config.job import Job
+from splitledger.config.numerics import PORTABLE
+from splitledger.learning.network.building import network_of
+from splitledger.learning.trunk import Trunk, sizes_of
+from splitledger.protocol.accounts import MEASURED_BATCHES
+from splitledger.protocol.disk_needs import planned_snapshots
+from splitledger.protocol.models import Buffer, RoundFacts, TrunkModel
+from splitledger.trunk.forks import ForkedTrunk
+
+# Processor time of all nodes together.
+_STEP_S = 0.02  # for the messages and the log
+_PAYLOAD_BYTE_S = 1.5e-9
+_GRADIENT_BYTE_S = 5e-9
+_VERSION_BYTE_S = 2e-9  # for each server in each round
+_NODE_START_S = 2.0
+_WAITING_S = 5.0  # for the ledger at the start, and for the last snapshot at the end
+_QUICK_S = 2.0  # so short a time may be mostly that of preparing the kernels
+
+T = TypeVar("T")
+
+
+class _Arithmetic(NamedTuple):
+    hospital_s: float
+    pass_s: float
+    round_s: float
+
+
+def duration(job: Job, cores: int) -> datetime.timedelta:
+    network, weights_bytes = network_of(job), sizes_of(job).weights_bytes
+    took, threads = _time_arithmetic(job), min(cores, job.numerics.threads_a_pass)
+    payload_bytes = job.batch_size * network.cut.activation_bytes
+    moving_s = _STEP_S + 2 * payload_bytes * _PAYLOAD_BYTE_S + weights_bytes * _GRADIENT_BYTE_S
+    rounds = math.ceil(job.total_steps / job.round_steps)
+    spreading_s = weights_bytes * _VERSION_BYTE_S
+    arithmetic_s = took.hospital_s + threads * took.pass_s
+    processor_s = job.total_steps * (arithmetic_s + moving_s)
+    processor_s += _batches_forward(job) * (arithmetic_s / 3 + payload_bytes * _PAYLOAD_BYTE_S)
+    processor_s += rounds * (took.round_s + job.trunk_servers * spreading_s)
+    step_s = took.hospital_s + took.pass_s + moving_s
+    limits_s = [
+        processor_s / cores,
+        rounds * (took.round_s + spreading_s) / 2,  # rounds that fall behind are twice as large
+        step_s * max(map(job.steps_of, job.hospitals)) / job.in_flight,
+    ]
+    for pace in job.pace:
+        if pace.link_mbit_s and not network.cut_format.startswith("sparse"):
+            steps = max(map(job.steps_of, job.targets(pace.target)))
+            limits_s.append(steps * payload_bytes * 8e-6 / pace.link_mbit_s)
+    starting_s = _WAITING_S + _NODE_START_S * max(1, len(job.nodes) / cores)
+    return datetime.timedelta(seconds=math.ceil(starting_s + max(limits_s)))
+
+
+def _batches_forward(job: Job) -> int:
+    """Counts the batches that only go forward: to score epochs, and to settle snapshots."""
+    snapshots = planned_snapshots(job)
+    measurings = job.epochs if network_of(job).trunk.momenta else 0
+    return sum(
+        job.epochs * math.ceil((job.data.held_out or job.studies_of(name) / 20) / job.batch_size)
+        + (snapshots + measurings) * min(MEASURED_BATCHES, job.batches_of(name))
+        for name in job.hospitals
+    )
+
+
+def _time_arithmetic(job: Job) -> _Arithmetic:
+    network = network_of(job)
+    scans = network.made_up_scans(max(job.batch_studies(name, 0) for name in job.hospitals))
+    bottom_s, output = _timed(lambda: network.bottom.infer(network.bottom.initial, scans))
+    activations, round_s = network.wire.pack(output), 0.0
+    with contextlib.ExitStack() as stack:
+        trunk: TrunkModel
+        if job.numerics == PORTABLE:
+            trunk = Trunk(job)
+        else:  # this process is pinned to the hospitals' kernels
+            trunk = stack.enter_context(contextlib.closing(ForkedTrunk(job)))
+        served = trunk.served(state := trunk.initial_state())
+
+        def through() -> Buffer:
+            trunk_pass = trunk.forward(served, activations)
+            return trunk_pass.backward(trunk_pass.features)[1]
+
+        pass_s, gradient = _timed(through)
+        if "trunk" not in network.optimisers:  # a user's own runs only where a crash is survived
+            total = trunk.add(None, [(1.0, gradient)])
+            facts = RoundFacts(1, steps=1, weight=1, mean_staleness=0, progress=0, unfinished=1)
+            round_s, _ = _timed(lambda: len(trunk.advance(state, total, facts)))
+    return _Arithmetic(3 * bottom_s, pass_s, round_s)  # going backward takes twice as long
+
+
+def _timed(work: Callable[[], T]) -> tuple[float, T]:
+    """Returns how long the work takes, and its result. Only quick work is timed twice."""
+    began_s, result = time.monotonic(), work()
+    if (first_s := time.monotonic() - began_s) > _QUICK_S:
+        return first_s, result
+    began_s, result = time.monotonic(), work()
+    return min(first_s, time.monotonic() - began_s), result

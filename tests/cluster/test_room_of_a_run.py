@@ -1,0 +1,45 @@
+"""`run` refuses a new job whose history cannot fit, and names the settings that would."""
+
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from splitledger.cluster.preparation import prepared
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import Disks, Job
+from splitledger.config.training import Training
+from splitledger.errors import BadInputError
+from splitledger.operations import estimates
+
+LONG = Job(studies=(3_200_000,), epochs=10)
+
+
+def test_only_a_new_run_is_refused(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    def prepare(name: str, free_gib: int, more: str = "") -> None:
+        monkeypatch.setattr(estimates, "_free_bytes", lambda _: free_gib << 30)
+        (job_file := tmp_path / "long.toml").write_text(f"studies = [3200000]\nepochs = 10\n{more}")
+        with prepared(job_file, RunFolder(tmp_path / name)):
+            pass
+
+    with pytest.raises(BadInputError, match=r"only 20\.0 GiB free. If you set `mirror = true`"):
+        prepare("run", 20)
+    assert not (tmp_path / "run").exists()
+    prepare("mirrored", 20, "disks.mirror = true")
+    prepare("run", 1000)
+    prepare("run", 1)
+
+
+@pytest.mark.parametrize(
+    ("job", "fix"),
+    [
+        (replace(LONG, disks=Disks(history_mib=99_000, mirror=True)), "remove `history_mib`"),
+        (replace(LONG, epochs=900, training=Training(keep_best=True)), "lower `epochs`"),
+    ],
+)
+def test_the_fix_suits_the_job(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, job: Job, fix: str
+) -> None:
+    monkeypatch.setattr(estimates, "_free_bytes", lambda _: 20 << 30)
+    with pytest.raises(BadInputError, match=fix):
+        estimates.check_room(job, tmp_path / "job.toml", tmp_path)

@@ -1,0 +1,126 @@
+"""A history that cannot fit the servers' disks is pruned, or its job does not start.
+
+A simulated trunk has a few bytes, so the servers' sums and their gauges count it as a ResNet-50.
+"""
+
+import contextlib
+from collections.abc import Iterator
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from splitledger.config.job import Job
+from splitledger.config.training import Training
+from splitledger.config.versions import FIRST
+from splitledger.protocol.disk_needs import DiskNeeds
+from splitledger.trunk.membership import room
+from tests.simulation.machines import Alliance, Machine
+from tests.simulation.test_mirror_losses import restart
+from tests.simulation.test_recoveries import run_for
+from tests.simulation.test_snapshot_losses import serving
+
+JOB = Job(studies=(1_600_000, 1_600_000), training=Training(round_steps=1))
+BOTH = tuple(JOB.hospitals)
+BYTES = {"sum": 94 << 20, "state": 282 << 20}
+DISK_BYTES = 60 << 30
+
+
+@contextlib.contextmanager
+def alliance_of(job: Job, mirrors: tuple[str, ...], disk_bytes: int) -> Iterator[Alliance]:
+    def needs(job: Job, steps: int, *_: int) -> DiskNeeds:
+        return DiskNeeds(job, steps, BYTES["sum"], BYTES["state"], 0)
+
+    with mock.patch.object(room, "DiskNeeds", needs), serving(job, mirrors) as alliance:
+        for server in alliance.servers:
+            server.free_bytes = disk_bytes
+        yield alliance
+
+
+def train(alliance: Alliance, rounds: int, disk_bytes: int = DISK_BYTES) -> int:
+    """Returns the most history that a server has held on the way to that many rounds."""
+    most_bytes, until_s = 0, alliance.world.now_s + 60
+
+    def has_trained() -> bool:
+        nonlocal most_bytes
+        for server in alliance.servers:
+            held_bytes = sum(BYTES.get(blob.kind, 0) for blob in server.disk.blobs.visible)
+            server.free_bytes, most_bytes = disk_bytes - held_bytes, max(most_bytes, held_bytes)
+        return newest_round(alliance.servers[0]) >= rounds
+
+    while not has_trained():
+        assert alliance.world.now_s < until_s and not alliance.world.failure
+        run_for(alliance, 0.05)
+    return most_bytes
+
+
+def newest_round(server: Machine) -> int:
+    return max((int(b.label) for b in server.disk.blobs.visible if b.kind == "sum"), default=0)
+
+
+def test_with_mirrors_the_history_keeps_to_the_disks_without_any_setting() -> None:
+    with alliance_of(JOB, BOTH, DISK_BYTES) as alliance:
+        for hospital in alliance.hospitals:
+            hospital.start()
+        train(alliance, 200)
+        assert not alliance.oracle.replay.pruned  # as there is room
+        assert train(alliance, 700) < 0.6 * DISK_BYTES < 700 * BYTES["sum"]
+        restart(alliance.hospitals[0], is_wiped=True)
+        site = alliance.oracle.replay.sites[BOTH[0]]
+        saved = len(site.states)
+        train(alliance, 1000)
+        assert len(site.states) > saved + 2 * JOB.in_flight
+
+
+@pytest.mark.parametrize(
+    ("mirrors", "free_gib", "fix"),
+    [((), 60, "set `mirror` in the node file of hospital-0"), (BOTH, 5, "on every trunk server.")],
+)
+def test_a_job_that_cannot_fit_one_server_does_not_start(
+    mirrors: tuple[str, ...], free_gib: int, fix: str
+) -> None:
+    with alliance_of(JOB, mirrors, 1 << 50) as alliance:
+        alliance.servers[2].free_bytes = free_gib << 30
+        hospital = alliance.hospitals[0]
+        with mock.patch.object(hospital, "_stopped_by") as stopped_by:
+            hospital.start()
+            run_for(alliance, 3)
+        said = str(stopped_by.call_args.args[0])
+        assert f"trunk-2, which has {free_gib}.0 GiB free" in said and fix in said
+        assert not alliance.oracle.replay.outcomes
+
+
+def test_a_running_job_goes_on_while_a_latecomer_waits_for_its_mirror() -> None:
+    with alliance_of(JOB, BOTH[:1], DISK_BYTES) as alliance:
+        first, late = alliance.hospitals
+        first.start()
+        train(alliance, 10)
+        late.start()
+        run_for(alliance, 4)
+        site = alliance.oracle.replay.sites[late.name]
+        assert "set `mirror`" in late.says() and len(site.states) == 1
+        assert any("before hospital-1 may join" in server.says() for server in alliance.servers)
+        late.add_mirror()
+        restart(late)
+        run_for(alliance, 1)
+        assert len(site.states) > 1
+
+
+def test_a_stored_job_is_neither_refused_nor_pruned() -> None:
+    with alliance_of(replace(JOB, versions=FIRST), BOTH[:1], DISK_BYTES) as alliance:
+        for hospital in alliance.hospitals:
+            hospital.start()
+        train(alliance, 400)
+        replay = alliance.oracle.replay
+        assert not replay.pruned and all(len(site.states) > 1 for site in replay.sites.values())
+
+
+def test_a_disk_that_fills_later_takes_nothing_from_a_hospital_without_a_mirror() -> None:
+    with alliance_of(JOB, BOTH[:1], 1 << 50) as alliance:
+        for hospital in alliance.hospitals:
+            hospital.start()
+        train(alliance, 50, 1 << 50)
+        restart(alliance.hospitals[1])
+        train(alliance, 400)
+        replay = alliance.oracle.replay
+        assert not replay.pruned and len(replay.sites[BOTH[1]].states) > 100
