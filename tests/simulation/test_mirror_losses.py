@@ -10,7 +10,6 @@ from splitledger.config.job import Disks, Job
 from splitledger.config.training import Training
 from splitledger.hospital.boundary import Boundary
 from splitledger.protocol.entries import Mark, Prune, Retire, Stop, encode
-from tests.simulation.disk import Harm
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.test_recoveries import run_for
 from tests.simulation.test_snapshot_losses import serving
@@ -36,9 +35,8 @@ def order(alliance: Alliance, entry: Mark | Prune | Stop, for_s: float = 1) -> N
 
 
 def damage_first_part(hospital: Machine) -> None:
-    records, parts = hospital.disk.records, hospital.disk.parts
-    records.replace(records.durable | {("snapshots", 0): Harm.GARBLED})
-    parts.replace(parts.durable | {0: Harm.GARBLED})
+    hospital.disk.records.rot(("snapshots", 0))
+    hospital.disk.parts.rot(0)
 
 
 def restart(hospital: Machine, is_wiped: bool = False) -> None:
