@@ -25,6 +25,7 @@ Three rules came from asking what could go wrong.
   rule, and a server with the wrong job file can take nothing away.
 - **No size is set by default.** After pruning, a hospital that loses its state disk and its mirror together is lost, and a
   kit cannot replay from the seed. A site that sets up a mirror to be quicker should not get that unasked.
+  [Large trunks changed this](#a-limit-that-nobody-sets) for a history that fills the disks.
 - **The size gives way.** To hold it strictly, steps would have to wait while a hospital is away. That is one stalled hospital
   holding up the others. So history grows, and the coordinator says for whom it waits.
 
@@ -74,6 +75,34 @@ We have not measured a rebuild over a real long link, where the uploads are not 
 ledger member each lose their disk. In three runs, no server ever held more than 1,529 MiB of history, or 2,258 MiB in its whole
 state folder. Unpruned, the history would have been 6,650 MiB. `verify` passed after all three, and
 `replay` of the second, from the seed, was identical at every party.
+
+## A limit that nobody sets
+
+An epoch of ResNet-50 keeps [about 1 TB](large-trunks.md). Such a job got a warning, trained until the disks were full, and then
+waited. To avoid that, a user had to know of `history_mib`, and work out a value for it.
+
+Now a hospital with a mirror waives its steps every 16 s in any new job. Each server prunes once the history has half of the room
+that it could have on that server's disk. The other half is for the rounds that close while a hospital is away. The log's rule is
+unchanged, so nothing that a hospital without a mirror needs can go. The options that lost were reasoned through, and not built.
+
+| option | why not |
+|---|---|
+| A fixed default for `history_mib` | Any value gives up replay on disks that had room, or is too large for others. |
+| A limit that is worked out once, at the start | It must be stored and agreed, and it misses whatever else fills the disk later. |
+| Pruning only if the rest of the job would not fit | Every large job would end with full disks. |
+| `submit` refuses the job | The operator knows neither which hospitals have mirrors, nor the room on the day that the job's turn comes. |
+| No step starts until every hospital has joined with a mirror | One absent hospital would hold up all the others. |
+
+So across machines the refusal comes where both facts meet: a server turns down a hospital's first `Join`.
+
+What is bounded, and what is not:
+
+| on a server | |
+|---|---|
+| gradients | Each is deleted once its round is on the disk. |
+| sums and checkpoints | They are pruned, except for what an absent hospital has not waived. |
+| the log | It grows by about 400 bytes a step, which is 40 MB for an epoch of the main job. `verify` needs all of it. |
+| snapshots | There is one, or with `keep_best` one for each epoch. None is ever deleted, so the refusal counts them all. |
 
 ## Estimates
 

@@ -178,7 +178,7 @@ def on_one_machine(job: Job, root: Path, cores: int) -> Iterator[str]:
     server_bytes = estimate.server_disk_bytes(is_pruned)
     whole_bytes = estimate.server_disk_bytes(is_pruned=False)
     if is_pruned and prunes_to_fit(job):
-        server_bytes = min(whole_bytes, server_bytes + free_bytes // 2 // len(job.servers))
+        server_bytes = min(whole_bytes, max(server_bytes, free_bytes // 2 // len(job.servers)))
     yield (
         f"Each trunk server needs up to about {spelt(server_bytes)} of disk and "
         f"{spelt(estimate.server_memory_bytes)} of memory. Each hospital needs up to "
