@@ -16,6 +16,7 @@ from typing import NamedTuple, TypeVar
 from splitledger.config.job import Job
 from splitledger.config.numerics import PORTABLE
 from splitledger.learning.network.building import network_of
+from splitledger.learning.owners import owners_for
 from splitledger.learning.trunk import Trunk, sizes_of
 from splitledger.protocol.accounts import MEASURED_BATCHES
 from splitledger.protocol.disk_needs import planned_snapshots
@@ -23,9 +24,9 @@ from splitledger.protocol.models import Buffer, RoundFacts, TrunkModel
 from splitledger.trunk.forks import ForkedTrunk
 
 # Processor time of all nodes together.
-_STEP_S = 0.02  # for the messages and the log
+_STEP_S = 0.06  # for the messages and the log
 _PAYLOAD_BYTE_S = 1.5e-9
-_GRADIENT_BYTE_S = 5e-9
+_GRADIENT_BYTE_S = 10e-9
 _VERSION_BYTE_S = 2e-9  # for each server in each round
 _NODE_START_S = 2.0
 _WAITING_S = 5.0  # for the ledger at the start, and for the last snapshot at the end
@@ -38,6 +39,7 @@ class _Arithmetic(NamedTuple):
     hospital_s: float
     pass_s: float
     round_s: float
+    round_threads: int  # that share `round_s`
 
 
 def duration(job: Job, cores: int) -> datetime.timedelta:
@@ -54,7 +56,8 @@ def duration(job: Job, cores: int) -> datetime.timedelta:
     step_s = took.hospital_s + took.pass_s + moving_s
     limits_s = [
         processor_s / cores,
-        rounds * (took.round_s + spreading_s) / 2,  # rounds that fall behind are twice as large
+        # Rounds that fall behind are twice as large.
+        rounds / 2 * (took.round_s / took.round_threads + spreading_s),
         step_s * max(map(job.steps_of, job.hospitals)) / job.in_flight,
     ]
     for pace in job.pace:
@@ -84,27 +87,36 @@ def _time_arithmetic(job: Job) -> _Arithmetic:
     with contextlib.ExitStack() as stack:
         trunk: TrunkModel
         if job.numerics == PORTABLE:
-            trunk = Trunk(job)
+            trunk, clock = Trunk(job), time.process_time
         else:  # this process is pinned to the hospitals' kernels
             trunk = stack.enter_context(contextlib.closing(ForkedTrunk(job)))
+            clock = time.monotonic
         served = trunk.served(state := trunk.initial_state())
 
         def through() -> Buffer:
             trunk_pass = trunk.forward(served, activations)
             return trunk_pass.backward(trunk_pass.features)[1]
 
-        pass_s, gradient = _timed(through)
+        pass_s, gradient = _timed(through, clock)
         if "trunk" not in network.optimisers:  # a user's own runs only where a crash is survived
             total = trunk.add(None, [(1.0, gradient)])
             facts = RoundFacts(1, steps=1, weight=1, mean_staleness=0, progress=0, unfinished=1)
-            round_s, _ = _timed(lambda: len(trunk.advance(state, total, facts)))
-    return _Arithmetic(3 * bottom_s, pass_s, round_s)  # going backward takes twice as long
+            round_s, _ = _timed(lambda: len(trunk.advance(state, total, facts)), clock)
+    sizes = [network.trunk.initial[name].nbytes for name in network.trunk.trained]
+    threads = owners_for(sizes) if job.numerics == PORTABLE else 1
+    # Going backward takes twice as long as going forward.
+    return _Arithmetic(3 * bottom_s, pass_s, round_s, threads)
 
 
-def _timed(work: Callable[[], T]) -> tuple[float, T]:
-    """Returns how long the work takes, and its result. Only quick work is timed twice."""
-    began_s, result = time.monotonic(), work()
-    if (first_s := time.monotonic() - began_s) > _QUICK_S:
+def _timed(
+    work: Callable[[], T], clock: Callable[[], float] = time.process_time
+) -> tuple[float, T]:
+    """Returns how long the work takes, and its result. Only quick work is timed twice.
+
+    Processor time does not depend on the machine's other work, but it misses that of a fork.
+    """
+    began_s, result = clock(), work()
+    if (first_s := clock() - began_s) > _QUICK_S:
         return first_s, result
-    began_s, result = time.monotonic(), work()
-    return min(first_s, time.monotonic() - began_s), result
+    began_s, result = clock(), work()
+    return min(first_s, clock() - began_s), result
