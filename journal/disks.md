@@ -125,7 +125,22 @@ Every node took more memory than was estimated, by 7% to 25%, and so did a serve
 [the whole main job](whole-job-with-faults.md), by 15%. `run` announces the figure as an upper limit, so both estimates of
 memory have since been raised by a quarter. That margin is fitted to these five runs.
 
-The estimate of time is only a lower limit, and on this machine a poor one: these runs took 4 to 35 times as long.
+The first estimate of time counted only the passes, with the default kernels, and these runs took 4 to 35 times as long.
+`operations/duration.py` now also times a round, uses the job's kernels, and adds the start, the scoring, the moving and the log.
+
+Its check is thin. We had two cores of an AMD Zen 5, and other work took most of those, at a load of 40 to 70.
+
+| job | estimate for two idle cores | what happened |
+|---|---|---|
+| the stand-in, 400 steps | about 60 s, and 291 MiB a server | Before the quicker kernels, it took 143 CPU s, or 72 s of two cores, and left 266 MiB a server. |
+| 4 blocks of ViT-B/16 with LoRA, at 32 pixels, 60 steps | about 31 s | It had taken 66 CPU s, or 33 s of two cores, when we stopped it at step 55. The costs of starting are fitted to this run. |
+| the stand-in, 1,200 steps of 2 studies, a round for each step | about 70 s | It saved 1,061 steps in 170 s on shared cores, and a hospital lost its disk on the way. |
+| ResNet-50, at 32 pixels, 24 steps | about 50 s | Its nodes were still starting when we stopped it, so it checks nothing. |
+
+In the run with LoRA a hospital took 55 MiB of disk, where 39 were estimated. Its gradients now count twice, for SQLite's journal.
+
+The third run had mirrors, no `history_mib`, and a disk of 3,200 MiB. Without mirrors it was refused, as it would need 3.7 GiB. It grew to
+1,885 MiB, and then stayed between 1,835 and 1,885 MiB. It reached 2,062 MiB while the hospital was away, and fell back. `verify` passed.
 
 ## What a review found
 

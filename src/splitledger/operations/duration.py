@@ -28,7 +28,8 @@ _STEP_S = 0.06  # for the messages and the log
 _PAYLOAD_BYTE_S = 1.5e-9
 _GRADIENT_BYTE_S = 10e-9
 _VERSION_BYTE_S = 2e-9  # for each server in each round
-_NODE_START_S = 2.0
+_NODE_START_S = 3.0
+_BUILDING_BYTE_S = 35e-9  # for each server and hospital, and for frozen weights too
 _WAITING_S = 5.0  # for the ledger at the start, and for the last snapshot at the end
 _QUICK_S = 2.0  # so short a time may be mostly that of preparing the kernels
 
@@ -64,7 +65,9 @@ def duration(job: Job, cores: int) -> datetime.timedelta:
         if pace.link_mbit_s and not network.cut_format.startswith("sparse"):
             steps = max(map(job.steps_of, job.targets(pace.target)))
             limits_s.append(steps * payload_bytes * 8e-6 / pace.link_mbit_s)
+    builders = len(job.servers) + len(job.hospitals)
     starting_s = _WAITING_S + _NODE_START_S * max(1, len(job.nodes) / cores)
+    starting_s += network.trunk.weights_bytes * _BUILDING_BYTE_S * max(1, builders / cores)
     return datetime.timedelta(seconds=math.ceil(starting_s + max(limits_s)))
 
 

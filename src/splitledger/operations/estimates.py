@@ -104,7 +104,8 @@ class Estimate:
     def hospital_disk_bytes(self, hospital: str) -> int:
         """Without its scans and their cache."""
         own = self._network.bottom, self._network.head
-        gradients_bytes = CHECKPOINT_FACTS * sum(part.weights_bytes for part in own)
+        # Its latest gradients are in the database and in its journal.
+        gradients_bytes = 2 * CHECKPOINT_FACTS * sum(part.weights_bytes for part in own)
         snapshots = planned_snapshots(self._job)
         # It has a checkpoint and its journal, and a checkpoint and a part for each snapshot.
         states = (2 + snapshots) * self._job.in_flight + snapshots
