@@ -22,6 +22,9 @@ LANES = {"oneDNN": 0, "AVX2": 8, "AVX-512": 16}
 def networks() -> dict[str, tuple[Callable[[], Any], tuple[int, ...]]]:
     """Returns how to build each network, and the shape of its batch."""
     from monai.networks import nets
+    from torch import nn
+
+    from examples.networks.vit import Encoder
 
     resnet = {"conv1_t_stride": 2, "spatial_dims": 2, "n_input_channels": 1, "num_classes": 14}
     vit = {"hidden_size": 192, "mlp_dim": 768, "num_layers": 6, "num_heads": 3, "spatial_dims": 2}
@@ -32,6 +35,10 @@ def networks() -> dict[str, tuple[Callable[[], Any], tuple[int, ...]]]:
         "resnet50": (lambda: nets.resnet50(**resnet), flat),
         "densenet121": (lambda: nets.DenseNet121(2, 1, 14), flat),
         "vit": (lambda: nets.ViT(1, 112, 8, **vit), (32, 1, 112, 112)),
+        "vit-b16": (
+            lambda: nn.Sequential(nn.Conv2d(1, 768, 16, 16), Encoder(196, 12, 768)),
+            (2, 1, 224, 224),
+        ),
         "unet": (lambda: nets.UNet(2, 1, 2, **unet), flat),
         "unet3d": (lambda: nets.UNet(3, 1, 2, **unet), (2, 1, 64, 64, 64)),
     }
@@ -81,10 +88,10 @@ def main() -> None:
     asked = parser.parse_args()
     numerics.pin(asked.kernels)
     numerics.share_passes(asked.threads)
-    from splitledger.learning.chains.routing import reroute_convolutions
+    from splitledger.learning.chains.routing import reroute_layers
     from splitledger.learning.products import reroute_products
 
-    reroute_convolutions()
+    reroute_layers()
     reroute_products()
     for name in asked.networks or networks():
         print(compare(name, asked), flush=True)

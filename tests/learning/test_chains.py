@@ -1,5 +1,6 @@
 """The chains are right, and their bits depend on neither the processor nor the threads."""
 
+import functools
 import random
 import sys
 from collections.abc import Callable, Iterator
@@ -18,11 +19,13 @@ from splitledger.errors import BadInputError
 from splitledger.learning import draws
 from splitledger.learning.chains import layers
 from splitledger.learning.chains.layers import kernel
-from splitledger.learning.chains.routing import reroute_convolutions, using_chains
+from splitledger.learning.chains.rectified import join_first_layers
+from splitledger.learning.chains.routing import giving_up, reroute_layers, using_chains
 from splitledger.learning.products import reroute_products
 from splitledger.learning.terms import fingerprint
+from splitledger.learning.trunk import Trunk
 
-reroute_convolutions()
+reroute_layers()
 reroute_products()
 
 PATHS = (16, 1), (8, 3), (4, 2), (16, 7)  # the lanes of a vector, and the threads
@@ -95,7 +98,11 @@ def assert_right_on_every_path(
             found.append(results(layer, tensors, seed))
     torch.set_num_threads(1)
     assert len(set(map(bits, found))) == 1, seed
-    for own, wanted in zip(found[0], exact, strict=True):
+    assert_close(found[0], exact, seed)
+
+
+def assert_close(found: list[Tensor], exact: list[Tensor], seed: int = 0) -> None:
+    for own, wanted in zip(found, exact, strict=True):
         assert (own - wanted).abs().max() < 2e-5 * max(10, wanted.abs().max()), seed
 
 
@@ -207,3 +214,88 @@ def test_without_the_kernel_a_new_job_is_refused_and_an_old_run_goes_on(
         assert fingerprint(Job(studies=(64,), seed=9182, versions=FIRST))
         with pytest.raises(BadInputError, match="Install a C compiler"):
             fingerprint(Job(studies=(64,), seed=9182))
+
+
+def test_stacks_of_products_are_right_and_have_the_same_bits_on_every_path() -> None:
+    for seed in range(20):
+        chance = random.Random(seed)
+        count, (rows, depth, columns) = chance.randint(1, 9), chance.sample([7, 16, 33, 150], 3)
+        pair = [drawn((count, rows, depth), seed), drawn((count, depth, columns), seed, "right")]
+        assert_right_on_every_path(torch.bmm, [laid_anyhow(each, chance) for each in pair], seed)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{}, {"scale": 3.0}, {"is_causal": True}, {"attn_mask": drawn((150, 210)) > 0}],
+    ids=lambda options: " ".join(options),
+)
+def test_attention_is_right_whoever_computes_each_direction(options: dict[str, Any]) -> None:
+    layer = functools.partial(nn.functional.scaled_dot_product_attention, **options)
+    lengths = enumerate((150, 210, 210))
+    tensors = [4 * drawn((2, tokens, 3, 20), place).transpose(1, 2) for place, tokens in lengths]
+    assert_right_on_every_path(layer, tensors, seed=0)
+    only_forward = results(using_chains()(layer), tensors)
+    assert_close(only_forward, results(layer, [each.double() for each in tensors]))
+
+
+@pytest.mark.parametrize("channels", [1, 20, 32, 70])
+@pytest.mark.parametrize("layout", [torch.channels_last, torch.contiguous_format])
+def test_joining_a_bottoms_first_layers_changes_no_bit(channels: int, layout: Any) -> None:
+    def layers_apart() -> nn.Sequential:
+        torch.manual_seed(0)
+        return nn.Sequential(
+            nn.Sequential(nn.Conv2d(3, channels, 3, 2, 1), nn.ReLU()), nn.Identity()
+        )
+
+    def step(bottom: nn.Module, again: bool = False) -> list[Tensor]:
+        output, weights = bottom(scans), [*bottom.parameters()]
+        pulled = torch.empty_like(output).copy_(drawn(output.shape))
+        pulled.masked_fill_(output == 0, torch.nan)  # which a ReLU throws away
+        if again:
+            slope = torch.autograd.grad(output.square().sum(), weights[0], create_graph=True)
+            return [*torch.autograd.grad(slope[0].square().sum(), weights)]
+        return [output.detach(), *torch.autograd.grad(output, weights, pulled)]
+
+    scans = drawn((3, 3, 50, 61)).contiguous(memory_format=layout)
+    join_first_layers(joined := layers_apart())
+    with using_chains():
+        assert joined(scans).grad_fn.name() == "ConvolutionReluBackward"
+        for lanes, _ in PATHS:
+            kernel().limit_lanes(lanes)
+            assert bits(step(joined)) == bits(step(layers_apart()))
+        torch.testing.assert_close(step(joined, again=True), step(layers_apart(), again=True))
+
+
+def test_a_hook_still_sees_what_lies_between_a_convolution_and_its_relu() -> None:
+    bottom, seen = nn.Sequential(nn.Conv2d(1, 8, 3), nn.ReLU()), []
+    bottom[0].register_forward_hook(lambda _, __, output: seen.append(output.min()))
+    join_first_layers(bottom)
+    with using_chains():
+        bottom(drawn((2, 1, 9, 9)))
+    assert seen[0] < 0
+
+
+def test_a_trunk_writes_the_same_gradient_over_activations_that_it_is_given() -> None:
+    trunk, found = Trunk(Job(studies=(64,))), []
+    served = trunk.served(trunk.initial_state())
+    for may_overwrite in False, True:
+        activations = drawn((2, 64, 64, 32)).clone().numpy().data.cast("B")
+        inner = trunk.forward(served, activations, may_overwrite)
+        found.append([*map(bytes, inner.backward(inner.features))])
+        assert (activations == found[-1][0]) == may_overwrite
+    assert found[0] == found[1]
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+def test_inputs_are_not_overwritten_while_another_layer_needs_them(is_first: bool) -> None:
+    def gradients(may_overwrite: bool) -> bytes:
+        inputs = drawn((2, 9, 9, 4)).movedim(-1, 1).requires_grad_()
+        weight, scale = drawn((4, 4, 3, 3)).requires_grad_(), drawn((1,)).requires_grad_()
+        spare = giving_up(inputs if may_overwrite else None)
+        ways = [lambda: torch.conv2d(inputs, weight, padding=1), lambda: inputs * scale.exp()]
+        output = sum(way() for way in ways[:: 1 if is_first else -1]).square().sum()
+        with spare:
+            return bits([*torch.autograd.grad(output, [inputs, weight, scale])])
+
+    with using_chains():
+        assert gradients(may_overwrite=True) == gradients(may_overwrite=False)

@@ -18,6 +18,7 @@ from splitledger.learning.chains.layers import product
 from splitledger.learning.chains.routing import are_for_chains
 
 _FEWEST_MULTIPLICATIONS = 1 << 19  # MKL has finished less before oneDNN has begun
+_FEWEST_IN_A_STACK = 1 << 11  # multiplications in each product, below which PyTorch is quicker
 
 
 @functools.cache  # which also keeps the library, and so its kernels, alive
@@ -27,7 +28,17 @@ def reroute_products() -> torch.library.Library:
         with warnings.catch_warnings(action="ignore"):  # that a kernel is being replaced
             library.impl("mm", _mm, "CPU")  # type: ignore[no-untyped-call]
             library.impl("addmm", _addmm, "CPU")  # type: ignore[no-untyped-call]
+            library.impl("bmm", _bmm, "CPU")  # type: ignore[no-untyped-call]
     return library
+
+
+def _bmm(left: Tensor, right: Tensor) -> Tensor:
+    if (
+        _suits_chains(left, right, dimensions=3)
+        and left.shape[1] * right[0].numel() >= _FEWEST_IN_A_STACK
+    ):
+        return product(left, right)
+    return torch.bmm(left, right, out=left.new_empty(0))
 
 
 def _mm(left: Tensor, right: Tensor) -> Tensor:
@@ -49,11 +60,11 @@ def _addmm(
     return torch.addmm(bias, left, right, beta=beta, alpha=alpha, out=left.new_empty(0))
 
 
-def _suits_chains(left: Tensor, right: Tensor) -> bool:
+def _suits_chains(left: Tensor, right: Tensor, dimensions: int = 2) -> bool:
     return (
         are_for_chains(left, right)
-        and left.dim() == right.dim() == 2
-        and left.shape[1] == right.shape[0]
+        and left.dim() == right.dim() == dimensions
+        and (*left.shape[:-2], left.shape[-1]) == right.shape[:-1]
         and left.numel() * right.numel() > 0
     )
 

@@ -38,6 +38,7 @@ from splitledger.config.versions import FIRST
 from splitledger.errors import BadInputError
 from splitledger.learning import hyperparameters, optimisers, owners
 from splitledger.learning.adding import KEPT, add_up, pack_narrowly, served_of
+from splitledger.learning.chains.routing import giving_up
 from splitledger.learning.fine_tuning import FineTuning
 from splitledger.learning.layout import Allocate, Arrays, header_of, pack, private_memory, views
 from splitledger.learning.measuring import add_batch
@@ -122,10 +123,18 @@ class Trunk:
         return optimisers.first_state(self._network.trunk.initial, start)
 
     @_users_code()
-    def forward(self, served: Buffer, activations: Buffer) -> TrunkPass:
+    def forward(
+        self, served: Buffer, activations: Buffer, may_overwrite: bool = False
+    ) -> TrunkPass:
+        """Begins a pass. If it `may_overwrite` the activations, their gradient may replace them."""
         with self._precision():
             return _Pass(
-                self._network, self._weights(served), activations, self._centring, self._pack
+                self._network,
+                self._weights(served),
+                activations,
+                self._centring,
+                self._pack,
+                may_overwrite,
             )
 
     @_users_code()
@@ -299,13 +308,15 @@ class _Pass:
         activations: Buffer,
         centring: float,
         pack_gradient: Callable[[Arrays, Allocate], memoryview],
+        may_overwrite: bool,
     ) -> None:
         received = network.wire.unpack(activations).requires_grad_()
+        spare = giving_up(received if may_overwrite else None)
         forward = network.trunk.train(weights, received, _key(network, received))
         forward.output = forward.output.float()
         # Every activation reaches every feature of its study, so 16 MiB need not be searched.
         require_finite("the activations or the trunk's features are", [forward.output])
-        self._held = [(received, forward, network.wire.bitmaps_in(activations))]
+        self._held = [(received, forward, network.wire.bitmaps_in(activations), spare)]
         self._network, self._centring, self._pack = network, centring, pack_gradient
         self.gradient_norm = 0.0
         self.features = bytes(to_wire(forward.output))
@@ -320,11 +331,12 @@ class _Pass:
 
     @_users_code()
     def _backward(self, feature_gradient: Buffer, allocate: Allocate) -> tuple[memoryview, Buffer]:
-        received, forward, bitmaps = self._held.pop()
+        received, forward, bitmaps, spare = self._held.pop()
         pulled = from_wire(feature_gradient, self._network.feature_shape)
         if self._centring and not is_missing(pulled):
             pulled = pulled.sub(pulled.mean(0), alpha=self._centring)
-        gradients = forward.gradients(forward.output, pulled, activations=received)
+        with spare:
+            gradients = forward.gradients(forward.output, pulled, activations=received)
         activation_gradient = gradients.pop("activations")
         gradients = {name: gradients[name] for name in self._network.trunk.trained}
         self.gradient_norm = require_finite("the trunk's gradient is", gradients.values())

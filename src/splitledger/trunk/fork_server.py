@@ -265,7 +265,7 @@ class _Computer:
             return Answer(), self._trunk.infer(served, activations, bytes(blobs[1]))
         if order.verb == "measure":
             return Answer(), self._trunk.measure(served, activations, bytes(blobs[1]))
-        self._pass = self._trunk.forward(served, activations)
+        self._pass = self._trunk.forward(served, activations, may_overwrite=True)
         return Answer(), self._pass.features
 
     def _round(self, verb: str, facts: RoundFacts, state: Buffer, total: Buffer) -> Buffer:

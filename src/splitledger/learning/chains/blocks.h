@@ -7,6 +7,9 @@
 typedef float NAMED(Vector) __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
 #define Vector NAMED(Vector)
 
+/* Has +0.0 in each lane where the comparison holds. A comparison with NaN does not hold. */
+#define ZEROED(vector, where) ((Vector)((__typeof__(where))(vector) & ~(where)))
+
 #define ADD_TERM(place)                                                                            \
     do {                                                                                           \
         Vector line[2];                                                                            \
@@ -52,6 +55,10 @@ NAMED(fixed)(const int rows, const int vectors, const bool continues, Block *blo
         }
     }
     block->ahead = ahead;
+    if (!continues && block->rectifies)
+        EACH (r, rows)
+            EACH (v, vectors)
+                sums[r][v] = ZEROED(sums[r][v], sums[r][v] < 0);
     float *target = block->target;
     const Index *target_rows = block->target_rows;
     if (continues || block->columns == vectors * LANES) {
@@ -86,20 +93,25 @@ TARGET static void NAMED(continue_chains)(Block *block) {
     switch (block->rows) { CASES(true) }
 }
 
-/* Copies `count` lines into panels, and adds them to `totals` in order, unless that is NULL. */
-TARGET static void NAMED(gather_lines)(float *panels, const float *source, const Index *places,
-                                       Index count, Index columns, float *totals) {
+/* Copies `count` lines into panels, but only where `gates` is above zero, and adds the lines to
+ * `totals` in order. Either of the two may be NULL. */
+TARGET static void NAMED(gather_lines)(float *panels, const float *source, const float *gates,
+                                       const Index *places, Index count, Index columns,
+                                       float *totals) {
     for (Index k = 0; k < count; k++) {
-        const float *from = source + places[k];
         Vector *to = (Vector *)panels + 2 * k;
-        Index left = columns;
-        for (; left >= 2 * LANES; left -= 2 * LANES, from += 2 * LANES, to += 2 * PANEL_LINES)
-            EACH (v, 2)
-                to[v] = ((const Vector *)from)[v];
+        Index place = places[k], left = columns;
+        for (; left >= 2 * LANES; left -= 2 * LANES, place += 2 * LANES, to += 2 * PANEL_LINES)
+            EACH (v, 2) {
+                Vector line = ((const Vector *)(source + place))[v];
+                to[v] = gates ? ZEROED(line, ((const Vector *)(gates + place))[v] <= 0) : line;
+            }
         if (left) {
             EACH (v, 2)
                 to[v] = (Vector){0};
-            copy_line((float *)to, from, left);
+            copy_line((float *)to, source + place, left);
+            for (Index i = 0; gates && i < left; i++)
+                ((Bits *)to)[i] &= -!(gates[place + i] <= 0);
         }
     }
     for (Index n = 0; totals && n < columns; n += 2 * LANES) {
@@ -117,6 +129,7 @@ static const Path NAMED(path) = {2 * LANES, ROWS, NAMED(whole_chains), NAMED(con
                                  NAMED(gather_lines)};
 
 #undef Vector
+#undef ZEROED
 #undef ADD_TERM
 #undef CASE
 #undef CASES

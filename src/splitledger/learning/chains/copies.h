@@ -1,5 +1,6 @@
 /* Copies between layouts. Nothing here computes, so nothing here can change a bit. */
 
+typedef int32_t Bits __attribute__((may_alias)); /* of one float */
 typedef float Four __attribute__((vector_size(16), aligned(4), may_alias));
 
 /* A matrix in memory: the steps from one row to the next, and from one column to the next. */

@@ -19,7 +19,7 @@
 typedef int64_t Index;
 #define LARGEST_SIZE INT32_MAX         /* so that the product of two sizes is an Index */
 #define LARGEST_BYTES ((Index)1 << 44) /* so that a tensor's size times the threads is one too */
-enum { MOST_THREADS = 1024 };
+enum { MOST_THREADS = 1024, STACK_DIMENSIONS = 3 };
 #define EACH(i, count) _Pragma("GCC unroll 8") for (int i = 0; i < (count); i++)
 
 static inline Index least(Index a, Index b) { return a < b ? a : b; }
@@ -48,12 +48,14 @@ typedef struct {
     const Index *lines;
     Index length;
     const float *start;
+    bool rectifies;
 } Block;
 
 typedef struct {
     Index width, rows; /* of the largest block */
     void (*whole_chains)(Block *), (*continue_chains)(Block *);
-    void (*gather_lines)(float *, const float *, const Index *, Index, Index, float *);
+    void (*gather_lines)(float *, const float *, const float *, const Index *, Index, Index,
+                         float *);
 } Path;
 
 #define NAMED(name) name##_plain
@@ -142,7 +144,7 @@ static bool read_setting(PyObject *settings, int place, Index smallest, Index *f
                    "a stride, padding or dilation is out of range");
 }
 
-enum { SOURCE, TARGET_MAPS, WEIGHTS, BIAS, ARRAYS };
+enum { SOURCE, TARGET_MAPS, WEIGHTS, BIAS, RECTIFIED, ARRAYS };
 
 static bool read_work(const Py_buffer *views, PyObject **settings, Work *work) {
     Layer *layer = &work->layer;
@@ -178,27 +180,54 @@ static bool read_work(const Py_buffer *views, PyObject **settings, Work *work) {
                    "there is not one bias for each channel");
 }
 
-static PyObject *compute(PyObject *arguments, bool makes_weights) {
-    PyObject *arrays[ARRAYS], *settings[3];
+static bool read_rectified(const Py_buffer *views, Work *work) {
+    const Py_buffer *own = &views[RECTIFIED], *target = &views[TARGET_MAPS];
+    bool is_alike = own->ndim == target->ndim && own->ndim != STACK_DIMENSIONS;
+    for (int d = 0; is_alike && d < own->ndim; d++)
+        is_alike = own->shape[d] == target->shape[d] &&
+                   (own->shape[d] == 1 || own->strides[d] == target->strides[d]);
+    work->rectified = own->buf;
+    return require(!own->buf || is_alike, "the ReLU's output does not lie as the target does");
+}
+
+/* Arrays of three dimensions are stacks of matrices. Any others are a stack of one layer. */
+static bool read_stack(const Py_buffer *views, PyObject **settings, Stack *stack) {
+    Py_buffer first[ARRAYS];
+    memcpy(first, views, sizeof first);
+    stack->count = 1;
+    if (views[WEIGHTS].ndim == STACK_DIMENSIONS) {
+        Index *steps[] = {&stack->source_step, &stack->target_step, &stack->weights_step};
+        stack->count = views[WEIGHTS].shape[0];
+        for (int i = SOURCE; i <= WEIGHTS; i++) {
+            if (!require(views[i].ndim == STACK_DIMENSIONS && views[i].shape[0] == stack->count,
+                         "the stacks do not agree"))
+                return false;
+            *steps[i] = views[i].strides[0] / 4;
+            first[i].ndim--, first[i].shape++, first[i].strides++;
+        }
+    }
+    return read_work(first, settings, &stack->first) && read_rectified(views, &stack->first);
+}
+
+static PyObject *call(bool (*compute)(Work *), PyObject *arguments) {
+    PyObject *arrays[ARRAYS] = {[RECTIFIED] = Py_None}, *settings[3];
     int is_transposed, threads;
-    if (!PyArg_ParseTuple(arguments, "OOOO(O!O!O!)pi", &arrays[SOURCE], &arrays[TARGET_MAPS],
+    if (!PyArg_ParseTuple(arguments, "OOOO(O!O!O!)pi|O", &arrays[SOURCE], &arrays[TARGET_MAPS],
                           &arrays[WEIGHTS], &arrays[BIAS], &PyTuple_Type, &settings[0],
                           &PyTuple_Type, &settings[1], &PyTuple_Type, &settings[2], &is_transposed,
-                          &threads))
+                          &threads, &arrays[RECTIFIED]))
         return NULL;
-    Work work = {.layer.is_transposed = is_transposed, .path = chosen_path};
-    work.threads = parallel_for ? most(1, least(threads, MOST_THREADS)) : 1;
+    Stack stack = {{.layer.is_transposed = is_transposed, .path = chosen_path}, compute};
+    stack.first.threads = parallel_for ? most(1, least(threads, MOST_THREADS)) : 1;
     Py_buffer views[ARRAYS] = {0};
-    bool is_done = borrow(arrays[SOURCE], &views[SOURCE], false) &&
-                   borrow(arrays[TARGET_MAPS], &views[TARGET_MAPS], !makes_weights) &&
-                   borrow(arrays[WEIGHTS], &views[WEIGHTS], makes_weights) &&
-                   (arrays[BIAS] == Py_None || borrow(arrays[BIAS], &views[BIAS], makes_weights)) &&
-                   read_work(views, settings, &work);
-    if (is_done) {
+    bool is_done = true;
+    for (int i = 0; is_done && i < ARRAYS; i++) {
+        bool is_written = compute == convolve ? i == TARGET_MAPS : i == WEIGHTS || i == BIAS;
+        is_done = (i >= BIAS && arrays[i] == Py_None) || borrow(arrays[i], &views[i], is_written);
+    }
+    if ((is_done = is_done && read_stack(views, settings, &stack))) {
         Py_BEGIN_ALLOW_THREADS
-        limit_threads(&work);
-        is_done = divide(&work.layer) && (makes_weights ? correlate(&work) : convolve(&work));
-        free_runs(&work.layer), free(work.memory);
+        is_done = complete_stack(&stack);
         Py_END_ALLOW_THREADS
         if (!is_done)
             PyErr_NoMemory();
@@ -208,11 +237,15 @@ static PyObject *compute(PyObject *arguments, bool makes_weights) {
     return is_done ? Py_NewRef(Py_None) : NULL;
 }
 
+/* Both take (source, target, weights, bias, (stride, padding, dilation), is_transposed, threads).
+ * `convolve` writes the target. `correlate` takes the target for a gradient, and writes those of
+ * the weights and the bias. If a ReLU follows the layer, a last argument is that ReLU's output,
+ * which for `convolve` is the target again. */
 static PyObject *call_convolve(PyObject *module, PyObject *arguments) {
-    return compute(arguments, false);
+    return call(convolve, arguments);
 }
 static PyObject *call_correlate(PyObject *module, PyObject *arguments) {
-    return compute(arguments, true);
+    return call(correlate, arguments);
 }
 
 static PyObject *call_transpose(PyObject *module, PyObject *arguments) {

@@ -75,26 +75,42 @@ def layer_of(inputs: Sizes, weight: Sizes, is_transposed: bool, *settings: Sizes
     return Layer((settings[0], settings[1], settings[2]), is_transposed, tuple(shape))
 
 
-def outputs(layer: Layer, inputs: Tensor, weight: Tensor, bias: Tensor | None) -> Tensor:
+def outputs(
+    layer: Layer, inputs: Tensor, weight: Tensor, bias: Tensor | None, rectifies: bool = False
+) -> Tensor:
+    """Returns the layer's output, after a ReLU if it `rectifies`."""
     made = _empty(layer.output_shape)
     arrays = _channels_last(inputs), made.numpy(), _dense(weight), _dense(bias)
-    kernel().convolve(*arrays, layer.settings, layer.is_transposed, torch.get_num_threads())
+    how = layer.settings, layer.is_transposed, torch.get_num_threads()
+    kernel().convolve(*arrays, *how, arrays[1] if rectifies else None)
     return _laid_out(made, inputs, weight)
 
 
 def gradients(
-    layer: Layer, gradient: Tensor, inputs: Tensor, weight: Tensor, wanted: Sequence[bool]
+    layer: Layer,
+    gradient: Tensor,
+    inputs: Tensor,
+    weight: Tensor,
+    wanted: Sequence[bool],
+    rectified: Tensor | None = None,
+    may_overwrite: bool = False,
 ) -> tuple[Tensor | None, Tensor | None, Tensor | None]:
-    """Returns the gradients of the inputs, the weight and the bias, as far as they are `wanted`."""
+    """Returns the gradients of the inputs, the weight and the bias, as far as they are `wanted`.
+
+    `rectified` is the output, if the layer rectifies. If it `may_overwrite` the inputs, their
+    gradient takes their place in memory.
+    """
     pulled, threads = _channels_last(gradient), torch.get_num_threads()
     of_inputs = of_weight = of_bias = None
     if wanted[1] or wanted[2]:
         of_weight = weight.new_empty(weight.shape)
         of_bias = weight.new_empty(layer.output_shape[1]) if wanted[2] else None
         arrays = _channels_last(inputs), pulled, _dense(of_weight), _dense(of_bias)
-        kernel().correlate(*arrays, layer.settings, layer.is_transposed, threads)
+        gates = None if rectified is None else _channels_last(rectified)
+        kernel().correlate(*arrays, layer.settings, layer.is_transposed, threads, gates)
     if wanted[0]:
-        made = _empty(inputs.shape)
+        assert rectified is None
+        made = inputs.detach() if may_overwrite else _empty(inputs.shape)
         arrays = pulled, made.numpy(), _dense(weight), None
         kernel().convolve(*arrays, layer.settings, not layer.is_transposed, threads)
         of_inputs = _laid_out(made, inputs, weight)
@@ -102,15 +118,19 @@ def gradients(
 
 
 def product(left: Tensor, right: Tensor, bias: Tensor | None = None) -> Tensor:
-    """Returns `left @ right + bias`, as a convolution whose filters have one tap."""
-    made, threads = _empty((left.shape[0], right.shape[1])), torch.get_num_threads()
-    if bias is None and left.stride(0) == 1 != left.stride(1):  # as for a linear layer's weight
-        arrays = left.numpy(force=True).T, _channels_last(right), made.numpy()
+    """Returns `left @ right + bias`, for two matrices or two equally long stacks of matrices."""
+    made, threads = left.new_empty(*left.shape[:-1], right.shape[-1]), torch.get_num_threads()
+    if bias is None and left.stride(-2) == 1 != left.stride(-1):  # as for a weight's gradient
+        arrays = left.numpy(force=True).mT, _in_rows(right), made.numpy()
         kernel().correlate(*arrays, None, ((), (), ()), True, threads)
     else:
-        arrays = _channels_last(left), made.numpy(), right.numpy(force=True)
+        arrays = _in_rows(left), made.numpy(), right.numpy(force=True)
         kernel().convolve(*arrays, _dense(bias), ((), (), ()), True, threads)
     return made
+
+
+def _in_rows(matrices: Tensor) -> Array:
+    return (matrices if matrices.stride(-1) == 1 else matrices.contiguous()).numpy(force=True)
 
 
 def _empty(shape: Sizes) -> Tensor:

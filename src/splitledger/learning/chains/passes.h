@@ -25,6 +25,7 @@ typedef struct {
     const Path *path;
     Matrix weights; /* a row for each channel of the source; a filter's taps lie side by side */
     float *bias;    /* or NULL */
+    const float *rectified; /* what a ReLU after the layer gives, laid out as the target; or NULL */
     Index threads, own_bytes;
     char *memory;          /* `own_bytes` for each thread, and then the tiles of all shares */
     Index columns, groups; /* the target's channels are taken in groups of so many columns */
@@ -126,7 +127,7 @@ static void convolve_piece(const Work *work, Piece *piece, const float *panels, 
                            Index end, Index done) {
     const Layer *layer = &work->layer;
     Index width = work->path->width, lines = layer->taps * layer->source.channels;
-    Block block = {.source = layer->source.values};
+    Block block = {.source = layer->source.values, .rectifies = work->rectified};
     join_taps(piece, layer->source.channels, &block);
     Index reach = block.count ? most(0, block.places[block.count - 1]) + block.length : 0;
     Index blocks = parts(piece->pixels, work->path->rows) * parts(end - first, width);
@@ -233,8 +234,10 @@ static void correlate_pixels(const Work *work, const Piece *piece, Index first, 
     const Layer *layer = &work->layer;
     const Path *path = work->path;
     float *totals = tile.sums + layer->taps * tile.depth * work->columns;
-    path->gather_lines(panels, layer->target.values + tile.column, piece->targets + first, count,
-                       tile.columns, work->bias && tile.channel == 0 ? totals : NULL);
+    path->gather_lines(panels, layer->target.values + tile.column,
+                       work->rectified ? work->rectified + tile.column : NULL,
+                       piece->targets + first, count, tile.columns,
+                       work->bias && tile.channel == 0 ? totals : NULL);
     _Alignas(64) float strip[PANEL_PIXELS * MOST_ROWS];
     Index sources[MOST_ROWS], targets[MOST_ROWS], tap = 0, channel = 0;
     Block block = {.target_rows = targets, .count = count};
@@ -243,11 +246,16 @@ static void correlate_pixels(const Work *work, const Piece *piece, Index first, 
     Index reach = piece->taps ? most(0, piece->tap_sources[piece->taps - 1]) : 0;
     Index terms =
         count * parts(piece->taps * tile.depth, path->rows) * parts(tile.columns, path->width);
+    Index gates_after = work->rectified && read <= gathered ? piece->taps * tile.depth / 2 : 0;
+    terms /= gates_after ? 2 : 1; /* the later half of the rows fetches the ReLU's output */
     if (read > gathered)
         fetch_ahead(&block, layer->source.values, source[count - 1] + reach, read + reach, terms);
     else
         fetch_ahead(&block, layer->target.values, target[count - 1], gathered, terms);
     for (Index left = piece->taps * tile.depth; left; left -= block.rows) {
+        if (left <= gates_after)
+            fetch_ahead(&block, work->rectified, target[count - 1], gathered, terms),
+                gates_after = 0;
         bool lie_together = channel + MOST_ROWS <= tile.depth;
         block.rows = next_rows(path, left);
         for (Index row = 0; row < block.rows; row++) {
@@ -323,6 +331,45 @@ static bool correlate(Work *work) {
                run(correlate_tasks, work->threads, work);
     return allocate(work, panels, tiles * work->tile_values) &&
            run(correlate_tasks, work->threads, work) && run(add_shares, work->threads, work);
+}
+
+/* Does one layer's work from start to end. Returns false if memory is short. */
+static bool complete(Work work, bool (*compute)(Work *)) {
+    limit_threads(&work);
+    bool is_done = compute(&work);
+    free(work.memory);
+    return is_done;
+}
+
+/* The same work on each of many matrices. A thread takes whole matrices. */
+typedef struct {
+    Work first;
+    bool (*compute)(Work *);
+    Index count, source_step, target_step, weights_step;
+    _Atomic Index next, done;
+} Stack;
+
+static void stack_tasks(int64_t thread, int64_t end_thread, void *shared) {
+    Stack *stack = shared;
+    for (Index i; (i = stack->next++) < stack->count;) {
+        Work work = stack->first;
+        work.threads = 1;
+        work.layer.source.values += i * stack->source_step;
+        work.layer.target.values += i * stack->target_step;
+        work.weights.values += i * stack->weights_step;
+        stack->done += complete(work, stack->compute);
+    }
+}
+
+static bool complete_stack(Stack *stack) {
+    bool is_done = divide(&stack->first.layer);
+    if (is_done && stack->count == 1)
+        is_done = complete(stack->first, stack->compute);
+    else if (is_done)
+        is_done = run(stack_tasks, least(stack->first.threads, stack->count), stack) &&
+                  stack->done == stack->count;
+    free_runs(&stack->first.layer);
+    return is_done;
 }
 
 /* Matrices that lie one after another, and are each to be transposed. */

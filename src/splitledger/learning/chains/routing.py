@@ -1,4 +1,4 @@
-"""Sends the convolutions of a pass to the chains.
+"""Sends the convolutions and the attention of a pass to the chains.
 
 The chains replace PyTorch's kernels for the CPU, which lie beneath autograd, autocast and tracing.
 So all of those see the usual operations, and a second derivative is made of convolutions as usual.
@@ -7,26 +7,29 @@ One process may compute runs of either arithmetic, so each thread says for itsel
 are in use. PyTorch runs a backward pass on the CPU in the thread that asks for it.
 
 The chains take every valid float32 convolution in two or three dimensions that has no groups,
-transposed or not. That depends on neither the processor nor the size of the batch. PyTorch computes
-the others, and says what is wrong with an invalid one.
+transposed or not. They take attention that has no mask and at most about 1,000 tokens. Neither rule
+depends on the processor or on the size of the batch. PyTorch computes all other layers, and says
+what is wrong with an invalid one.
 """
 
 import contextlib
 import functools
+import math
 import threading
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import torch
 from torch import Tensor
 
-from splitledger.learning.chains import layers
+from splitledger.learning.chains import attention, layers
 from splitledger.learning.shortcuts import safe_for_onednn
 
 
 class _Thread(threading.local):
     uses_chains = False
+    given_up: tuple[Tensor, int] | None = None
 
 
 _this_thread = _Thread()
@@ -46,36 +49,100 @@ def are_for_chains(*tensors: Tensor) -> bool:
     return _this_thread.uses_chains and all(each.dtype is torch.float32 for each in tensors)
 
 
+def giving_up(inputs: Tensor | None) -> contextlib.AbstractContextManager[None]:
+    """Returns a context in which a backward pass may write the gradient of `inputs` over them.
+
+    Call it just before the forward pass, with inputs that lie channels last. Only the first node of
+    that pass may write. Autograd runs that node last, so nothing reads the inputs afterwards.
+    """
+    return _given_up(inputs, torch._C._autograd._get_sequence_nr())
+
+
+@contextlib.contextmanager
+def _given_up(inputs: Tensor | None, first_node: int) -> Iterator[None]:
+    _this_thread.given_up = None if inputs is None else (inputs, first_node)
+    try:
+        yield
+    finally:
+        _this_thread.given_up = None
+
+
 @functools.cache  # which also keeps the library, and so its kernels, alive
-def reroute_convolutions() -> torch.library.Library:
+def reroute_layers() -> torch.library.Library:
     library = torch.library.Library("aten", "IMPL")  # type: ignore[no-untyped-call]
-    for name, own in ("convolution", _forward), ("convolution_backward", _backward):
+    for name, own in {
+        "convolution": _convolution,
+        "convolution_backward": _convolution_backward,
+        "_scaled_dot_product_flash_attention_for_cpu": _attention,
+        "_scaled_dot_product_flash_attention_for_cpu_backward": _attention_backward,
+    }.items():
         either = functools.partial(own, torch.library.get_kernel(f"aten::{name}", "CPU"))
         with warnings.catch_warnings(action="ignore"):  # that a kernel is being replaced
             library.impl(name, either, "CPU", with_keyset=True)  # type: ignore[no-untyped-call]
     return library
 
 
-def _forward(pytorchs: Any, keys: Any, *given: Any) -> Any:
-    inputs, weight, bias, *settings = given
-    layer = _covered(inputs, weight, *settings)
-    if layer and (bias is None or (are_for_chains(bias) and bias.shape == layer.output_shape[1:2])):
-        return layers.outputs(layer, inputs, weight, bias)
+def covered(
+    inputs: Tensor, weight: Tensor, bias: Tensor | None, *settings: Any
+) -> layers.Layer | None:
+    """Returns the layer with these arguments of `torch.convolution`, if the chains compute it."""
+    stride, padding, dilation, is_transposed, output_padding, groups = settings
+    if groups != 1 or not are_for_chains(inputs, weight, weight if bias is None else bias):
+        return None
+    sizes = map(tuple, (stride, padding, dilation, output_padding))
+    layer = layers.layer_of(inputs.shape, weight.shape, is_transposed, *sizes)
+    return layer if layer and (bias is None or bias.shape == layer.output_shape[1:2]) else None
+
+
+def _convolution(pytorchs: Any, keys: Any, *given: Any) -> Any:
+    if layer := covered(*given):
+        return layers.outputs(layer, *given[:3])
     return pytorchs.call_boxed(keys, *given)
 
 
-def _backward(pytorchs: Any, keys: Any, *given: Any) -> Any:
+def _convolution_backward(pytorchs: Any, keys: Any, *given: Any) -> Any:
     gradient, inputs, weight, _, *settings, wanted = given
-    layer = _covered(inputs, weight, *settings)
+    layer = covered(inputs, weight, None, *settings)
     if layer and are_for_chains(gradient) and gradient.shape == layer.output_shape:
-        return layers.gradients(layer, gradient, inputs, weight, wanted)
+        is_spare = _is_given_up(inputs, weight)
+        return layers.gradients(layer, gradient, inputs, weight, wanted, may_overwrite=is_spare)
     tensors = safe_for_onednn(gradient, inputs, weight, stride=settings[0])
     return pytorchs.call_boxed(keys, *tensors, *given[3:])
 
 
-def _covered(inputs: Tensor, weight: Tensor, *settings: Any) -> layers.Layer | None:
-    stride, padding, dilation, is_transposed, output_padding, groups = settings
-    if groups != 1 or not are_for_chains(inputs, weight):
+def _is_given_up(inputs: Tensor, weight: Tensor) -> bool:
+    if not _this_thread.given_up:
+        return False
+    spare, first_node = _this_thread.given_up
+    node = torch._C._current_autograd_node()
+    return (
+        node is not None
+        and node._sequence_nr() == first_node
+        and node.name() == "ConvolutionBackward0"  # a user's own function may read them again
+        and inputs.is_set_to(spare)
+        and weight.untyped_storage().data_ptr() != spare.untyped_storage().data_ptr()
+    )
+
+
+def _attention(pytorchs: Any, keys: Any, *given: Any, **named: Any) -> Any:
+    if scale := _scale_if_covered(given[:3], given[3:], **named):
+        return attention.forward(given[0], given[1], given[2], scale)
+    return pytorchs.call_boxed(keys, *given, **named)
+
+
+def _attention_backward(pytorchs: Any, keys: Any, *given: Any, **named: Any) -> Any:
+    if scale := _scale_if_covered(given[1:4], given[6:], **named):
+        return attention.backward(given[0], given[1], given[2], given[3], given[4], scale)
+    return pytorchs.call_boxed(keys, *given, **named)
+
+
+def _scale_if_covered(
+    tensors: Sequence[Tensor],
+    dropout_and_is_causal: Sequence[Any],
+    attn_mask: Tensor | None = None,
+    scale: float | None = None,
+) -> float | None:
+    is_plain = attn_mask is None and not any(dropout_and_is_causal)
+    if not (is_plain and are_for_chains(*tensors) and attention.is_covered(*tensors)):
         return None
-    sizes = map(tuple, (stride, padding, dilation, output_padding))
-    return layers.layer_of(inputs.shape, weight.shape, is_transposed, *sizes)
+    return 1 / math.sqrt(tensors[0].shape[-1]) if scale is None else scale

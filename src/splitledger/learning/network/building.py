@@ -25,7 +25,7 @@ from splitledger.config.versions import FIRST
 from splitledger.errors import BadInputError, is_passing
 from splitledger.learning import draws
 from splitledger.learning.chains.layers import kernel
-from splitledger.learning.chains.routing import reroute_convolutions
+from splitledger.learning.chains.routing import reroute_layers
 from splitledger.learning.network.cutting import CutError, cut
 from splitledger.learning.network.definition import Setting, SplitNetwork
 from splitledger.learning.network.joined import layers_of, start_in_training
@@ -77,7 +77,7 @@ def as_defined(
 ) -> SplitNetwork:
     """What the function returns."""
     reroute_products()
-    reroute_convolutions()
+    reroute_layers()
     fix = "Fix the function, or `network.options`."
     for name in choice.files:
         file_digest(choice, name)  # first, so that another file is not taken for faulty code

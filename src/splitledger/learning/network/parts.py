@@ -31,6 +31,7 @@ from torch.utils._pytree import tree_map
 
 from splitledger.errors import BadInputError
 from splitledger.learning import draws
+from splitledger.learning.chains.rectified import join_first_layers
 from splitledger.learning.chains.routing import using_chains
 from splitledger.learning.network.cutting import Piece
 from splitledger.learning.network.definition import PartName
@@ -132,6 +133,8 @@ class Part:
         if not hasattr(self._threads, "module"):
             self._threads.module = copy.deepcopy(self._hollow)
             self._threads.module.train()
+            if self.uses_chains and self.name == "bottom":
+                join_first_layers(self._threads.module)
         module: nn.Module = self._threads.module
         return module
 

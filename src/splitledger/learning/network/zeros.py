@@ -16,9 +16,11 @@ import torch
 from torch import Tensor
 
 from splitledger.learning import draws
+from splitledger.learning.chains.rectified import ConvolutionRelu
 from splitledger.learning.network.parts import Part
 from splitledger.learning.tensors import Tensors, encode, is_missing
 
+_RELUS = {"Relu", ConvolutionRelu.__name__}
 _PICKING = {
     *("Alias", "Cat", "Clone", "Permute", "ReshapeAlias", "Select", "Slice", "Split", "Squeeze"),
     *("SplitWithSizes", "Stack", "T", "Transpose", "Unbind", "UnsafeView", "Unsqueeze", "View"),
@@ -35,7 +37,7 @@ def last_arithmetic(activations: Tensor) -> str | None:
         name = type(node).__name__.partition("Backward")[0]
         if name in _PICKING or (name == "Mul" and _is_dropout(node)):
             nodes += [earlier for earlier, _ in node.next_functions]
-        elif not (name == "Relu" or (name == "Hardtanh" and node._saved_min_val == 0)):  # ReLU6
+        elif not (name in _RELUS or (name == "Hardtanh" and node._saved_min_val == 0)):  # ReLU6
             return name or "a backward hook"
     return None
 
