@@ -10,6 +10,27 @@ typedef float NAMED(Vector) __attribute__((vector_size(4 * LANES), aligned(4), m
 /* Has +0.0 in each lane where the comparison holds. A comparison with NaN does not hold. */
 #define ZEROED(vector, where) ((Vector)((__typeof__(where))(vector) & ~(where)))
 
+/* These two touch no memory beyond the first `count` lanes. */
+TARGET static inline Vector NAMED(load_first)(const float *from, Index count) {
+#if LANES == 16
+    return _mm512_maskz_loadu_ps((1u << count) - 1, from);
+#else
+    Vector vector = {0};
+    if (count == LANES)
+        return *(const Vector *)from;
+    copy_line((float *)&vector, from, count % LANES);
+    return vector;
+#endif
+}
+
+TARGET static inline void NAMED(store_first)(float *to, Vector vector, Index count) {
+#if LANES == 16
+    _mm512_mask_storeu_ps(to, (1u << count) - 1, vector);
+#else
+    copy_line(to, (const float *)&vector, least(count, LANES));
+#endif
+}
+
 #define ADD_TERM(place)                                                                            \
     do {                                                                                           \
         Vector line[2];                                                                            \
@@ -67,12 +88,13 @@ NAMED(fixed)(const int rows, const int vectors, const bool continues, Block *blo
                 ((Vector *)(target + target_rows[r]))[v] = sums[r][v];
         return;
     }
-    Vector whole[ROWS][2];
-    EACH (r, rows)
-        EACH (v, vectors)
-            whole[r][v] = sums[r][v];
-    for (int r = 0; r < rows; r++)
-        copy_line(target + target_rows[r], (const float *)whole[r], block->columns);
+    Index last = block->columns - (vectors - 1) * LANES;
+    EACH (r, rows) {
+        Vector *to = (Vector *)(target + target_rows[r]);
+        if (vectors == 2)
+            *to++ = sums[r][0];
+        NAMED(store_first)((float *)to, sums[r][vectors - 1], last);
+    }
 }
 
 #define CASE(rows, continues)                                                                      \
@@ -106,12 +128,11 @@ TARGET static void NAMED(gather_lines)(float *panels, const float *source, const
                 Vector line = ((const Vector *)(source + place))[v];
                 to[v] = gates ? ZEROED(line, ((const Vector *)(gates + place))[v] <= 0) : line;
             }
-        if (left) {
-            EACH (v, 2)
-                to[v] = (Vector){0};
-            copy_line((float *)to, source + place, left);
-            for (Index i = 0; gates && i < left; i++)
-                ((Bits *)to)[i] &= -!(gates[place + i] <= 0);
+        for (int v = 0; left && v < 2; v++, place += LANES) {
+            Index lanes = most(0, least(LANES, left - v * LANES));
+            Vector line = NAMED(load_first)(source + place, lanes);
+            Vector gate = gates ? NAMED(load_first)(gates + place, lanes) : (Vector)SPREAD(1);
+            to[v] = ZEROED(line, gate <= 0);
         }
     }
     for (Index n = 0; totals && n < columns; n += 2 * LANES) {
