@@ -3,7 +3,7 @@
 This folder has one file for each bug that was found in e50d3e7 or later. Each file says how the bug showed, what caused
 it, how it was fixed, which test shows it, and what the fix cost. [Earlier bugs](../bugs.md) are in one list.
 
-The title or the first line of an open bug's file says that it is open, and [the README](../../README.md#known-issues)
+The title or the first line of an open bug's file says that it is open, and [the page of known issues](../../docs/reference/known-issues.md)
 lists those bugs. [The checks of the promises](../promises.md) have a page of their own.
 
 ## What the fixes cost in speed
