@@ -7,14 +7,17 @@ import statistics
 from collections.abc import Iterator
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger.config.job import MEMBERS, Job
 from splitledger.config.timing import timing
+from splitledger.config.training import Training
 from splitledger.hospital.grants import Grants
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.store import Store
 from splitledger.protocol import messages, points
 from splitledger.protocol.steps import StepId
+from splitledger.trunk.aggregation.states import States
 from tests.signing import signing_by_hashes
 from tests.simulation.machines import Alliance, FakeWorkers
 from tests.simulation.network import End, Wires
@@ -27,7 +30,7 @@ ROUND_TRIP_S = 0.2  # so long that computing and syncing are small beside it
 
 @contextlib.contextmanager
 def far_away(
-    patch: pytest.MonkeyPatch, in_flight: int = 4, compute_s: float = 0.001
+    patch: pytest.MonkeyPatch, in_flight: int = 4, compute_s: float = 0.001, **training: int
 ) -> Iterator[Alliance]:
     """Has one hospital train over a link whose round trip is exact, and whose payloads are free."""
 
@@ -38,6 +41,7 @@ def far_away(
     patch.setattr(Alliance, "spawn", lambda self, name, host="", _=1: spawn(self, name, host))
     patch.setattr(Wires, "delay_s", delay_s)
     job = Job(studies=(320_000,), batch_size=8, trunk_servers=4, lease_s=10.0, in_flight=in_flight)
+    job = replace(job, training=Training(**training))
     world = World(seed=0)
     world._grid_s = 0.0005
     alliance = Alliance(world, Shape(job, 8, 0.0002, 0.001, compute_s, 0, 0, "hospital", {}))
@@ -163,3 +167,18 @@ def test_a_hospital_whose_bottom_turns_slow_stops_asking_too_early(monkeypatch) 
         saved, grants = outcomes(alliance)["saved"], watch_grants(alliance)
         alliance.world.run(lambda: alliance.world.now_s > 30)
         assert len(grants) <= outcomes(alliance)["saved"] - saved + 1
+
+
+def test_no_early_grant_makes_a_step_staler_than_the_job_allows(monkeypatch) -> None:
+    """Such a job trains just as plain PyTorch does, however slow its rounds are."""
+    advance, staleness = States.advance, []
+
+    async def slowly(states, total, facts, *more):
+        staleness.append(facts.mean_staleness)
+        await asyncio.sleep(0.7 * (facts.number % 5 == 0))
+        return await advance(states, total, facts, *more)
+
+    monkeypatch.setattr(States, "advance", slowly)
+    with far_away(monkeypatch, in_flight=1, round_steps=1, staleness_steps=0) as alliance:
+        alliance.world.run(lambda: alliance.world.now_s > 40)
+    assert len(staleness) > 20 and not any(staleness)

@@ -56,6 +56,8 @@ class Grants:
     _state: HospitalState
     _lease_s: Callable[[], float]
     _waits: Waits
+    # A server judges an early ask before the steps in flight are saved, and so cannot count them.
+    _may_ask_early: bool = True
 
     def __post_init__(self) -> None:
         self._changed = Signal()
@@ -98,7 +100,8 @@ class Grants:
         """Expects the step that will take this one's place, if there is to be one."""
         state, successor = self._state, sequence + self._link.most_steps
         self._unvoted.discard(sequence)
-        if self._newest < successor < state.sequence + state.batches.left and not state.paused:
+        is_to_come = self._newest < successor < state.sequence + state.batches.left
+        if is_to_come and self._may_ask_early and not state.paused:
             self._expected[successor] = sequence, now_s()
         self._changed.notify()
 

@@ -150,7 +150,15 @@ class Hospital:
         waits.cause = home.missing_machine
         self._link = link = Link(job.in_flight, job.batch_size * model.cut.activation_bytes)
         self._gauge = gauge = LeaseGauge(job.lease_s)
-        self._grants = grants = Grants(boundary, link, servers, state, lambda: gauge.lease_s, waits)
+        self._grants = grants = Grants(
+            boundary,
+            link,
+            servers,
+            state,
+            lambda: gauge.lease_s,
+            waits,
+            job.staleness_steps >= job.in_flight,
+        )
         self._attempts = Attempts(
             job, model, workers, store, link, servers, grants, home, changed, waits
         )
