@@ -165,26 +165,24 @@ async def _give_way_if_stalled(
 
     A site that reads its scans or rebuilds its weights is not absent, as its `serve` still calls.
     """
-    progress, since_s, words = None, now_s(), ""
-    with desk.waits.on(lambda: words):
-        while True:
-            before_s = now_s()
-            await asyncio.sleep(LOOK_S)
-            status, job, words = watch.now, copy.job(watch.run), ""
-            was_stopped = now_s() - before_s > QUEUE_HOLD_S  # and so took no calls
-            if not status or status.paused or status.saved != progress or was_stopped:
-                progress, since_s = status and status.saved, now_s()
-                continue
-            needed, due_s = watch.needed_sites(job, status), now_s() - patience_s
-            sound = (site for site in needed if not job.site_is(site, "failing"))
-            if not needed or since_s > due_s or any(desk.has_called_since(s, due_s) for s in sound):
-                continue
-            words = f"{', '.join(needed)} to return, as job {job.name} has no other work left"
-            # A job that retires its absent sites ends by itself, but only if it keeps its turn.
-            is_retiring = now_s() < since_s + 2 * (job.job.retire_after_s or 0)
-            if not is_retiring and (other := _next_job(copy, contacts)):
-                log.info("job %s gives up its turn, and waits for %s", job.name, words)
-                await _begin(copy, contacts, other)
+    progress, since_s = None, now_s()
+    while True:
+        before_s = now_s()
+        await asyncio.sleep(LOOK_S)
+        status, job = watch.now, copy.job(watch.run)
+        was_stopped = now_s() - before_s > QUEUE_HOLD_S  # and so took no calls
+        if not status or status.paused or status.saved != progress or was_stopped:
+            progress, since_s = status and status.saved, now_s()
+            continue
+        needed, due_s = watch.needed_sites(job, status), now_s() - patience_s
+        sound = (site for site in needed if not job.site_is(site, "failing"))
+        if not needed or since_s > due_s or any(desk.has_called_since(s, due_s) for s in sound):
+            continue
+        # A job that retires its absent sites ends by itself, but only if it keeps its turn.
+        is_retiring = now_s() < since_s + 2 * (job.job.retire_after_s or 0)
+        if not is_retiring and (other := _next_job(copy, contacts)):
+            log.info("job %s gives up its turn, and waits for %s", job.name, ", ".join(needed))
+            await _begin(copy, contacts, other)
 
 
 def _to_add(copy: Copy, job: Queued, status: Status) -> Add | None:
