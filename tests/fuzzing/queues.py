@@ -81,7 +81,7 @@ class Thefts:
             _use(copy)
             copy.take_lists(self._lists)
             _use(copy)
-            assert [job.ended for job in copy.queue.closed if not job.plan] == [end]
+            assert [job.ended for job in copy.queue.closed if job.is_first] == [end]
             assert set(copy.servers) <= {*_SERVERS, _THIEVES["trunk"]}
             await self._run_another(copy)
             shutil.rmtree(kit.root / "jobs")
@@ -168,5 +168,5 @@ def _use(copy: Copy) -> None:
         list(shown.in_full(copy, job, {}))
         copy.runs_on(job, "trunk-2")
         with contextlib.suppress(BadInputError):
-            job.plan and code.require_well_formed(job.plan)
+            code.require_well_formed(job.plan)
     consent.spent(copy, consent.approved_jobs(copy))

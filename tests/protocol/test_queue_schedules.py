@@ -72,7 +72,7 @@ class Schedule:
             self.say("operator", Cancelled(job.run, job.attempt, job.is_waiting), *hearers)
             self.withdrawn |= {(job.run, job.attempt)} if job.is_waiting else set()
         elif not job.has_final_snapshot:
-            self.say("operator", Offer(job.run, queue.next_attempt, job.plan), *hearers)
+            self.say("operator", job.offer(queue.next_attempt), *hearers)
 
     def steward(self, server: str) -> None:
         queue = self.queue_at(server)

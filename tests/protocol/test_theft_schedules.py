@@ -108,7 +108,7 @@ class Schedule:
             self.say(operator, Removed(job.run, job.attempt), operator, server)
             self.ordered.add(job.run)
         elif not job.has_final_snapshot:
-            self.say(operator, Offer(job.run, queue.next_attempt, job.plan), operator, server)
+            self.say(operator, job.offer(queue.next_attempt), operator, server)
 
     def steal(self, server: str) -> None:
         chance, copy = self.chance, self.copies[server]
@@ -124,7 +124,7 @@ class Schedule:
             Ended(job.run, attempt, chance.choice(["", "no"]), (), chance.choice([0, MOST_NUMBER])),
         ]
         if role_of(key[0]) == "operator":
-            forgeries = [Offer(job.run, attempt, job.plan), Cancelled(job.run, attempt)]
+            forgeries = [job.offer(attempt), Cancelled(job.run, attempt)]
             forgeries.append(LeftOut(job.run, SITE))
         forged = Signed(*key, chance.choice(forgeries))
         copy.take(forged)

@@ -39,7 +39,7 @@ def submit(
     job = commands.submit(copy, job_file, name)
     print(
         f"Job {name} is submitted. Its run ID is {job.run}, and the digest of its code is "
-        f"{job.plan and job.plan.code}."
+        f"{job.plan.code}."
     )
     for warning in asked_of_the_sites(job.job):
         print(f"Warning: {warning}", file=sys.stderr)
@@ -91,7 +91,7 @@ def approve(
 
     copy = commands.open_copy(kit, "hospital", "approve a job")
     job = asyncio.run(commands.approve(copy, name, code))
-    its_code = f", whose code has the digest {job.plan.code}" if job.plan else ""
+    its_code = f", whose code has the digest {job.plan.code}" if job.plan.code else ""
     print(f"{copy.config.name} has approved job {name}{its_code}.")
 
 

@@ -48,15 +48,14 @@ def described(path: Path) -> CodeFile:
         return CodeFile(file.tell(), whole.digest())
 
 
-def is_here(plan: Plan | None, folder: Path) -> bool:
-    return not (plan and plan.files) or folder.is_dir()
+def is_here(plan: Plan, folder: Path) -> bool:
+    return not plan.files or folder.is_dir()
 
 
 def require_well_formed(plan: Plan) -> None:
     """Before a file is written."""
-    network = plan.job.network
     for name in plan.files:
-        path = PurePosixPath(name)
+        path, network = PurePosixPath(name), plan.job.network
         is_within = name == path.as_posix() and not path.is_absolute() and name.isprintable()
         is_covered = name in network.files or _source_name(network, name)
         if not (is_within and is_covered) or {"..", "__pycache__"} & {*path.parts}:
@@ -108,9 +107,9 @@ def require_as_claimed(plan: Plan, folder: Path) -> None:
         )
 
 
-def discard_if_damaged(plan: Plan | None, folder: Path) -> None:
+def discard_if_damaged(plan: Plan, folder: Path) -> None:
     """Makes way for the code to be fetched again. Only trunk servers do that without being told."""
-    if not (plan and plan.files and folder.is_dir()) or (found := listed(folder)) == plan.files:
+    if not (plan.files and folder.is_dir()) or (found := listed(folder)) == plan.files:
         return
     if plan.files.items() <= found.items():  # the code itself may have left a file beside it
         for name in found.keys() - plan.files.keys():

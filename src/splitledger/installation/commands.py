@@ -96,7 +96,7 @@ async def look(copy: Copy, name: str | None = None) -> tuple[dict[str, int], dic
     async with up_to_date(copy) as contacts:
         own = copy.config.name
         for job in [job_named(copy, name)] if name else copy.queue.jobs:
-            if job.plan and (role_of(own) == "operator" or own in job.job.hospitals):
+            if not job.is_first and (role_of(own) == "operator" or own in job.job.hospitals):
                 lay_out(copy, job)
                 if not (name or role_of(own) == "operator" or job.is_approved_by(own)):
                     continue  # offers may be many, so a site fetches only what it asks to see
@@ -127,7 +127,7 @@ async def running_repair(copy: Copy) -> dict[str, str]:
 
 async def _keep_start(copy: Copy, job: Queued) -> None:
     """An operator's `replay` looks for the first weights where the servers keep theirs."""
-    if job.plan and (start := job.plan.start):
+    if start := job.plan.start:
         paths = [Credentials(folder_of(copy, job).credentials(s)).start for s in job.job.servers]
         if not all(map(Path.exists, paths)):
             if not (part := await fetch_trunk(lay_out(copy, copy.job(start.run)), start)):
@@ -192,7 +192,7 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
             raise BadInputError(
                 f"This site has {how} job {name}, which is final. Ask the operator for a new job."
             )
-        if job.plan and not job.is_approved_by(own):
+        if not job.is_approved_by(own):
             # A thief's answer may have replaced its own, which it needs to rebuild its model.
             if job.is_over and not (job.has_final_snapshot and own in job.hospitals):
                 raise BadInputError(f"Job {name} has failed, because {one_line(job.failure)}.")
@@ -282,13 +282,13 @@ async def _has_a_site_but(copy: Copy, job: Queued, sites: list[str]) -> bool:
     others = {*job.hospitals, *job.unanswered} - {*sites}
     if not others or job.ended:  # its end names the hospitals of its log
         return bool(others)
-    if job.has_begun or not job.plan:
+    if job.has_begun:
         with contextlib.closing(Operator(lay_out(copy, job))) as operator:
             statuses = filter(None, (await operator.survey()).values())
         begun = (each for each in statuses if each.saved_by_hospital)
         if status := max(begun, key=lambda each: each.position, default=None):
             return bool(others.intersection(status.saved_by_hospital).difference(status.retired))
-    if not job.plan and others.isdisjoint(job.job.founding):
+    if job.is_first and others.isdisjoint(job.job.founding):
         raise FatalError(
             f"No trunk server says whether another hospital was admitted to job {job.name}, so "
             "nobody is left out. Run the command again when more servers answer."
@@ -323,10 +323,10 @@ async def retry(copy: Copy, name: str) -> Queued:
             )
         if job.lacks_its_start:
             raise BadInputError(f"Job {name} cannot run, as {NO_START}. Submit a new job.")
-        if job.has_no_site and (job.plan or job.failure == NO_SITE):  # or its log may have others
+        if job.has_no_site and (not job.is_first or job.failure == NO_SITE):
             raise BadInputError(f"No site takes part in job {name}. Submit it under a new name.")
         attempt = copy.queue.next_attempt if job.is_over else job.attempt
-        await say(copy, contacts, Offer(job.run, attempt, job.plan))
+        await say(copy, contacts, job.offer(attempt))
         return copy.job(job.run)
 
 
@@ -369,8 +369,8 @@ async def revoke(place: Path, lists: Revoked) -> dict[str, bool] | None:
         if copy.servers.keys() - has_heard.keys():
             operator.network.learn(copy.servers)
             has_heard = await operator.revoke(lists)
-    if (job := copy.queue.running) and not job.plan and not all(has_heard.values()):
-        with contextlib.closing(Operator(copy.config)) as operator:  # some may run `start`
+    if (job := copy.queue.running) and job.is_first and not all(has_heard.values()):
+        with contextlib.closing(Operator(copy.config)) as operator:  # some may run `trunk`
             has_heard |= {name: True for name, has in (await operator.revoke(lists)).items() if has}
     await asyncio.sleep(2 * LOOK_S)  # for the jobs' processes to read them
     return has_heard

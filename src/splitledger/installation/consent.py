@@ -82,7 +82,7 @@ def has_withdrawn_late(job: Queued, site: str) -> bool:
 
 def started_from(copy: Copy, job: Queued) -> Queued | None:
     """The earlier job whose weights this site needs, to begin this one or to compute it again."""
-    start = job.plan.start if job.plan else None
+    start = job.plan.start
     return copy.queue.by_run.get(start.run) if start and copy.config.name in start.parts else None
 
 
@@ -131,7 +131,7 @@ def automatic_answer(copy: Copy, job: Queued, policy: Policy) -> tuple[Answer, s
 
     A finding chooses a column of the site's table, and each new name gets new noise and a new sum.
     """
-    if not (policy.answer_automatically and job.plan):
+    if not policy.answer_automatically:
         return None
     require_one_secret(copy)
     try:
@@ -149,7 +149,7 @@ def automatic_answer(copy: Copy, job: Queued, policy: Policy) -> tuple[Answer, s
 
 def may_approve(copy: Copy, job: Queued, policy: Policy) -> bool:
     """Without a person, if the job keeps the limits and its code is what it claims."""
-    if not (policy.answer_automatically and job.plan and job.plan.code in policy.model_code):
+    if not (policy.answer_automatically and job.plan.code in policy.model_code):
         return False
     if lacks_a_mirror_for(copy, job):
         return False

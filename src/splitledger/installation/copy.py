@@ -137,7 +137,7 @@ class Copy:
 
     def runs_on(self, job: Queued, server: str) -> bool:
         """A server of the first job may be started before it is added."""
-        is_open = job.plan is None or job.may_have_grown or self.is_deserted(job)
+        is_open = job.is_first or job.may_have_grown or self.is_deserted(job)
         return is_open or server in job.roster
 
     @property
@@ -207,7 +207,7 @@ class Copy:
 
     def seal(self, job: Queued, says: str) -> bytes:
         """Of this hospital's answer."""
-        answered = job.plan.digest if job.plan else job.run
+        answered = job.run if job.is_first else job.plan.digest
         return private_digest(self.credentials.secret(), encode(("answer", answered, says)))
 
     def sealed(self, serving: Serving) -> Serving:
@@ -322,7 +322,8 @@ class Copy:
             return False
         job = self.find(statement.run)
         if isinstance(statement, Offer):
-            return self._is_sound(statement) and (job is None or job.plan == statement.plan)
+            is_same = job is None or job.offer(statement.attempt) == statement
+            return self._is_sound(statement) and is_same
         if job and isinstance(statement, Answer) and author == self.config.name:
             if not (is_sealed := statement.seal == self.seal(job, statement.says)):
                 log.warning("ignores an answer in its name to %s, which it never gave", job.name)
@@ -336,7 +337,8 @@ class Copy:
             return statement.run == self.config.run
         if job and isinstance(statement, LeftOut):
             # This node's file may be older than a hospital's admission to the first job.
-            return statement.site in job.job.hospitals if job.plan else is_hospital(statement.site)
+            site = statement.site
+            return is_hospital(site) if job.is_first else site in job.job.hospitals
         return job is not None
 
     def _is_sound(self, offer: Offer) -> bool:

@@ -137,7 +137,7 @@ class Desk:
 
     async def _move_code(self, channel: Channel, request: FetchCode | StoreCode) -> None:
         job = self._copy.find(request.run)
-        if not (job and job.plan):
+        if job is None or job.is_first:
             raise DeclinedError("not-found")
         folder, role = folder_of(self._copy, job).code, role_of(channel.peer)
         is_stranger = role == "hospital" and channel.peer not in job.job.hospitals

@@ -246,7 +246,7 @@ class Node:
 
     async def _run_process(self, duty: Duty) -> Exit:
         job, copy = self._job(duty), self._copy
-        node_file = folder_of(copy, job).node_file(self._name) if job.plan else copy.node_file
+        node_file = copy.node_file if job.is_first else folder_of(copy, job).node_file(self._name)
         options = "--log-format", self._log_format, *self._arguments(duty)
         return await run_command(self._role, node_file, *options)
 
@@ -351,7 +351,7 @@ class Party(Node):
     async def _fetch_code(self) -> None:
         for job in filter(self._wants_code_of, self._copy.queue.jobs):
             try:
-                if job.plan and job.run not in self._with_false_code:
+                if job.run not in self._with_false_code:
                     code.require_well_formed(job.plan)
                     if not code.is_here(job.plan, folder := folder_of(self._copy, job).code):
                         self._with_code.discard(job.run)
@@ -368,8 +368,6 @@ class Party(Node):
         config, plan = lay_out(self._copy, job), job.plan
         if job is self._copy.queue.running and job.run != self._begun[0]:
             self._begun = job.run, now_s()
-        if plan is None:
-            return ""
         folder, heir = folder_of(self._copy, job).code, Credentials(Path(config.credentials))
         if not await self._contacts.fetch_code(plan, folder):
             return f"a trunk server that has the code of job {job.name}"
@@ -433,7 +431,7 @@ class Party(Node):
         sound = (job for job in reversed(self._kept()) if not self._is_failing(job.run))
         lacking = {job.run: job for job in sound if job.run in self._lacking}
         running = self._copy.queue.running
-        if running and running.plan and running.plan.start and running.plan.start.run in lacking:
+        if running and running.plan.start and running.plan.start.run in lacking:
             return [self._first_needed(lacking[running.plan.start.run], lacking)]
         run, until_s = self._turn
         if lacking and (run not in lacking or now_s() > until_s):
@@ -444,7 +442,7 @@ class Party(Node):
 
     def _first_needed(self, job: Queued, lacking: dict[str, Queued]) -> Queued:
         """A hospital's job that waits for the one that it starts from gives that one its turn."""
-        run = job.plan.start.run if job.plan and job.plan.start else ""
+        run = job.plan.start.run if job.plan.start else ""
         waits = self._role == "hospital" and job.run in self._awaiting and run in lacking
         return self._first_needed(lacking[run], lacking) if waits else job
 

@@ -50,7 +50,7 @@ _UP = RunFolder(Path(".."))  # a job's folder, from its node file
 
 def folder_of(copy: Copy, job: Queued) -> RunFolder:
     """If two jobs have one name, the folder stays with the job that this node heard of first."""
-    if job.plan is None:
+    if job.is_first:
         return copy.kit
     folder, spare = copy.kit.later_job(job.name), copy.kit.later_job(f"{job.name}.{job.run}")
     claim = make_folder(folder.root) / "run"
@@ -66,12 +66,12 @@ def lay_out(copy: Copy, job: Queued) -> NodeConfig:
     """Writes the job's files, and returns this node's file for it."""
     folder, name = folder_of(copy, job), copy.config.name
     own = copy.credentials
-    own = own.for_job(job.run, folder.credentials(name)) if job.plan else own
+    own = own if job.is_first else own.for_job(job.run, folder.credentials(name))
     # A closed job's servers no longer tell each other of a `recover`.
     signed = SignedGeneration(own.core_authority, own.generation, job.label)
     if signed.take(job.reached.signed_generation):
         write_private(own.generation, signed.content)
-    if job.plan is None:  # all the servers that a site's own file names may have left
+    if job.is_first:  # all the servers that a site's own file names may have left
         later = copy.servers if role_of(name) == "hospital" else {}
         return replace(copy.config, servers=copy.config.servers | later)
     may_run = role_of(name) != "hospital" or job.is_approved_by(name)
@@ -83,7 +83,7 @@ def lay_out(copy: Copy, job: Queued) -> NodeConfig:
 
 def state_of(copy: Copy, job: Queued) -> Path:
     """The state folder that `lay_out` would name. A full disk could not take the job's files."""
-    if job.plan is None:
+    if job.is_first:
         return Path(copy.config.state)
     folder = folder_of(copy, job)
     state = _node_file(copy, job, job.plan, folder).state
@@ -129,7 +129,7 @@ async def take_back_records(copy: Copy, start: Inheritance | None) -> bool:
                 if data := await seals.read(files, name):
                     papers.take_back(name, data)
                     has_found = True
-        start = job.plan.start if job.plan else None
+        start = job.plan.start
     return has_found
 
 
@@ -258,7 +258,7 @@ def require_record(place: Path) -> None:
     copy = Copy(kits)
     job = copy.find(config.run)
     # Every kit has approved the first job, even one whose hospital has never started.
-    is_new = job and not (job.plan or job.ended or copy.has_joined or _has_joined(config))
+    is_new = job and job.is_first and not (job.ended or copy.has_joined or _has_joined(config))
     may_have_trained = job and job.has_begun and job.is_approved_by(config.name) and not is_new
     # A start that failed leaves the same traces as a disk that was lost. Only the log knows which.
     if job and job.job.data.is_real and may_have_trained and not has_never_joined(config):
@@ -269,7 +269,7 @@ def require_record(place: Path) -> None:
         )
     if past.inherited != sides.Sides():
         return
-    while job and job.plan and (start := job.plan.start) and (job := copy.find(start.run)):
+    while job and (start := job.plan.start) and (job := copy.find(start.run)):
         if job.job.data.is_real and start.was_trained_by(config.name):
             raise BadInputError(
                 f"This hospital has trained the weights that the job starts from, but {place} has "
@@ -325,14 +325,16 @@ async def _inherited_sides(copy: Copy, start: Inheritance, *kept: Path) -> bytes
         if not (earlier := copy.queue.by_run.get(link.run)):
             return None
         own = (
-            folder_of(copy, earlier).credentials(name) if earlier.plan else copy.credentials.folder
+            copy.credentials.folder
+            if earlier.is_first
+            else folder_of(copy, earlier).credentials(name)
         )
         past = await asyncio.to_thread(sides.past_in, own)
         if earlier.job.data.is_real and link.was_trained_by(name) and past.own == sides.Sides():
             return None  # it comes back from the mirror, or when that job is rebuilt
         records += past.own, past.inherited
         is_all = past.inherited != sides.Sides()
-        link = None if is_all or not earlier.plan else earlier.plan.start
+        link = None if is_all else earlier.plan.start
     return sides.joined(records).encoded()
 
 

@@ -36,7 +36,7 @@ def kit_of(folder: RunFolder) -> RunFolder:
 
 
 async def installation_of(folder: RunFolder, must_ask: bool = False) -> Copy | None:
-    """None if the nodes run one job by themselves, without `serve`."""
+    """None if the nodes keep no queue, as under `run` or `trunk`."""
     if folder.is_on_one_machine:
         return None
     copy = commands.open_copy(kit_of(folder).root, "operator", "remove a trunk server")

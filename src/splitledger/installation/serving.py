@@ -169,8 +169,8 @@ class _Site(Party):
         return end
 
     def _check_secret(self, job: Queued) -> str:
-        """Returns what it waits for. The queue knows nothing of a job that ran under `start`."""
-        if not job.plan or lay_out(self._copy, job).history_path.exists():
+        """Returns what it waits for. The queue knows nothing of a job that ran without `serve`."""
+        if job.is_first or lay_out(self._copy, job).history_path.exists():
             return ""
         consent.require_one_secret(self._copy)
         first = next(filter(self._takes_part_in, self._copy.queue.closed), job)
@@ -578,7 +578,7 @@ class _Server(Party):
         waiting = (job for job in self._not_begun() if not job.is_over)
         approved = (job for job in waiting if any(map(job.is_approved_by, job.job.hospitals)))
         needed = *self._kept(), *approved
-        bare = [job.name for job in needed if job.plan and job.run not in self._with_code]
+        bare = [job.name for job in needed if not job.is_first and job.run not in self._with_code]
         uncopied = f"a copy of the code of: {', '.join(bare)}" if bare else ""
         present = self._copy.servers.keys() - self._contacts.absent
         is_alone = self._kept() and not self._copy.survive_a_loss(present)
@@ -587,7 +587,7 @@ class _Server(Party):
         return "; ".join(filter(None, [super()._describe_repairs(), unsaved, uncopied, alone]))
 
     def _not_begun(self) -> list[Queued]:
-        offered = (job for job in self._copy.queue.jobs if job.plan and not job.has_begun)
+        offered = (job for job in self._copy.queue.jobs if not job.has_begun)
         return [*filter(self._wants_code_of, offered)]
 
     async def _fetch_code(self) -> None:

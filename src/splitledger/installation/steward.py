@@ -342,7 +342,7 @@ def _unretired(status: Status) -> list[str]:
 
 def _has_no_site(job: Queued, status: Status | None) -> bool:
     """Only its log says which hospitals are retired, and which the first job has admitted."""
-    if job.plan and job.has_no_site:
+    if job.has_no_site and not job.is_first:
         return True
     sites = (_unretired(status) or [*status.saved_by_hospital]) if status else []
     return bool(sites) and all(map(job.stays_away, sites))
@@ -359,7 +359,7 @@ def _awaited(job: Queued, status: Status | None) -> list[str]:
     Without its log, nothing is known of the first job's.
     """
     if not (status and status.ready):
-        return [site for site in job.job.hospitals if job.plan and not job.stays_away(site)]
+        return [] if job.is_first else [s for s in job.job.hospitals if not job.stays_away(s)]
     staying = _unretired(status)
     left = [s for s in staying if status.saved_by_hospital[s] < status.steps_by_hospital[s]]
     awaited = {party for snapshot in status.snapshots for party in snapshot.awaited}

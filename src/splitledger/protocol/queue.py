@@ -63,7 +63,7 @@ class Queued:
 
     run: str
     job: Job
-    plan: Plan | None = None
+    plan: Plan
     attempt: int = 0
     approved: set[str] = field(default_factory=set)
     declined: set[str] = field(default_factory=set)
@@ -94,7 +94,15 @@ class Queued:
 
     @property
     def name(self) -> str:
-        return self.plan.name if self.plan else FIRST
+        return self.plan.name
+
+    @property
+    def is_first(self) -> bool:
+        """Whether the job came with the kits, which are then its folders and its approval."""
+        return self.run == self.plan.alliance
+
+    def offer(self, attempt: int) -> Offer:
+        return Offer(self.run, attempt, None if self.is_first else self.plan)
 
     @property
     def has_begun(self) -> bool:
@@ -154,11 +162,11 @@ class Queued:
     @property
     def label(self) -> str:
         """As `Credentials.job` has it."""
-        return self.run if self.plan else ""
+        return "" if self.is_first else self.run
 
     def is_approved_by(self, site: str) -> bool:
         """To take a kit for the first job was to approve that job."""
-        return site in self.approved or self.plan is None
+        return site in self.approved or self.is_first
 
     def stays_away(self, site: str) -> bool:
         """Only this counts against a site. Its approval may merely be missing from this copy."""
@@ -189,7 +197,7 @@ class Queued:
             return self.ended.failure
         reasons = {
             CANCELLED: self.is_cancelled,
-            NO_SITE: self.has_no_site and self.plan is not None,  # or its log may have others
+            NO_SITE: self.has_no_site and not self.is_first,  # or its log may have others
             NO_START: self.lacks_its_start,
         }
         found = (reason for reason, holds in reasons.items() if holds and self.is_waiting)
@@ -285,11 +293,13 @@ class Queue:
     ) -> None:
         doubted = sorted(doubted, key=lambda each: (each[0], rank_of(each[1])), reverse=True)
         both = [*doubted, *said.items()]
-        jobs = {first_run: Queued(first_run, first_job)}
+        # Each kit has the first job's file, code and servers, so its plan brings none of them.
+        first = Plan(first_run, FIRST, job_file="", code="", files={}, servers={})
+        jobs = {first_run: Queued(first_run, first_job, first)}
         offers = (each for _, each in both if isinstance(each, Offer))
         for offer in sorted(offers, key=lambda each: each.attempt):
             job = offer.plan.job if offer.plan else first_job
-            jobs[offer.run] = Queued(offer.run, job, offer.plan, offer.attempt)
+            jobs[offer.run] = Queued(offer.run, job, offer.plan or first, offer.attempt)
         jobs[first_run].last_begun = Began(first_run, attempt=0, place=0)
         for (run, _, about), statement in said.items():
             jobs[run]._note(about, statement)
@@ -306,7 +316,7 @@ class Queue:
         named = (each.zones for each in said.values() if isinstance(each, ZonesNamed))
         self.zones = latest(NO_ZONES, *named)
         offered = {each.run for each in said.values() if isinstance(each, Offer)}
-        plans = (job.plan for job in self.jobs if job.plan and job.run in offered)
+        plans = (job.plan for job in self.jobs if job.run in offered)
         self.planned = {name: at for plan in plans for name, at in plan.servers.items()}
         dismissed = [each for each in said.values() if isinstance(each, Dismissed)]
         self.gone = {each.server for each in dismissed if each.has_left}
@@ -349,7 +359,7 @@ class Queue:
             began = job.last_begun
             if job.removal and job.removal.attempt >= (began.attempt if began else 0):
                 removed.add(job.run)
-            if began and job.plan and job.plan.start:
+            if began and job.plan.start:
                 starts[job.run] = job.plan.start.run
         while needed := ({starts[run] for run in starts.keys() - removed} & removed) - deleted:
             removed -= needed
@@ -394,13 +404,11 @@ class Queue:
     def heirs_of(self, job: Queued) -> list[Queued]:
         """The jobs that start from it, and need it to make up for a lost disk."""
         kept = (each for each in self.jobs if not each.is_removed)
-        return [e for e in kept if e.plan and e.plan.start and e.plan.start.run == job.run]
+        return [e for e in kept if e.plan.start and e.plan.start.run == job.run]
 
     def is_needed_by(self, job: Queued, site: str) -> bool:
         """The site takes part in it, or has left it and goes on from its part in a later job."""
-        later = (
-            e for e in self.heirs_of(job) if e.plan and e.plan.start and site in e.plan.start.parts
-        )
+        later = (e for e in self.heirs_of(job) if e.plan.start and site in e.plan.start.parts)
         return job.takes_part(site) or (
             job.is_approved_by(site)
             and site not in job.declined
@@ -416,7 +424,7 @@ class Queue:
             {
                 (site, start.snapshot)
                 for heir in self.heirs_of(job)
-                if heir.has_begun and heir.plan and (start := heir.plan.start)
+                if heir.has_begun and (start := heir.plan.start)
                 for site in start.parts
                 if site in heir.job.hospitals and self.is_needed_by(heir, site)
                 if job.is_approved_by(site) and site not in (*job.hospitals, *job.declined)

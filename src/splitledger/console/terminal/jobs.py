@@ -22,7 +22,7 @@ def as_json(copy: Copy, job: Queued, saved: dict[str, int]) -> dict[str, Any]:
         "may_have_saved_more": _may_have_more(job, saved),
         "run": job.run,
         "folder": str(folder_of(copy, job).root),
-        "code": job.plan and job.plan.code,
+        "code": job.plan.code or None,
         "findings": job.job.data.findings,
         "label_epsilon": job.job.privacy.label_epsilon,
         "unanswered": job.unanswered,
@@ -115,7 +115,7 @@ def _counted(job: Queued, saved: dict[str, int]) -> str:
 def _code(copy: Copy, job: Queued) -> Iterator[str]:
     network, plan = job.job.network, job.plan
     yield f"Network: {network.build}{f', with {network.options}' if network.options else ''}"
-    if plan:
+    if plan.code:
         yield f"  The digest of its code is {plan.code}."
         if plan.files:
             yield f"  These files come with the job, and are in {folder_of(copy, job).code}:"

@@ -78,7 +78,7 @@ class Following:
         if (folder := folder_of(copy, job)).root.resolve() != self.folder.root.resolve():
             lay_out(copy, job)
             log.info("the console now shows job %s", job.name)
-            self.folder = folder if job.plan else self.home
+            self.folder = self.home if job.is_first else folder
 
     def _is_job_at_work(self) -> bool:
         with contextlib.suppress(sqlite3.Error, msgspec.DecodeError):
@@ -91,7 +91,7 @@ class Following:
 def _shown_job(queue: Queue) -> Queued:
     """The one that has the machines, or else the last that has finished."""
     finished = (job for job in queue.jobs if job.has_final_snapshot and not job.is_removed)
-    first = next(job for job in queue.jobs if job.plan is None)
+    first = next(job for job in queue.jobs if job.is_first)
     return queue.running or max(finished, key=lambda job: job.place, default=first)
 
 
