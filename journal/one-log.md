@@ -32,3 +32,24 @@ than the key allows is retired if another has finished. With `keep_best`, the be
 
 **What failed.** At first the coordinator named the absent only after 30 s, and no longer said that they were the
 majority. Three of the simulator's seeds then stalled, because its operator acts on those words.
+
+## A finished model is a sealed file
+
+**The problem.** A hospital that had lost a job's starting weights rebuilt the job before it, and so on to the first.
+That needed rules for a hospital that was retired from, had declined, or was left out of any job on the way, and the
+servers had to compute passes for retired hospitals.
+
+**What was chosen.** `installation/models.py` writes a snapshot's weights and the whole record of studies to one sealed
+file, beside the secret and in the mirror. `[start]` copies that file. `--remake` is gone from both commands, and the
+servers compute nothing for a retired hospital. Each finished job is still rebuilt from its own starting weights.
+
+| Option | Verdict |
+|---|---|
+| One file with all of a job's snapshots | Rejected. `keep_best` takes one for each epoch, and the credentials must stay small enough to back up. |
+| A file for the last snapshot, and for each that an approved job starts from | Chosen. |
+| A step that converts the kits of 0.2.0 | Rejected. The daily check makes any missing file from the state folder, the mirror or 0.2.0's copies, and deletes nothing, so a kill needs no rule. |
+| The running job fails at once if its start is missing | Rejected. A disk may be lost before the best epoch is sealed, so that one job waits while its parent is mended. A closed job waits for nothing. |
+| A trial needs a mirror or a backup too | Rejected. A trial has no data to lose, and its scripts would break. |
+
+**What it costs.** A retired hospital that loses its state disk, its mirror and its credentials' backup cannot make its
+part again. The file serves `[start]` only: `predict` and `export` still read the job's state folder.

@@ -94,6 +94,7 @@ def test_a_jobs_own_mirror_has_all_that_it_starts_from(node: Lonely, is_damaged:
             shutil.rmtree(folder_of(node.copy, heir).root)
         site = site_of(node)
         assert await inherits(site, heir) == "" and not site._lacking
+        assert await keep_model(lay_out(node.copy, heir))  # as the job's process then does
         assert {name: (credentials / name).read_bytes() for name in PAPERS} == PAPERS
 
 
@@ -122,22 +123,16 @@ def test_the_plain_records_of_a_finished_job_are_keyed_in_its_mirror_too(node: L
         assert b"earlier" not in (mirror / "start.sides").read_bytes()
 
 
-@pytest.mark.parametrize("has_finished", [False, True])
-def test_a_chain_of_jobs_is_rebuilt_from_its_beginning(
-    lonely: Lonelies, has_finished: bool
-) -> None:
+def test_the_running_job_waits_while_the_job_before_it_is_mended(lonely: Lonelies) -> None:
     @played
     async def _() -> None:
         await (node := lonely(SITE)).hears_that_first_has_finished()
-        second = await heir_of(node, node.first)
-        third = await heir_of(node, second.run, has_finished)
-        site = site_of(node)
-        site._lacking = {third.run: 30.0} if has_finished else {}
-        for job, needed in (third, second.run), (second, node.first):
-            assert await inherits(site, job)
-            assert [each.run for each in site._to_refill()] == [needed]
-        await site._note_whole(Duty(node.first, 0))
-        assert [each.run for each in site._to_refill()] == [second.run]
+        heir, site = await heir_of(node, node.first, has_finished=False), site_of(node)
+        assert await inherits(site, heir)
+        assert [each.run for each in site._to_refill()] == [node.first]
+        make_folder((part := part_path(node.state, 0)).parent)
+        part.write_bytes(b"part")
+        assert await inherits(site, heir) == ""
 
 
 def test_a_closed_job_whose_start_is_lost_says_so_and_makes_way(
@@ -148,8 +143,6 @@ def test_a_closed_job_whose_start_is_lost_says_so_and_makes_way(
         await (node := lonely(SITE)).hears_that_first_has_finished()
         heir, site = await heir_of(node, node.first), site_of(node)
         site._lacking[heir.run] = 30.0
-        assert await inherits(site, heir)
-        await site._note_whole(Duty(node.first, 0))  # but it has not got the part
 
         async def prepare(duty: Duty) -> str:
             return await inherits(site, heir)
@@ -177,10 +170,9 @@ def test_a_start_that_the_site_cannot_rebuild_outlasts_its_disk(lonely: Lonelies
         for folder in node.state, folder_of(node.copy, heir).root:
             shutil.rmtree(folder)
         assert await inherits(site_of(node), heir) == ""
-        for name in "start.safetensors", "start.sides":
-            assert (folder_of(node.copy, heir).credentials(SITE) / name).read_bytes() == PAPERS[
-                name
-            ]
+        own = Credentials(folder_of(node.copy, heir).credentials(SITE))
+        keyed = sides.decoded(record, PAPERS["start.sides"]).keyed(own.secret())
+        assert (own.starting_weights(), sides.past_in(own.folder).inherited) == (b"part", keyed)
 
 
 async def heir_without_a_part(node: Lonely, has_trained: bool) -> tuple[Queued, Queued]:
@@ -225,8 +217,12 @@ def test_a_finished_job_is_rebuilt_without_it_but_no_later_one_begins(lonely: Lo
 
         own = folder_of(node.copy, heir).credentials(SITE)
         sides.own_path(own).write_bytes(PAPERS["studies.sides"])
-        start = replace(heir.plan.start, run=heir.run)
-        assert not await folders.inherit(node.copy, start, Credentials(own.with_name("later")))
+        make_folder(Path(lay_out(node.copy, heir).state))
+        plan = replace(heir.plan, name="later", start=replace(heir.plan.start, run=heir.run))
+        with pytest.raises(LostStartError):
+            later, site = await node.hears(OPERATOR, Offer(plan.run, 9, plan)), site_of(node)
+            while await inherits(site, later):
+                await site._note_whole(Duty(heir.run, heir.attempt))
 
 
 @pytest.mark.parametrize("has_trained", [False, True])
@@ -281,7 +277,7 @@ def test_a_retired_site_takes_its_record_back_once_its_mirror_answers(node: Lone
     @played
     async def _() -> None:
         earlier, heir = await heir_without_a_part(node, has_trained=True)
-        files, seals = folders._mirror_of(node.copy, lay_out(node.copy, earlier))
+        files, seals = folders.mirror_of(node.copy, lay_out(node.copy, earlier))
         await files.names()
         name, data = "studies.sides", PAPERS["studies.sides"]
         await files.write(name, seals.on(name, data) + data)

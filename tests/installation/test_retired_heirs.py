@@ -1,4 +1,4 @@
-"""A hospital that was retired from a job rebuilds its part of the snapshot that it goes on from."""
+"""A hospital that has left a job keeps its sealed model, from which a later job starts."""
 
 import asyncio
 import dataclasses
@@ -9,30 +9,33 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import now_s
 from splitledger.config.folder import OPERATOR, RunFolder
-from splitledger.config.job import Disks
 from splitledger.config.policy import Policy
-from splitledger.config.timing import FAILED_APART_S
+from splitledger.data import sides
 from splitledger.errors import BadInputError
-from splitledger.installation import commands, consent, serving
+from splitledger.hospital.state import HospitalState
+from splitledger.identity.credentials import Credentials
+from splitledger.installation import commands, consent
 from splitledger.installation.contacts import Contacts
-from splitledger.installation.duties import LostStartError
+from splitledger.installation.folders import folder_of, mirror_of
+from splitledger.protocol.accounts import Batches
+from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Recompute
-from splitledger.protocol.notices import Ended, LeftOut, Offer
+from splitledger.protocol.notices import Ended, Offer
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.queue import Queued
-from splitledger.storage.files import part_path
+from splitledger.storage.files import make_folder, part_path
 from splitledger.trunk.passes.serving import Passes
 from tests.clusters import splitledger, wait_until
 from tests.installation.served import Served
 from tests.installation.test_duties import SERVERS, SITE, Lonelies, Lonely, alliance, lonely, played
-from tests.installation.test_heirs import heir_of, inherits, site_of
+from tests.installation.test_heirs import PAPERS, heir_of, inherits, site_of
+from tests.installation.test_unfinished_jobs import node
 
-__all__ = ["alliance", "lonely"]  # fixtures
+__all__ = ["alliance", "lonely", "node"]  # fixtures
 
 
-def test_a_retired_hospital_needs_only_its_secret_for_the_next_job(tmp_path: Path) -> None:
+def test_a_retired_hospital_needs_only_its_credentials_for_the_next_job(tmp_path: Path) -> None:
     endless = "studies = { charite = 64000, mercy = 64000 }", "epochs = 100"
     with Served(tmp_path, *endless, "trunk_servers = 2") as kits:
         mercy = RunFolder(kits.kit("mercy"))
@@ -45,6 +48,7 @@ def test_a_retired_hospital_needs_only_its_secret_for_the_next_job(tmp_path: Pat
         splitledger("retire", kits.root, "mercy")
         splitledger("stop", kits.root)
         kits.until("first", "finished")
+        wait_until(lambda: any(mercy.credentials("mercy").glob("*.model-0")))
         backup = shutil.copytree(mercy.credentials("mercy"), tmp_path / "backup")
         submitted = history.read_text().count('"submitted"')
 
@@ -72,128 +76,123 @@ async def heir_of_a_job_that_it_left(node: Lonely, has_declined: bool) -> Queued
     return await heir_of(node, node.first)
 
 
-def test_it_tries_a_copy_and_then_the_servers_before_it_gives_up(lonely: Lonelies) -> None:
+def trains(node: Lonely) -> Path:
+    """Gives the hospital a part and a record of the first job. Returns where its model belongs."""
+    make_folder((part := part_path(node.state, 0)).parent)
+    part.write_bytes(b"part")
+    sides.own_path(node.copy.credentials.folder).write_bytes(PAPERS["studies.sides"])
+    return node.copy.credentials.folder / f"{node.first}.model-0"
+
+
+def loses_the_first_job(node: Lonely) -> None:
+    shutil.rmtree(node.state)
+    sides.own_path(node.copy.credentials.folder).unlink()
+
+
+async def assert_starts(node: Lonely, heir: Queued) -> None:
+    assert await inherits(site := site_of(node), heir) == "" and not site._lacking
+    own = Credentials(folder_of(node.copy, heir).credentials(SITE))
+    record = sides.decoded(Path(), PAPERS["studies.sides"]).keyed(own.secret())
+    assert own.starting_weights() == b"part"
+    assert sides.past_in(own.folder).inherited.keyed(own.secret()) == record
+
+
+@pytest.mark.parametrize("has_declined", [False, True])
+@pytest.mark.parametrize("damaged", [0, 1])
+def test_either_copy_of_a_model_is_enough_and_mends_the_other(
+    node: Lonely, has_declined: bool, damaged: int
+) -> None:
+    @played
+    async def _() -> None:
+        heir = await heir_of_a_job_that_it_left(node, has_declined)
+        copies = trains(node), Path(node.copy.config.mirror, f"{node.first}.{SITE}", "model-0")
+        await site_of(node)._seal_models()
+        sealed = copies[0].read_bytes()
+        assert sealed == copies[1].read_bytes()
+        loses_the_first_job(node)
+        copies[damaged].write_bytes(sealed.replace(b"part", b"pert"))
+        await assert_starts(node, heir)
+        await site_of(node)._seal_models()
+        assert copies[damaged].read_bytes() == sealed
+
+
+def test_a_model_is_sealed_while_the_mirror_is_away(node: Lonely) -> None:
+    @played
+    async def _() -> None:
+        heir = await heir_of_a_job_that_it_left(node, has_declined=False)
+        shutil.rmtree(node.copy.config.mirror)
+        trains(node)
+        await site_of(node)._seal_models()
+        loses_the_first_job(node)
+        await assert_starts(node, heir)
+
+
+def test_a_model_that_was_never_sealed_is_made_from_the_mirror(node: Lonely) -> None:
+    @played
+    async def _() -> None:
+        heir = await heir_of_a_job_that_it_left(node, has_declined=True)
+        files, seals = mirror_of(node.copy, node.copy.config)
+        await files.names()
+        checkpoint = encode(HospitalState(Batches(2), [b"part"], b""))
+        for name, data in ("snapshot-0", checkpoint), ("studies.sides", PAPERS["studies.sides"]):
+            await files.write(name, seals.on(name, data) + data)
+        await assert_starts(node, heir)
+
+
+def test_the_copies_of_an_earlier_release_are_sealed_even_after_a_kill(lonely: Lonelies) -> None:
     @played
     async def _() -> None:
         heir = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=False)
-        site = site_of(node)
-        for arguments in ["--unfinished"], ["--ended", "--remake=0"]:
-            assert await inherits(site, heir)
-            [duty] = site._duties()
-            assert site._arguments(duty) == arguments
-            is_held_back = "may know that this site has declined" in await site._prepare(duty)
-            assert is_held_back == bool(duty.remakes)  # as no server has answered yet
-            await site._finish(duty, is_retired=False)
-        with pytest.raises(LostStartError):
-            await inherits(site, heir)
+        folder = node.copy.credentials.folder
+        spares = {"start.safetensors": b"part", "start.sides": PAPERS["studies.sides"]}
+        for name, content in spares.items():
+            (folder / f"{heir.run}.{name}").write_bytes(content)
+        rename = Path.replace
+
+        def die_at_the_model(draft: Path, path: Path) -> Path:
+            if path.suffix == ".model-0":
+                raise EOFError
+            return rename(draft, path)
+
+        with mock.patch.object(Path, "replace", die_at_the_model), pytest.raises(EOFError):
+            await site_of(node)._seal_models()
+        await site_of(node)._seal_models()
+        for name in spares:
+            (folder / f"{heir.run}.{name}").unlink()
+        await assert_starts(node, heir)
 
 
-@pytest.mark.parametrize("declined", ["the earlier job", "the heir"])
-def test_nothing_is_computed_for_a_site_that_has_declined(lonely: Lonelies, declined: str) -> None:
-    @played
-    async def _() -> None:
-        heir = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=False)
-        site = site_of(node)
-        site._remaking.add(heir.run)
-        first = node.copy.job(node.first)
-        assert site._keeping(first).remakes == ((SITE, 0),)
-        job = heir if declined == "the heir" else first
-        await node.copy.say(consent.answer(node.copy, job, "declined"))
-        first = node.copy.job(node.first)
-        assert not node.copy.queue.retired_heirs_of(first)  # by which the servers go too
-        assert not site._keeping(first).remakes
-
-
-def test_a_site_that_declined_a_job_midway_needs_a_mirror_to_go_on_from_it(
-    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize("has", ["a mirror", "a backup"])
+def test_a_site_needs_a_second_copy_to_approve_a_job_that_starts_from_its_model(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, has: str
 ) -> None:
     monkeypatch.setattr(Contacts, "compare_with_all", mock.AsyncMock(return_value=[*SERVERS]))
     monkeypatch.setattr(Contacts, "with_each", mock.AsyncMock(return_value=[*SERVERS]))
+    monkeypatch.setattr(Credentials, "is_of_a_trial", lambda _: False)
 
     @played
     async def _() -> None:
         approved = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=True)
         plan, copy = replace(approved.plan, name="another"), node.copy
         heir = await node.hears(OPERATOR, Offer(plan.run, 9, plan))
-        policy = Policy(answer_automatically=True, model_code=(plan.code,))
+        policy = Policy(answer_automatically=True, allow_unprotected_labels=True)
+        monkeypatch.setattr(commands, "policy_of", lambda _: policy)
         assert not consent.may_approve(copy, heir, policy)
-        with pytest.raises(BadInputError, match="Set `mirror`"):
+        with pytest.raises(BadInputError, match="set `mirror`"):
             await commands.approve(copy, "another", None)
-        copy.config = replace(copy.config, mirror="/mnt/share")
+        if has == "a mirror":
+            copy.config = replace(copy.config, mirror="/mnt/share")
+        else:
+            policy = replace(policy, has_backup=True)
         assert consent.may_approve(copy, heir, policy)
         assert (await commands.approve(copy, "another", None)).is_approved_by(SITE)
 
 
-def test_it_asks_the_servers_also_if_the_copying_has_failed(lonely: Lonelies) -> None:
-    @played
-    async def _() -> None:
-        heir = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=False)
-        (site := site_of(node))._failed_s[node.first] = now_s()  # as its mirror is not mounted
-        assert await inherits(site, heir)
-        assert [duty.remakes for duty in site._duties()] == [((SITE, 0),)]
-
-
-def test_a_job_is_needed_through_a_later_one_that_the_site_was_left_out_of(lonely) -> None:
-    @played
-    async def _() -> None:
-        middle = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=False)
-        await node.hears(OPERATOR, LeftOut(middle.run, SITE))
-        assert not node.copy.queue.retired_heirs_of(node.copy.job(node.first))
-        await heir_of(node, middle.run)
-        first = node.copy.job(node.first)
-        assert node.copy.queue.retired_heirs_of(first) == [(SITE, 0)]
-        assert site_of(node)._only_keeps(first)
-
-
-def test_a_retired_site_gets_nothing_for_approving_a_job_of_other_sites(lonely: Lonelies) -> None:
-    @played
-    async def _() -> None:
-        heir = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=False)
-        heir.job = replace(heir.job, studies={"another": 64})
-        assert not node.copy.queue.retired_heirs_of(node.copy.job(node.first))
-
-
-def test_it_needs_a_mirror_if_the_job_that_retired_it_prunes_by_itself(lonely: Lonelies) -> None:
-    @played
-    async def _() -> None:
-        heir = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=False)
-        assert not consent.lacks_a_mirror_for(node.copy, heir)
-        first = node.copy.job(node.first)
-        first.job = replace(first.job, disks=Disks(history_mib=64))
-        assert consent.lacks_a_mirror_for(node.copy, heir)
-
-
-@pytest.mark.parametrize(
-    ("hospital", "asked", "reason"),
-    [
-        ("mercy", Recompute(5, 32, backward=True), "not-ready"),  # which a later check says
-        ("mercy", Recompute(6, 32, backward=True), "fenced"),
-        ("mercy", Recompute(5, 32, backward=False), "fenced"),
-        ("charite", Recompute(0, 32, backward=True), "fenced"),
-    ],
-)
-def test_a_retired_hospital_gets_no_later_trunk_and_no_score(
-    hospital: str, asked: Recompute, reason: str
-) -> None:
-    snapshots = [mock.Mock(version=5), mock.Mock(version=9)]
-    state = mock.Mock(retired=["mercy", "charite"], batch_size=32, snapshots=snapshots)
+@pytest.mark.parametrize("backward", [False, True])
+def test_a_retired_hospital_gets_no_pass_and_no_score(backward: bool) -> None:
+    state = mock.Mock(retired=["mercy"], batch_size=32)
     parts = {field.name: mock.Mock() for field in dataclasses.fields(Passes)}
     own = {"_log": mock.Mock(state=state), "_attachment": mock.Mock(is_in_touch=False)}
-    passes = Passes(**parts | own | {"remakes": [("mercy", 0)]})
-    with pytest.raises(DeclinedError, match=reason):
-        asyncio.run(passes.recompute(mock.Mock(peer=hospital), asked))
-
-
-def test_it_gives_up_a_rebuild_that_the_servers_keep_refusing(lonely, monkeypatch) -> None:
-    @played
-    async def _() -> None:
-        heir = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=False)
-        (site := site_of(node))._remaking.add(heir.run)
-        for waited_s in 0, FAILED_APART_S / 2, FAILED_APART_S + 1:  # they may only be behind
-            assert await inherits(site, heir)
-            [duty] = site._duties()
-            assert duty.remakes and duty not in site._given_up
-            monkeypatch.setattr(serving, "now_s", lambda ahead_s=waited_s: now_s() + ahead_s)
-            await site._finish(duty, is_retired=True)
-        with pytest.raises(LostStartError):
-            await inherits(site, heir)
+    with pytest.raises(DeclinedError, match="fenced"):
+        asked = Recompute(0, 32, backward=backward)
+        asyncio.run(Passes(**parts | own).recompute(mock.Mock(peer="mercy"), asked))

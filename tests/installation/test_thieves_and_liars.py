@@ -259,7 +259,7 @@ def test_a_backup_that_touches_the_mark_under_serve_is_no_restore(
         assert bool(await awaited_by(node, *others)) == loses_an_answer
 
 
-def test_a_site_declines_no_job_that_its_model_of_another_needs(
+def test_a_site_that_declines_a_finished_job_approves_none_that_starts_from_it(
     lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def hears_of_an_heir(node: Lonely) -> Queued:
@@ -273,11 +273,7 @@ def test_a_site_declines_no_job_that_its_model_of_another_needs(
     @played
     async def _() -> None:
         heir = await hears_of_an_heir(node := lonely(SITE))
-        await node.copy.say(consent.answer(node.copy, heir, "approved"))
-        with pytest.raises(BadInputError, match="Decline job heir first"):
-            await commands.decline(node.copy, "first")
-        for name in "heir", "first":
-            await commands.decline(node.copy, name)
+        await commands.decline(node.copy, "first")
         with pytest.raises(BadInputError, match="has declined"):
             consent.require_acceptable(node.copy, heir, Policy())
         site = serving._Site(node.copy, node.contacts, "text", None)
@@ -307,8 +303,8 @@ def test_nor_does_the_policy_approve_such_a_job_while_the_command_declines(
         )
         if first_is == "the policy":
             await site._answer()
-            with pytest.raises(BadInputError, match="Decline job heir first"):
-                await commands.decline(commands_own, "first")
+            await commands.decline(commands_own, "first")  # which the heir no longer needs
+            assert commands_own.job(plan.run).takes_part(SITE)
             return
         if first_is == "the command":
             await commands.decline(commands_own, "first")

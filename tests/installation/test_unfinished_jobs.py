@@ -14,13 +14,13 @@ from splitledger.config.node import NodeConfig
 from splitledger.config.scans import Scans
 from splitledger.hospital.keeping import keep_model, keep_unfinished, records_of
 from splitledger.hospital.state import HospitalState
-from splitledger.installation import consent, duties, serving
+from splitledger.installation import duties, serving
 from splitledger.installation.copy import Copy
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import encode
-from splitledger.protocol.notices import Ended, Inheritance, Offer, SiteReport
+from splitledger.protocol.notices import Ended, Offer, SiteReport
 from splitledger.protocol.queue import CANCELLED
-from splitledger.protocol.steps import Blob, private_digest
+from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import make_folder, part_path
 from tests.installation.test_duties import SITE, Lonelies, Lonely, alliance, lonely, played
 
@@ -115,25 +115,6 @@ def test_an_admitted_site_keeps_a_failed_job_whose_end_names_only_founders(node:
         job = await node.hears("trunk-0", Ended(node.first, 0, "a library is missing", ()))
         job.job = replace(job.job, studies={"founder": 64}).grown({SITE: 64})
         site = await checked(node)
-        assert site._arguments(*site._duties()) == ["--unfinished"]
-
-
-@pytest.mark.parametrize("has_declined", [False, True])
-def test_a_site_keeps_a_job_that_it_left_midway_if_it_starts_another_from_there(
-    node: Lonely, has_declined: bool
-) -> None:
-    @played
-    async def _() -> None:
-        first = await node.hears("trunk-0", Ended(node.first, 0, "", (), final_position=9))
-        if has_declined:
-            await node.copy.say(consent.answer(node.copy, first, "declined"))
-        start = Inheritance(node.first, 0, Blob("state", "1", bytes(16)), {SITE: bytes(16)})
-        plan = replace((await node.hears_of_an_offer()).plan, name="heir", start=start)
-        heir = await node.hears(OPERATOR, Offer(plan.run, node.copy.queue.next_attempt, plan))
-        assert not (await checked(node))._duties()
-        await node.copy.say(consent.answer(node.copy, heir, "approved"))
-        site = await checked(node)
-        assert not site._cannot_get(node.first)
         assert site._arguments(*site._duties()) == ["--unfinished"]
 
 

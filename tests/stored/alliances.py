@@ -91,10 +91,10 @@ class Alliance(contextlib.ExitStack):
         return (self.home / f"{name}.log").read_text()
 
     def allow_unprotected_labels(self) -> None:
-        """Takes the changelog's step for a new job without label protection, at each site."""
+        """Takes the changelog's steps for a job with `[start]` and unprotected labels."""
         for site in SITES:
             path = self.kit(site) / "config" / f"{site}.toml"
-            consent = "[policy]\nallow_unprotected_labels = true"
+            consent = "[policy]\nallow_unprotected_labels = true\nhas_backup = true"
             path.write_text(path.read_text().replace("[policy]", consent))
 
     def submit(self, name: str, job: str, approved_by: Sequence[str] = SITES) -> None:

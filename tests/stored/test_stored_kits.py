@@ -42,6 +42,12 @@ def test_a_new_job_starts_from_the_end_of_the_chain(tmp_path: Path) -> None:
     then, asker, site = unpack("kits", tmp_path), Asker(tmp_path), SITES[1]
     with serving(asker) as alliance:
         wait_until(lambda: alliance.shown("third"))
+        own = alliance.kit(site) / "credentials" / site
+        wait_until(lambda: any(own.glob("*.model-*")))
+        alliance.stop(site)  # perhaps before it has sealed the others
+        alliance.serve(site)
+        runs = [alliance.shown(name)["run"] for name in ("first", "second", "third")]
+        wait_until(lambda: all(any(own.glob(f"{run}.model-*")) for run in runs))
         alliance.allow_unprotected_labels()
         alliance.submit("fourth", projects.job(*projects.FROZEN, '[start]\nrun = "third"'))
         alliance.until("fourth", "finished")

@@ -70,7 +70,6 @@ def hospital(
     # These are for `serve`, which knows how a job stands, and shows it that the hospital is there.
     ended: Annotated[bool, typer.Option("--ended", hidden=True)] = False,
     unfinished: Annotated[bool, typer.Option("--unfinished", hidden=True)] = False,
-    remake: Annotated[list[int] | None, typer.Option(hidden=True)] = None,
     served: Annotated[int | None, typer.Option("--served", hidden=True)] = None,
 ) -> None:
     """Run a hospital, until it has trained on all its studies and stored its final snapshot."""
@@ -86,7 +85,7 @@ def hospital(
             from splitledger.hospital.process import run_hospital
 
         with asyncio.Runner(loop_factory=SparingLoop) as runner:
-            runner.run(run_hospital(config, metrics_file, ended, served, remake or ()))
+            runner.run(run_hospital(config, metrics_file, ended, served))
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -100,7 +99,6 @@ def trunk(
     without: Annotated[list[str] | None, typer.Option(hidden=True)] = None,
     among: Annotated[list[str] | None, typer.Option(hidden=True)] = None,
     leaving: Annotated[list[str] | None, typer.Option(hidden=True)] = None,
-    remake: Annotated[list[str] | None, typer.Option(hidden=True)] = None,
     zones: Annotated[str | None, typer.Option(hidden=True)] = None,
     whole: Annotated[bool, typer.Option("--whole", hidden=True)] = False,
 ) -> None:
@@ -117,11 +115,7 @@ def trunk(
                 config, listen=listen or config.listen, zones=latest(config.zones, told)
             )
             servers = dict(each.split("=", 1) for each in among or [])
-            parts = (each.rpartition("=") for each in remake or [])
-            remakes = [(site, int(snapshot)) for site, _, snapshot in parts]
-            closing = Closing(
-                closed_at or 0, reached, without or [], whole, servers, leaving or [], remakes
-            )
+            closing = Closing(closed_at or 0, reached, without or [], whole, servers, leaving or [])
             runner.run(run_server(config, None if closed_at is None else closing))
 
 

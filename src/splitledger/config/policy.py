@@ -41,6 +41,10 @@ class Policy(Section, frozen=True, kw_only=True):
     # the scans exactly. Turn it on if the site trusts the servers with its scans. See
     # journal/many-sites.md and journal/leakage.md.
     allow_common_start: bool = False
+    # Gives the site's word that it backs up its credentials folder, so that it may approve a job
+    # with `[start]` without a mirror. It is off because only the site knows. Turn it on if a backup
+    # follows each approval. See journal/one-log.md.
+    has_backup: bool = False
     # Tells the alliance the mean held-out score, which then helps to choose the best epoch. The
     # gain of one more site's score was not measured. It is off because each score tells a hostile
     # server something of the held-out labels. Turn it on if the job keeps its best epoch, and the

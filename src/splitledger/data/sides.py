@@ -127,6 +127,10 @@ def read(path: Path) -> Sides | None:
         stored = path.read_bytes()
     except FileNotFoundError:
         return None
+    return decoded(path, stored)
+
+
+def decoded(path: Path, stored: bytes) -> Sides:
     require_whole(path, stored)
     return msgspec.msgpack.decode(stored[_DIGEST_BYTES:], type=Sides)
 

@@ -341,10 +341,12 @@ class Seals:
     def on(self, name: str, data: bytes) -> bytes:
         return self._digest(encode(("mirror", self._run, self._hospital, name, data)))
 
-    async def read(self, files: MirrorFiles, name: str) -> bytes | None:
-        sealed = await files.read(name)
+    def opened(self, name: str, sealed: bytes) -> bytes | None:
         seal, data = sealed[:_SEAL_BYTES], sealed[_SEAL_BYTES:]
-        if seal == self.on(name, data):
+        return data if seal == self.on(name, data) else None
+
+    async def read(self, files: MirrorFiles, name: str) -> bytes | None:
+        if (data := self.opened(name, await files.read(name))) is not None:
             return data
         log.warning("skips %s in its mirror: that file is damaged, or is not this hospital's", name)
         return None

@@ -14,7 +14,7 @@ import functools
 import itertools
 import logging
 import random
-from collections.abc import Callable, Coroutine, Iterable, Sequence
+from collections.abc import Callable, Coroutine, Iterable
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
@@ -133,7 +133,6 @@ class Hospital:
         self._unheard: collections.deque[Item] = collections.deque()  # of the latest news
         self._is_caught_up = False
         self._has_joined = False
-        self._last_mark: int | None = None  # the snapshot at which it stops following, if any
         self._trunk_version = 0  # the newest that it has heard of
         self._open: dict[StepId, tuple[Attempt, asyncio.Task[None]]] = {}
 
@@ -211,12 +210,6 @@ class Hospital:
                 "pruned. Restore a copy of its mirror that has them, or their files in the folder "
                 "`snapshots` of its state folder, and start the hospital again."
             )
-
-    async def remake(self, snapshots: Sequence[int]) -> None:
-        """Of a job that it was retired from. It never joins, so it trains and scores nothing."""
-        await self._resume()
-        for snapshot in sorted(snapshots):
-            await race(self._follow_as_far_as(snapshot), self._history.keep_writing())
 
     async def _resume(self) -> None:
         if self.state.terms:  # the feed tells of them only once, and the machine may have changed
@@ -432,7 +425,7 @@ class Hospital:
         self._ports.network.learn(news.addresses)
         self._servers.heard(news.ready, news.together)
         self._rebuilder.facts = news.length
-        await self._hear(self._up_to_last_mark(news.items))
+        await self._hear(news.items)
         if self._store.is_checkpoint_due:  # for the mirror, of a hospital that is idle
             await self._checkpoint()
         if not news.more:
@@ -440,12 +433,6 @@ class Hospital:
             self._rebuilder.end()
         self._changed.notify()
         return state.heard == due
-
-    def _up_to_last_mark(self, items: Iterable[Item]) -> Iterable[Item]:
-        for item in items:
-            yield item
-            if isinstance(item.fact, Marked) and item.fact.snapshot == self._last_mark:
-                return
 
     async def _hear(self, items: Iterable[Item]) -> None:
         state, self._unheard = self.state, collections.deque(items)
@@ -579,17 +566,7 @@ class Hospital:
     async def _settlement_in(self, filed: Filed) -> bytes | None:
         if not isinstance(filed.part, SettledPart):
             return None
-        may_settle = self._last_mark is None  # the servers let a retired hospital only redo steps
-        return await self._in_attendance(self._parts.settlement_in(filed.part, may_settle))
-
-    async def _follow_as_far_as(self, snapshot: int) -> None:
-        self._last_mark = snapshot
-        if snapshot not in self.state.parts:
-            async with self._rebuilder:
-                is_made = self._changed.until(lambda: self._store.last_snapshot >= snapshot)
-                await race(self._follow(), is_made)
-        elif not await self._mend_part(snapshot):
-            raise LostPartError(f"This hospital cannot make its part of snapshot {snapshot} again.")
+        return await self._in_attendance(self._parts.settlement_in(filed.part))
 
     async def _mend_part(self, snapshot: int) -> bool:
         """Returns False only if neither its disk, nor its mirror, nor the servers can help."""

@@ -2,7 +2,6 @@
 
 import logging
 import random
-from collections.abc import Sequence
 from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
@@ -68,15 +67,13 @@ async def run_hospital(
     metrics_file: Path | None = None,
     has_ended: bool = False,
     turn: int | None = None,
-    remakes: Sequence[int] = (),
 ) -> None:
     """Once its job `has_ended`, it has only to keep its model, for which it may need no study.
 
-    `turn` is that of the `serve` which has started it, among the hospital's copies. If it was
-    retired from the job, it only `remakes` its parts of those snapshots.
+    `turn` is that of the `serve` which has started it, among the hospital's copies.
     """
     try:
-        await _take_part(config, metrics_file, has_ended, turn, remakes)
+        await _take_part(config, metrics_file, has_ended, turn)
     except (BadInputError, OtherStudiesError, OtherTermsError) as error:
         if is_passing(error) or not (config.mirror or has_ended):
             raise
@@ -94,7 +91,6 @@ async def _take_part(
     metrics_file: Path | None,
     has_ended: bool,
     turn: int | None,
-    remakes: Sequence[int],
 ) -> None:
     job = config.own_job()
     policy = config.policy or Policy()
@@ -179,7 +175,7 @@ async def _take_part(
             )
             ports = replace(ports, accept_studies=accept_studies, mirror=mirror_of(config))
             ports = replace(ports, note_joined=credentials.note_joined, turn=turn or 0)
-            ports = replace(ports, is_served=turn is not None and not (has_ended or remakes))
+            ports = replace(ports, is_served=turn is not None and not has_ended)
             ports = replace(ports, papers=PaperFiles(credentials.folder))
             if fingerprint:
                 ports = replace(ports, require_unchanged=fingerprint.require_unchanged)
@@ -200,8 +196,7 @@ async def _take_part(
                 hospital.state.fingerprint = fingerprint.digest
                 hospital.state.window = divided.window
                 hospital.state.score_on(divided.scored)
-            own_work = hospital.remake(remakes) if remakes else hospital.run()
-            work = [own_work, keep_up(network, waits, hospital.boundary.revoked)]
+            work = [hospital.run(), keep_up(network, waits, hospital.boundary.revoked)]
             if fingerprint:
                 work.append(fingerprint.keep_noting(saved, job.batches_of(config.name)))
             if metrics_file:
@@ -218,14 +213,11 @@ async def _take_part(
                 )
                 work.append(gauges.keep_writing())
             await race(*work)
-            if fingerprint and fingerprint.changes and not remakes:
+            if fingerprint and fingerprint.changes:
                 fingerprint.accept(saved)  # one that has finished does not join again
             if not sides.read(sides.own_path(credentials.folder)):
                 note_sides()  # it was lost, and one that has finished does not join again
-            if remakes:
-                log.info("has rebuilt the weights that a later job starts from")
-            else:
-                log.info("its work is done, and its part of the final snapshot is stored")
+            log.info("its work is done, and its part of the final snapshot is stored")
 
     try:
         await live_in(state, train)

@@ -116,13 +116,13 @@ class OwnParts:
         else:
             raise FatalError(f"This hospital's weights differ from its snapshot {part.snapshot}.")
 
-    async def settlement_in(self, part: SettledPart, may_settle: bool) -> bytes | None:
+    async def settlement_in(self, part: SettledPart) -> bytes | None:
         """Returns the settlement that the log names, or None if that cannot be made again."""
         snapshot, digest = part.snapshot, self._store.digest
         kept = await self._settlement_files.read(snapshot)
         if kept and digest(kept) == part.settlement:
             return kept
-        if not (may_settle and (weights := await self.read(snapshot))):
+        if not (weights := await self.read(snapshot)):
             log.warning("cannot settle its model of snapshot %d again", snapshot)
             return None
         try:

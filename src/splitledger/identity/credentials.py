@@ -142,7 +142,7 @@ class Credentials:
         return self.folder / STARTING_WEIGHTS
 
     def spare(self, path: Path) -> Path:
-        """A copy of a file that a later job starts from. It outlasts that job's whole folder."""
+        """Returns where release 0.2.0 kept a copy of a file that a later job starts from."""
         return self.enrolment / f"{self.job}.{path.name}"
 
     def starting_weights(self) -> bytes | None:

@@ -203,11 +203,12 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
             if not job.is_over:  # or its own log checks the secret
                 consent.require_one_secret(copy)
             consent.require_acceptable(copy, job, policy := policy_of(copy))
-            if not job.is_over and consent.lacks_a_mirror_for(copy, job):
+            if not job.is_over and consent.lacks_a_copy_for(copy, job, policy):
                 raise BadInputError(
-                    f"Job {name} starts from this site's part of a job that it has left, which "
-                    f"it could not rebuild after a lost disk. Set `mirror` in {copy.node_file}, "
-                    "start `serve` again, and then approve the job."
+                    f"Job {name} starts from this site's model of an earlier job, and could not be "
+                    f"rebuilt if that model were lost. In {copy.node_file}, set `mirror` and start "
+                    "`serve` again. Or, if you back up the credentials folder after each approval, "
+                    "set `has_backup = true` under `[policy]`. Then approve the job."
                 )
             if doubt := consent.doubt_about_total(contacts, policy):
                 raise FatalError(f"{doubt} Run the command again when more servers answer.")
@@ -226,16 +227,7 @@ async def decline(copy: Copy, name: str) -> Queued:
     """
     with _in_touch(copy) as contacts:
         await contacts.compare_with_all()
-        job, own = _offered(copy, name), copy.config.name
-        taken = (each for each in copy.queue.jobs if not each.is_removed)
-        taken = (each for each in taken if copy.queue.is_needed_by(each, own))
-        # This rests on the site's own approval, so no server can make it refuse.
-        heirs = [each.name for each in taken if consent.started_from(copy, each) is job]
-        if heirs and own not in job.declined:
-            raise BadInputError(
-                f"Job {heirs[0]} starts from this site's model of job {name}, and needs it to "
-                f"recover from a lost disk. Nothing is declined. Decline job {heirs[0]} first."
-            )
+        job = _offered(copy, name)
         holders = await say(copy, contacts, consent.answer(copy, job, "declined"))
         machines = Machines.at(copy.servers, copy.config.zones)
         if not machines.are_enough(holders, 3, among=copy.servers):

@@ -50,7 +50,7 @@ def require_acceptable(copy: Copy, job: Queued, policy: Policy) -> None:
     if (earlier := started_from(copy, job)) and has_withdrawn_late(earlier, copy.config.name):
         raise BadInputError(
             f"Job {job.name} starts from this site's model of job {earlier.name}, which the site "
-            "has declined, and so could not rebuild. Ask for a job that starts from another."
+            "has declined. Ask for a job that starts from another."
         )
 
 
@@ -86,13 +86,10 @@ def started_from(copy: Copy, job: Queued) -> Queued | None:
     return copy.queue.by_run.get(start.run) if start and copy.config.name in start.parts else None
 
 
-def lacks_a_mirror_for(copy: Copy, job: Queued) -> bool:
-    """It sends nothing for a job that it has declined, and one that retired it may be pruned."""
-    if copy.config.mirror or not (earlier := started_from(copy, job)):
-        return False
-    name = copy.config.name
-    may_be_pruned = name not in earlier.hospitals and earlier.job.disks.history_mib is not None
-    return name in earlier.declined or may_be_pruned or lacks_a_mirror_for(copy, earlier)
+def lacks_a_copy_for(copy: Copy, job: Queued, policy: Policy) -> bool:
+    """Returns whether the job starts from a model of this site that one lost disk would destroy."""
+    has_copy = copy.config.mirror or policy.has_backup
+    return bool(started_from(copy, job)) and not (has_copy or copy.credentials.is_of_a_trial())
 
 
 def require_within_total(copy: Copy, job: Queued, policy: Policy) -> None:
@@ -151,7 +148,7 @@ def may_approve(copy: Copy, job: Queued, policy: Policy) -> bool:
     """Without a person, if the job keeps the limits and its code is what it claims."""
     if not (policy.answer_automatically and job.plan.code in policy.model_code):
         return False
-    if lacks_a_mirror_for(copy, job):
+    if lacks_a_copy_for(copy, job, policy):
         return False
     if policy.share_scores and _scores_with(copy, job) > policy.max_automatic_scores:
         return False

@@ -32,7 +32,7 @@ from splitledger.installation import backups, code, keeping
 from splitledger.installation.children import Exit, run_command
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
-from splitledger.installation.folders import folder_of, inherit, lay_out, note_servers, state_of
+from splitledger.installation.folders import folder_of, lay_out, note_servers, state_of
 from splitledger.ledger.member.disk import Disk
 from splitledger.protocol.notices import Inheritance
 from splitledger.protocol.queue import Queued
@@ -45,11 +45,11 @@ Work = Coroutine[Any, Any, None]
 
 _ERRORS, _SIGNALS = 2, 10  # so many ends of that kind in a row are a failure
 _RETIRED = "This server has been retired", "This hospital has been retired"
-_LOST_START = "This node has lost its part of the snapshot"
+LOST_START = "This node has lost its part of the snapshot"
 
 
 class LostStartError(BadInputError):
-    """The node can never have its part of the snapshot from which a job starts."""
+    """The node has lost its part of the snapshot from which a job starts."""
 
 
 class Duty(NamedTuple):
@@ -62,7 +62,6 @@ class Duty(NamedTuple):
     leaving: tuple[str, ...] = ()  # and those that still answer, but are about to go
     closed_at: int = 0  # the position up to which it waits for a closed job's log
     is_unfinished: bool = False  # so a hospital has no model to make, and only keeps what it has
-    remakes: tuple[tuple[str, int], ...] = ()  # the parts that retired sites may make, by snapshot
     zoned_s: int = 0  # when the zones were named that a closed job's replicas must lie in
 
 
@@ -215,8 +214,7 @@ class Node:
                 await self._finish(duty, is_retired=status != 0)
                 return
             errors, signals = errors + (status > 0), signals + (status < 0)
-            # A second try would give its turn to the earlier job again, and so forget the first.
-            is_lost = duty.is_closed and error.startswith(_LOST_START)
+            is_lost = duty.is_closed and error.startswith(LOST_START)
             if is_failing := is_lost or errors >= _ERRORS or signals >= _SIGNALS:
                 log.warning("job %s fails here: %s", self._job(duty).name, error)
                 await self._report(duty, error)
@@ -302,7 +300,6 @@ class Party(Node):
     def __init__(self, copy: Copy, contacts: Contacts, log_format: str) -> None:
         super().__init__(copy, contacts, log_format)
         self._lacking: dict[str, float] = {}  # by run: how long its next turn at refilling is
-        self._awaiting: set[str] = set()  # the runs for which the job of their start is refilled
         self._turn = "", -math.inf  # whose it is, and until when
         self._with_code: set[str] = set()  # the runs whose code was here at the last look
         self._with_false_code: set[str] = set()  # and those whose code is not worth fetching again
@@ -336,15 +333,6 @@ class Party(Node):
         """Before it is needed: a site reviews it, and a server hands it on."""
         raise NotImplementedError
 
-    def _cannot_get(self, run: str) -> bool:
-        """Its part of a snapshot of that job."""
-        earlier = self._copy.queue.by_run.get(run)
-        if not (earlier and earlier.ended):  # its own copy of the queue is behind
-            return False
-        if self._role == "hospital":
-            return earlier not in self._kept() or self._is_failing(run)
-        return earlier.is_removed  # as a server can also fetch the trunk from the others
-
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         return [*super()._chores(), self._fetch_code, self._scrub]
 
@@ -375,24 +363,8 @@ class Party(Node):
         return await self._inherit(duty, plan.start, heir) if plan.start else ""
 
     async def _inherit(self, duty: Duty, start: Inheritance, heir: Credentials) -> str:
-        """A hospital whose studies have changed can keep its model, but not remake its record."""
-        name = self._job(duty).name
-        was_refilled = duty.run in self._awaiting and start.run not in self._lacking
-        self._awaiting.discard(duty.run)
-        if await inherit(self._copy, start, heir):
-            return ""
-        is_hospital = self._role == "hospital"
-        if self._cannot_get(start.run) or (is_hospital and was_refilled):
-            record = " or its record of the studies that trained those weights," * is_hospital
-            rest = "credentials, studies, " * is_hospital
-            raise LostStartError(
-                f"{_LOST_START} that job {name} starts from,{record} "
-                f"and cannot recreate it. Restore the earlier job's {rest}state folder or mirror, "
-                "or have the operator leave this node out."
-            )
-        self._awaiting.add(duty.run)
-        self._lacking.setdefault(start.run, REFILL_TURN_S)
-        return f"its part of the snapshot that job {name} starts from"
+        """Gives a job the weights that it starts from. Returns what has yet to come, if any."""
+        raise NotImplementedError
 
     async def _scrub(self) -> None:
         """Finds the jobs of which this node has lost something."""
@@ -432,19 +404,13 @@ class Party(Node):
         lacking = {job.run: job for job in sound if job.run in self._lacking}
         running = self._copy.queue.running
         if running and running.plan.start and running.plan.start.run in lacking:
-            return [self._first_needed(lacking[running.plan.start.run], lacking)]
+            return [lacking[running.plan.start.run]]
         run, until_s = self._turn
         if lacking and (run not in lacking or now_s() > until_s):
             run = min(lacking, key=self._lacking.__getitem__)
             self._turn = run, now_s() + self._lacking[run]
             self._lacking[run] *= 2
-        return [self._first_needed(lacking[run], lacking)] if lacking else []
-
-    def _first_needed(self, job: Queued, lacking: dict[str, Queued]) -> Queued:
-        """A hospital's job that waits for the one that it starts from gives that one its turn."""
-        run = job.plan.start.run if job.plan.start else ""
-        waits = self._role == "hospital" and job.run in self._awaiting and run in lacking
-        return self._first_needed(lacking[run], lacking) if waits else job
+        return [lacking[run]] if lacking else []
 
     async def _note_whole(self, duty: Duty) -> None:
         """With the duty, since an old disk has a true note of a time when less was asked."""

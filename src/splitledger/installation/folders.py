@@ -10,7 +10,6 @@ import contextlib
 import functools
 import os
 from pathlib import Path
-from typing import cast
 
 import msgspec
 from msgspec.structs import replace
@@ -110,30 +109,10 @@ async def is_mirrored(copy: Copy, job: Queued) -> bool:
     if not (config := lay_out(copy, job)).mirror:
         return True
     await asyncio.to_thread(key_records, Credentials(Path(config.credentials)))
-    return await has_finished_job(*_mirror_of(copy, config), PaperFiles(Path(config.credentials)))
+    return await has_finished_job(*mirror_of(copy, config), PaperFiles(Path(config.credentials)))
 
 
-async def take_back_records(copy: Copy, start: Inheritance | None) -> bool:
-    """Those of the studies behind these weights: no process runs for a job that a site has left.
-
-    Returns whether the mirror had any that were lost. Raises if it cannot be reached.
-    """
-    from splitledger.hospital.papers import RECORDS, PaperFiles  # as in `is_mirrored`
-
-    has_found = False
-    while start and (job := copy.queue.by_run.get(start.run)):
-        if start.was_trained_by(copy.config.name) and (config := lay_out(copy, job)).mirror:
-            (files, seals), papers = _mirror_of(copy, config), PaperFiles(Path(config.credentials))
-            names = await files.names()
-            for name in (each for each in RECORDS if each in names and not papers.read(each)):
-                if data := await seals.read(files, name):
-                    papers.take_back(name, data)
-                    has_found = True
-        start = job.plan.start
-    return has_found
-
-
-def _mirror_of(copy: Copy, config: NodeConfig) -> tuple[MirrorFolder, Seals]:
+def mirror_of(copy: Copy, config: NodeConfig) -> tuple[MirrorFolder, Seals]:
     own = copy.credentials
     disk = MirrorDisk(Path(config.state), own.mirror_note)
     files = MirrorFolder(Path(str(config.mirror)), config.run, config.name, disk)
@@ -214,33 +193,6 @@ def _write(path: Path, content: bytes) -> None:
         write_durably(path, content, is_shared=True)
 
 
-async def inherit(
-    copy: Copy, start: Inheritance, heir: Credentials, needs_record: bool = True
-) -> bool:
-    """Gives a job the node's part of the snapshot. Returns False if that cannot be had just now."""
-    if role_of(name := copy.config.name) != "hospital":
-        return await _inherit_part(copy, start, heir)
-    from splitledger.data import sides  # which a trunk server must not import
-
-    path = sides.inherited_path(heir.folder)
-    if not (record := await _inherited_sides(copy, start, path, heir.spare(path))):
-        if needs_record:
-            return False
-        record = sides.Sides().encoded()  # past which a later job looks, and so still refuses
-    if name in start.parts and not await _inherit_part(copy, start, heir):  # or it begins afresh
-        return False
-    await asyncio.to_thread(_keep, path, record)  # only now, as its mirror may have a fuller one
-    with contextlib.suppress(OSError):
-        for own in filter(Path.exists, [path, heir.start]):
-            await asyncio.to_thread(_keep, heir.spare(own), own.read_bytes())
-    return True
-
-
-def _keep(path: Path, content: bytes) -> None:
-    if not path.exists() or path.read_bytes() != content:
-        write_private(path, content)
-
-
 def require_record(place: Path) -> None:
     """Under `serve`. Without it, studies that trained the start would seem held out."""
     from splitledger.data import sides  # which a trunk server must not import
@@ -284,58 +236,23 @@ def _has_joined(config: NodeConfig) -> bool:
     return checkpoint.incarnation > 0 if isinstance(checkpoint, HospitalState) else bool(checkpoint)
 
 
-async def _inherit_part(copy: Copy, start: Inheritance, heir: Credentials) -> bool:
-    name, earlier = copy.config.name, copy.queue.by_run.get(start.run)
-    is_hospital = role_of(name) == "hospital"
+async def inherit_trunk(copy: Copy, start: Inheritance, heir: Credentials) -> bool:
+    """Gives a server's job the trunk that it starts from. Returns False if none has it just now."""
 
     def read(path: Path) -> bytes | None:
         with contextlib.suppress(FileNotFoundError):
-            data = path.read_bytes()
-            if is_hospital:
-                is_whole = private_digest(copy.credentials.secret(), data) == start.parts[name]
-            else:
-                is_whole = digest(data) == start.trunk.digest
-            return data if is_whole else None
+            return data if digest(data := path.read_bytes()) == start.trunk.digest else None
         return None
 
     if await asyncio.to_thread(read, heir.start):
         return True
-    part = await asyncio.to_thread(read, heir.spare(heir.start))
-    if part is None and earlier:
-        config = lay_out(copy, earlier)
-        part = await asyncio.to_thread(read, part_path(Path(config.state), start.snapshot))
-        if part is None and not is_hospital:
-            part = await fetch_trunk(replace(config, servers=copy.servers), start)
-    if part:
+    if not (earlier := copy.queue.by_run.get(start.run)):
+        return False
+    config = lay_out(copy, earlier)
+    part = await asyncio.to_thread(read, part_path(Path(config.state), start.snapshot))
+    if part := part or await fetch_trunk(replace(config, servers=copy.servers), start):
         await asyncio.to_thread(write_private, heir.start, part)
     return bool(part)
-
-
-async def _inherited_sides(copy: Copy, start: Inheritance, *kept: Path) -> bytes | None:
-    """The record of all that the hospital has trained these weights on, in however many jobs."""
-    from splitledger.data import sides  # which a trunk server must not import
-
-    name = copy.config.name
-    for path in kept:
-        with contextlib.suppress(BadInputError):  # a damaged one is made again
-            if (record := await asyncio.to_thread(sides.read, path)) and record != sides.Sides():
-                return record.encoded()
-    records, link = list[sides.Sides](), cast(Inheritance | None, start)
-    while link:
-        if not (earlier := copy.queue.by_run.get(link.run)):
-            return None
-        own = (
-            copy.credentials.folder
-            if earlier.is_first
-            else folder_of(copy, earlier).credentials(name)
-        )
-        past = await asyncio.to_thread(sides.past_in, own)
-        if earlier.job.data.is_real and link.was_trained_by(name) and past.own == sides.Sides():
-            return None  # it comes back from the mirror, or when that job is rebuilt
-        records += past.own, past.inherited
-        is_all = past.inherited != sides.Sides()
-        link = None if is_all else earlier.plan.start
-    return sides.joined(records).encoded()
 
 
 async def fetch_trunk(config: NodeConfig, start: Inheritance) -> bytes | None:

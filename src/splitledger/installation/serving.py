@@ -35,15 +35,14 @@ from splitledger.installation.children import Exit, run_command
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.desk import Desk
-from splitledger.installation.duties import Duty, LostStartError, Member, Party, Work
+from splitledger.installation.duties import LOST_START, Duty, LostStartError, Member, Party, Work
 from splitledger.installation.folders import (
     folder_of,
-    inherit,
+    inherit_trunk,
     is_mirrored,
     lay_out,
     note_servers,
     policy_of,
-    take_back_records,
 )
 from splitledger.installation.steward import check_the_end, keep_jobs_going, tell_how_far
 from splitledger.installation.wishes import Wishes
@@ -95,9 +94,8 @@ class _Site(Party):
         self._metrics_file = metrics_file
         self._laid_out: object = None
         self._mirror_due_s: dict[str, float] = {}  # by run: when it is next checked
-        self._consulted_s: dict[str, float] = {}  # and when it was last asked for the job's start
-        self._remaking: set[str] = set()  # the runs whose start no copy of the earlier job had
-        self._refused_s: dict[str, float] = {}  # since when, of the jobs that it remakes a part of
+        self._sealed: dict[str, tuple[object, float]] = {}  # by run: as it stood, and until when
+        self._awaiting: set[str] = set()  # the runs for which the job of their start is refilled
         self._has_caught_up = False
         self._replaced_note = copy.kit.queue / "replaced"
         self._last_errors: dict[str, str] = {}  # of each job's last process
@@ -185,7 +183,7 @@ class _Site(Party):
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         own = self._announce, self._answer, self._note_addresses, self._check_mirrors
-        return [*super()._chores(), *own]
+        return [*super()._chores(), *own, self._seal_models]
 
     async def _note_addresses(self) -> None:
         """The site's commands look for a closed job's servers in that job's node file."""
@@ -213,30 +211,16 @@ class _Site(Party):
     def _only_keeps(self, job: Queued) -> bool:
         """What it has of such a job is still copied, which sends nothing.
 
-        It has declined the job after its end. Or it has left the job, but needs its part to start
-        another. Or the job has failed by the word of a server that had not read of its admission.
+        It has declined the job after its end. Or the job has failed by the word of a server that
+        had not read of its admission.
         """
         if self._takes_part_in(job) or job is self._copy.queue.running:
             return False
-        name, copy = self._name, self._copy
-        is_admitted = name in job.job.hospitals and name not in job.job.founding
-        heirs = (each for each in copy.queue.heirs_of(job) if copy.queue.is_needed_by(each, name))
-        return (
-            consent.has_withdrawn_late(job, name)
-            or any(consent.started_from(copy, each) for each in heirs)
-            or (is_admitted and job.takes_part(name) and not job.has_final_snapshot)
-        )
-
-    def _to_remake(self, job: Queued) -> tuple[tuple[str, int], ...]:
-        """Its parts of a job that it was retired from, if later jobs wait for them."""
-        queue = self._copy.queue
-        plans = (heir.plan for heir in queue.heirs_of(job) if heir.run in self._remaking)
-        needed = {(self._name, plan.start.snapshot) for plan in plans if plan and plan.start}
-        return tuple(part for part in queue.retired_heirs_of(job) if part in needed)
+        is_admitted = (name := self._name) in job.job.hospitals and name not in job.job.founding
+        is_unknown = is_admitted and job.takes_part(name) and not job.has_final_snapshot
+        return is_unknown or consent.has_withdrawn_late(job, name)
 
     def _keeping(self, job: Queued) -> Duty:
-        if remakes := self._to_remake(job):
-            return Duty(job.run, job.attempt, remakes=remakes)
         has_model = job.has_final_snapshot or job is self._copy.queue.running
         only_copies = not has_model or job.is_removed or self._only_keeps(job)
         return Duty(job.run, job.attempt, is_unfinished=only_copies)
@@ -264,8 +248,7 @@ class _Site(Party):
             lay_out(self._copy, self._job(duty))
             return ""
         may_tell = not (job := self._job(duty)).is_over or policy_of(self._copy).share_scores
-        consents = self._takes_part_in(job) or self._to_remake(job)
-        if (may_tell or duty.remakes) and not (self._contacts.has_heard_all and consents):
+        if may_tell and not (self._contacts.has_heard_all and self._takes_part_in(job)):
             silent = ", ".join(self._contacts.silent) or "the trunk servers"
             return (
                 f"{silent}, which may know that this site has declined job {job.name}. Check "
@@ -278,49 +261,72 @@ class _Site(Party):
         return await super()._prepare(duty)
 
     async def _inherit(self, duty: Duty, start: Inheritance, heir: Credentials) -> str:
-        """The job's own mirror comes before the earlier job, which may be beyond rebuilding."""
-        is_due = now_s() > self._consulted_s.get(duty.run, -math.inf) + FAILING_APART_S
-        if self._copy.config.mirror and is_due and not await inherit(self._copy, start, heir):
-            await self._run_process(duty._replace(is_unfinished=True))
-            self._consulted_s[duty.run] = now_s()
-        try:
-            if awaited := await super()._inherit(duty, start, heir):
-                return awaited
-        except LostStartError as lost:
-            queue = self._copy.queue
-            retired = queue.retired_heirs_of(queue.by_run[start.run])
-            if duty.run in self._remaking or (self._name, start.snapshot) not in retired:
-                self._remaking.discard(duty.run)
-                try:
-                    await self._take_back_records(start, lost)
-                except LostStartError:  # a finished job can be rebuilt only as it was divided
-                    needs_record = not self._job(duty).has_final_snapshot
-                    if await inherit(self._copy, start, heir, needs_record):
-                        return ""
-                    raise
-                return await self._inherit(duty, start, heir)
-            self._remaking.add(duty.run)  # so far, that job has only been copied
-            self._failed_s.pop(start.run, None)  # which may have failed for want of the mirror
-            return await self._inherit(duty, start, heir)
-        self._remaking.discard(duty.run)
-        return ""
+        """Copies the sealed model. Only the running job waits while the earlier one is mended."""
+        job, earlier = self._job(duty), self._copy.queue.by_run.get(start.run)
+        was_refilled = duty.run in self._awaiting and start.run not in self._lacking
+        self._awaiting.discard(duty.run)
+        if not (trouble := await self._hand_over(job)):
+            return ""
+        is_behind = not (earlier and earlier.ended)  # in its copy of the queue
+        may_help = earlier in self._kept() and not (was_refilled or self._is_failing(start.run))
+        if is_behind or (may_help and not duty.is_closed):
+            self._awaiting.add(duty.run)
+            self._lacking.setdefault(start.run, REFILL_TURN_S)
+            return f"its part of the snapshot that job {job.name} starts from"
+        # A finished job can be rebuilt only as it was divided, so it can do without the record.
+        if job.has_final_snapshot and not await self._hand_over(job, needs_record=False):
+            return ""
+        raise LostStartError(
+            f"{LOST_START} that job {job.name} starts from, or its record of the studies that "
+            f"trained those weights. {trouble} Restore {start.run}.model-{start.snapshot} in "
+            f"{heir.enrolment} or the earlier job's files, or have the operator leave this "
+            "node out."
+        )
 
-    async def _take_back_records(self, start: Inheritance, lost: LostStartError) -> None:
-        """Returns only if the mirror had one. Otherwise the job fails here, and is tried again."""
+    async def _hand_over(self, job: Queued, needs_record: bool = True) -> str:
+        """Returns why the job cannot be given its start, if it cannot."""
+        from splitledger.installation.models import Models  # which a server must not import
+
+        if await Models(self._copy, with_mirror=False).hand_to(job, needs_record):
+            return ""
         try:
-            if await asyncio.wait_for(take_back_records(self._copy, start), FAILING_APART_S):
-                return
+            is_found = await Models(self._copy, with_mirror=True).hand_to(job, needs_record)
         except OSError as error:
-            why = str(error) or "it does not answer"
-            raise LostStartError(f"{lost} Its mirror cannot be read just now: {why}") from None
-        raise lost
+            return f"Its mirror cannot be read just now: {str(error) or 'it does not answer'}."
+        return "" if is_found else "It cannot recreate it."
+
+    async def _seal_models(self) -> None:
+        """Looks at each job's models daily, and whenever the job is mended or gains an heir."""
+        await asyncio.sleep(LOOK_S)
+        queue, name = self._copy.queue, self._name
+        for job in queue.jobs:
+            has_left = job.stays_away(name) or Duty(job.run, job.attempt) in self._given_up
+            is_done = has_left or job.has_final_snapshot or job.site_is(name, "done")
+            if is_done and job.has_begun and job.is_approved_by(name):
+                heirs = [each.run for each in queue.heirs_of(job) if each.is_approved_by(name)]
+                is_busy = any(duty.run == job.run for duty in self._children)
+                standing = heirs, is_busy, job.is_over
+                stood, until_s = self._sealed.get(job.run, (None, 0.0))
+                if stood != standing or now_s() > until_s:
+                    self._sealed[job.run] = standing, now_s() + await self._seal(job)
+
+    async def _seal(self, job: Queued) -> float:
+        """Returns how soon the job's models are to be looked at again."""
+        from splitledger.installation.models import Models  # which a server must not import
+
+        try:
+            for with_mirror in False, True:  # a mirror that is away must not cost the first copy
+                await Models(self._copy, with_mirror).keep_all_of(job)
+        except (OSError, BadInputError) as error:
+            words = f"cannot store both copies of its model of job {job.name} yet: {error!r}"
+            self._tell(f"model of {job.run}", words)
+            return FAILING_APART_S
+        return ENDED_SCRUB_S
 
     def _arguments(self, duty: Duty) -> list[object]:
         self._stop_if_replaced()  # as it may have heard that while it got ready
         if duty.is_unfinished:
             return ["--unfinished"]
-        if duty.remakes:
-            return ["--ended", *(f"--remake={snapshot}" for _, snapshot in duty.remakes)]
         if self._job(duty).is_over:
             return ["--ended"]
         metrics = ["--metrics-file", self._metrics_file] if self._metrics_file else []
@@ -339,14 +345,6 @@ class _Site(Party):
 
     async def _finish(self, duty: Duty, is_retired: bool) -> None:
         was_refill, duty = duty.is_closed, duty._replace(is_closed=False)
-        refused_s = self._refused_s.pop(duty.run, now_s())
-        if is_retired and duty.remakes:  # the servers may have yet to hear that it may do so
-            if now_s() < refused_s + FAILED_APART_S:
-                self._refused_s[duty.run] = refused_s
-            else:
-                log.warning("the trunk servers refuse to rebuild job %s", self._job(duty).name)
-                self._failed_s[duty.run] = now_s()
-            return
         if is_retired:
             self._given_up.add(duty)
             return
@@ -376,7 +374,7 @@ class _Site(Party):
         for job in self._kept() if self._copy.config.mirror else ():
             is_busy = job.run in self._lacking or any(d.run == job.run for d in self._children)
             is_due = now_s() > self._mirror_due_s.get(job.run, -math.inf)
-            if is_due and not (is_busy or self._keeping(job).is_unfinished or self._to_remake(job)):
+            if is_due and not (is_busy or self._keeping(job).is_unfinished):
                 self._mirror_due_s[job.run] = now_s() + await self._check_mirror(job)
 
     async def _check_mirror(self, job: Queued) -> float:
@@ -534,8 +532,7 @@ class _Server(Party):
         reached = job.reached.generation, job.reached.position
         servers, leaving = sorted(self._copy.servers), sorted(self._copy.leaving)
         among = (*servers,), self._contacts.absent, (*leaving,)
-        remakes = tuple(self._copy.queue.retired_heirs_of(job))
-        duty = Duty(job.run, job.attempt, True, reached, *among, job.closed_at, remakes=remakes)
+        duty = Duty(job.run, job.attempt, True, reached, *among, job.closed_at)
         return duty._replace(zoned_s=self._copy.machines.zones.named_s)
 
     def _wants_code_of(self, job: Queued) -> bool:
@@ -614,6 +611,18 @@ class _Server(Party):
             await super()._prepare(duty)
         return ""
 
+    async def _inherit(self, duty: Duty, start: Inheritance, heir: Credentials) -> str:
+        name, earlier = self._job(duty).name, self._copy.queue.by_run.get(start.run)
+        if await inherit_trunk(self._copy, start, heir):
+            return ""
+        if earlier and earlier.ended and earlier.is_removed:
+            raise LostStartError(
+                f"{LOST_START} that job {name} starts from, and cannot recreate it. Restore the "
+                "earlier job's state folder, or have the operator leave this node out."
+            )
+        self._lacking.setdefault(start.run, REFILL_TURN_S)
+        return f"its part of the snapshot that job {name} starts from"
+
     def _arguments(self, duty: Duty) -> list[object]:
         job = self._job(duty)
         claimed = (each.final_position for each in job.unchecked_ends)  # which all must deny
@@ -622,7 +631,6 @@ class _Server(Party):
         without = [f"--without={server}" for server in duty.without]
         among = [f"--among={server}={self._copy.enrolled[server]}" for server in duty.servers]
         among += [f"--leaving={server}" for server in duty.leaving]
-        among += [f"--remake={site}={snapshot}" for site, snapshot in duty.remakes]
         among += [f"--zones={msgspec.json.encode(self._copy.machines.zones).decode()}"]
         self._was_whole[duty.run] = duty.is_closed and self._is_whole(duty)
         whole = ["--whole"] if self._was_whole[duty.run] else []

@@ -402,34 +402,9 @@ class Queue:
         return 1 + self._latest.place
 
     def heirs_of(self, job: Queued) -> list[Queued]:
-        """The jobs that start from it, and need it to make up for a lost disk."""
+        """Returns the jobs that start from it. A server with a new disk needs it for those."""
         kept = (each for each in self.jobs if not each.is_removed)
         return [e for e in kept if e.plan.start and e.plan.start.run == job.run]
-
-    def is_needed_by(self, job: Queued, site: str) -> bool:
-        """The site takes part in it, or has left it and goes on from its part in a later job."""
-        later = (e for e in self.heirs_of(job) if e.plan.start and site in e.plan.start.parts)
-        return job.takes_part(site) or (
-            job.is_approved_by(site)
-            and site not in job.declined
-            and any(self.is_needed_by(each, site) for each in later)
-        )
-
-    def retired_heirs_of(self, job: Queued) -> list[tuple[str, int]]:
-        """The sites that were retired from it, each with a snapshot of it that they go on from.
-
-        The operator has given such a site that trunk again, so it may rebuild as far as that.
-        """
-        return sorted(
-            {
-                (site, start.snapshot)
-                for heir in self.heirs_of(job)
-                if heir.has_begun and (start := heir.plan.start)
-                for site in start.parts
-                if site in heir.job.hospitals and self.is_needed_by(heir, site)
-                if job.is_approved_by(site) and site not in (*job.hospitals, *job.declined)
-            }
-        )
 
     def state_of(self, job: Queued) -> JobState:
         if job.is_over:

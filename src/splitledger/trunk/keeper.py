@@ -88,7 +88,6 @@ class Closing:
     is_whole: bool  # this server has lately been found to hold all, and is only to answer others
     servers: Mapping[str, str] = field(default_factory=dict)  # the addresses of all that remain
     leaving: Collection[str] = ()  # servers that still answer, but whose replicas do not count
-    remakes: Collection[tuple[str, int]] = ()  # as in `Queue.retired_heirs_of`
 
 
 class Keeper:

@@ -178,7 +178,6 @@ class TrunkServer(Keeper):
             )
 
     async def run_closed(self, closing: Closing) -> None:
-        self._passes.remakes = closing.remakes
         async with self._tasks:
             await race(super().run_closed(closing), self._admission.run())
 

@@ -12,7 +12,7 @@ pass for a hospital that is scoring, measuring or rebuilding its weights, and sa
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Collection, Coroutine
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, NoReturn
 
@@ -93,7 +93,7 @@ class Passes:
     _workers: Workers
     _lease_s: float | None  # the job's
     computing_s: float = 0.0  # what going forward or backward has lately taken, queueing included
-    remakes: Collection[tuple[str, int]] = ()  # the parts that retired hospitals may make again
+
     _usual_s: dict[str, float] = field(default_factory=dict)  # the longest of late, by kind of work
     _least_s: dict[str, float] = field(default_factory=dict)  # that it is given, likewise
 
@@ -231,7 +231,7 @@ class Passes:
 
     async def recompute(self, channel: Channel, request: Recompute) -> None:
         """It needs no credit, as it makes nothing stale, and no lease, as it saves nothing."""
-        self._require_entitled(channel.peer, request)
+        self._require_unretired(channel.peer)
         if request.studies > self._log.state.batch_size:
             raise DeclinedError("forbidden")
         await self._require_caught_up(lambda: self._log.state.version >= request.version)
@@ -246,8 +246,12 @@ class Passes:
                         return await self._recompute(granted, request, statistics)
                 await self._versions.until_remade()
         except DeclinedError:
-            self._require_entitled(channel.peer, request)  # retiring lets its history be pruned
+            self._require_unretired(channel.peer)  # retiring lets its history be pruned
             raise
+
+    def _require_unretired(self, hospital: str) -> None:
+        if hospital in self._log.state.retired:
+            raise DeclinedError("fenced")
 
     async def _recompute(self, granted: Granted, request: Recompute, statistics: bytes) -> None:
         """Its copy of the weights is a local, and so is gone before its grant is."""
@@ -258,16 +262,6 @@ class Passes:
             served = await self._versions.to_score_on(granted.channel.peer, request.version)
             run = self._measure if request.measures else self._infer
             await run(granted, served, request, statistics)
-
-    def _require_entitled(self, hospital: str, request: Recompute) -> None:
-        """A retired hospital scores nothing, and gets no trunk beyond one that it goes on from."""
-        state = self._log.state
-        if hospital not in state.retired:
-            return
-        own = (each for n, each in enumerate(state.snapshots) if (hospital, n) in self.remakes)
-        last = max((each.version for each in own if each.version is not None), default=-1)
-        if not request.backward or request.version > last:
-            raise DeclinedError("fenced")
 
     async def _pass_again(self, granted: Granted, served: Served, studies: int) -> None:
         activations = await self._receive_activations(granted, studies)
