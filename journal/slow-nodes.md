@@ -25,6 +25,7 @@ These are single runs of 25 s with the fault on throughout, in the same layout, 
 ## What is left
 
 - A server keeps using a slow follower unless that is 0.4 s late.
+- The simulator's Raft has no hand-over, so only a test with real members covers this.
 - Only the follower's log names the slow member. `status`, the console and the alerts do not.
 - A slow coordinator, a slow server that adds up gradients, and two groups of servers that cannot reach each other are not handled.
 - A cut between the leader and one follower cost a gap of 3.3 s in one run. The members did not bootstrap anew, as they had in two of three runs of 90df1a5.

@@ -178,7 +178,7 @@ def test_a_member_looks_up_where_it_listens_only_once(tmp_path: Path) -> None:
     names = {"a": "127.0.0.9", "127.0.0.9": "127.0.0.9"}
     trust = mock.Mock(revocations=mock.Mock(generation=Generation()))
     with mock.patch("socket.gethostbyname", look_up):
-        member = process._Member(config, trust, mock.Mock(), mock.Mock())
+        member = process._Member(config, trust, *[mock.Mock()] * 3)
         del names["a"]
         flags = etcd.flags(member._config, tmp_path, etcd.Cluster({"ledger-0": ""}, None))
     assert flags["listen-peer-urls"] == "https://127.0.0.9:2"

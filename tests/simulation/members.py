@@ -115,7 +115,7 @@ class Member:
             name=self.name, run=RUN, servers={}, members=_PLACES, zones=self.zones, **paths
         )
         try:
-            await process._Member(config, _TRUST, self.log, self.log).run()
+            await process._Member(config, _TRUST, *[self.log] * 3).run()
         except Exception as error:
             story = "".join(traceback.format_exception(cause := first_cause(error)))
             self._world.require(not own.alive, f"crash: {self.host} stops with {cause!r}\n{story}")
@@ -139,6 +139,7 @@ def members_in(world: World) -> Iterator[None]:
         process: {
             "Credentials": lambda _: SimpleNamespace(server_context=lambda: None, job=""),
             "Gateway": FakeGateway,
+            "keep_relieving": lambda *_: asyncio.Event().wait(),  # this Raft has no hand-over
             "RecoveryEndpoint": _RecoveryEndpoint,
             "RecoveryEndpoints": _RecoveryEndpoints,
             "ThreadWorkers": lambda *_: SimpleNamespace(run=_at_disk),

@@ -14,7 +14,6 @@ import collections
 import contextlib
 import itertools
 import logging
-import random
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
@@ -305,7 +304,7 @@ class _Member:
             peers = await self._briefly(self._own.peers)
             if peers and not member_ids.are_in_order(peers, self._config.members):
                 return "its cluster's members differ from those in the node file"
-            await asyncio.sleep(LOOK_S * random.uniform(0.5, 1.5))  # out of step with any stutter
+            await asyncio.sleep(LOOK_S)
 
     async def _until_long(self) -> str:
         """This asks for no commit, which the first member to give its etcd up may prevent."""
