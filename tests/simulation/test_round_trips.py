@@ -18,6 +18,7 @@ from splitledger.hospital.store import Store
 from splitledger.protocol import messages, points
 from splitledger.protocol.steps import StepId
 from splitledger.trunk.aggregation.states import States
+from splitledger.trunk.log.reader import LogReader
 from tests.signing import signing_by_hashes
 from tests.simulation.machines import Alliance, FakeWorkers
 from tests.simulation.network import End, Wires
@@ -171,14 +172,19 @@ def test_a_hospital_whose_bottom_turns_slow_stops_asking_too_early(monkeypatch) 
 
 def test_no_early_grant_makes_a_step_staler_than_the_job_allows(monkeypatch) -> None:
     """Such a job trains just as plain PyTorch does, however slow its rounds are."""
-    advance, staleness = States.advance, []
+    advance, propose, staleness = States.advance, LogReader.propose, []
 
     async def slowly(states, total, facts, *more):
         staleness.append(facts.mean_staleness)
         await asyncio.sleep(0.7 * (facts.number % 5 == 0))
         return await advance(states, total, facts, *more)
 
+    async def late(reader, entry, **options):
+        await asyncio.sleep(0.05 * (len(staleness) % 5 == 4))  # so that the ask overtakes the seal
+        return await propose(reader, entry, **options)
+
     monkeypatch.setattr(States, "advance", slowly)
+    monkeypatch.setattr(LogReader, "propose", late)
     with far_away(monkeypatch, in_flight=1, round_steps=1, staleness_steps=0) as alliance:
         alliance.world.run(lambda: alliance.world.now_s > 40)
     assert len(staleness) > 20 and not any(staleness)
