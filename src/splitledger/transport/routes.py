@@ -177,7 +177,8 @@ def without_delay(connection: socket.socket) -> socket.socket:
 
 
 def is_local(connection: socket.socket) -> bool:
-    return ipaddress.ip_address(connection.getpeername()[0]).is_loopback
+    is_unix = connection.family == socket.AF_UNIX
+    return is_unix or ipaddress.ip_address(connection.getpeername()[0]).is_loopback
 
 
 def unpaced_if_local(connection: socket.socket) -> socket.socket:
