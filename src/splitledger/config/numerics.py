@@ -11,8 +11,9 @@ Kernels = Literal["portable", "native", "bfloat16"]
 
 
 class Numerics(Section, frozen=True, kw_only=True):
-    # The other kernels are quicker: a pass through DenseNet-121's trunk took 2.23 CPU seconds with
-    # "portable", 1.41 with "native" and 0.90 with "bfloat16", in single runs. They are off because
+    # "native" speeds up only the layers that the chains leave to PyTorch: see journal/chains.md.
+    # "bfloat16" is quicker: a pass through DenseNet-121's trunk took 0.90 CPU seconds with it, and
+    # 1.41 with oneDNN's native float32, in single runs. The two are off by default because
     # only the same kind of processor can then replace a server or replay the run, and bfloat16
     # changes what is learned. Choose one if the trunk is large and all servers are alike. See
     # journal/native-kernels.md.
