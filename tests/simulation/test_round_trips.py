@@ -17,7 +17,7 @@ from splitledger.hospital.home import HomeServer
 from splitledger.hospital.store import Store
 from splitledger.protocol import messages, points
 from splitledger.protocol.steps import StepId
-from splitledger.trunk.aggregation.states import States
+from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.log.reader import LogReader
 from tests.signing import signing_by_hashes
 from tests.simulation.machines import Alliance, FakeWorkers
@@ -172,18 +172,18 @@ def test_a_hospital_whose_bottom_turns_slow_stops_asking_too_early(monkeypatch) 
 
 def test_no_early_grant_makes_a_step_staler_than_the_job_allows(monkeypatch) -> None:
     """Such a job trains just as plain PyTorch does, however slow its rounds are."""
-    advance, propose, staleness = States.advance, LogReader.propose, []
+    total, propose, staleness = Sums.total, LogReader.propose, []
 
-    async def slowly(states, total, facts, *more):
-        staleness.append(facts.mean_staleness)
-        await asyncio.sleep(0.7 * (facts.number % 5 == 0))
-        return await advance(states, total, facts, *more)
+    async def slowly(sums, steps):
+        staleness.extend(step.staleness for step in steps)
+        await asyncio.sleep(0.7 * (len(staleness) % 5 == 0))
+        return await total(sums, steps)
 
     async def late(reader, entry, **options):
         await asyncio.sleep(0.05 * (len(staleness) % 5 == 4))  # so that the ask overtakes the seal
         return await propose(reader, entry, **options)
 
-    monkeypatch.setattr(States, "advance", slowly)
+    monkeypatch.setattr(Sums, "total", slowly)
     monkeypatch.setattr(LogReader, "propose", late)
     with far_away(monkeypatch, in_flight=1, round_steps=1, staleness_steps=0) as alliance:
         alliance.world.run(lambda: alliance.world.now_s > 40)
