@@ -13,11 +13,11 @@ from splitledger.protocol.stripes import Span, arrival_s
 PAYLOAD_BYTES, LINK_BYTES_S = 16 << 20, 125e6
 
 
-async def upload(link: Link, most_bytes_s: float = LINK_BYTES_S) -> Crossing:
-    """Has one payload arrive at its pace, or at this rate if that is less."""
+async def upload(link: Link, most_bytes_s: float = LINK_BYTES_S, share: float = 1.0) -> Crossing:
+    """Has one payload arrive at this share of its pace, or at this rate if that is less."""
     link.enqueue(crossing := link.plan(8))
     await link.until_its_turn(crossing)
-    bytes_s = min(crossing.up_pace.bytes_s or most_bytes_s, most_bytes_s)
+    bytes_s = min(share * crossing.up_pace.bytes_s or most_bytes_s, most_bytes_s)
     link.note_uploaded(crossing, PAYLOAD_BYTES / bytes_s)
     link.note_downloaded(crossing, PAYLOAD_BYTES / LINK_BYTES_S)
     return crossing
@@ -41,11 +41,21 @@ def test_stripes_that_come_one_after_another_are_timed_together() -> None:
 def test_one_probe_that_seems_to_keep_up_does_not_lead_to_a_bold_one() -> None:
     async def paces() -> list[int]:
         link = await warm_link()
-        while not (await upload(link, 2 * LINK_BYTES_S)).up_pace.is_probe:
+        while not (await upload(link, 2 * LINK_BYTES_S)).up_pace.probe:
             pass
         return [(await upload(link)).up_pace.bytes_s for _ in range(8)]
 
     assert max(asyncio.run(paces())) < 1.1 * LINK_BYTES_S
+
+
+def test_a_kernel_that_falls_short_of_every_pace_does_not_hide_the_links_speed() -> None:
+    async def pace() -> int:
+        link = Link(4, PAYLOAD_BYTES)
+        for _ in range(4):  # on new connections
+            await upload(link, LINK_BYTES_S / 7)
+        return [await upload(link, share=0.96) for _ in range(24)][-1].up_pace.bytes_s
+
+    assert asyncio.run(pace()) > 0.9 * LINK_BYTES_S
 
 
 def test_a_step_that_asked_long_ago_leaves_at_the_present_pace() -> None:
@@ -88,3 +98,17 @@ def test_a_server_is_not_left_because_its_lanes_are_new(is_striped: bool, grace:
         return steps
 
     assert asyncio.run(steps_there()) == grace + SLOW_STEPS
+
+
+def test_steps_in_stripes_leave_a_failed_server_together() -> None:
+    async def chosen() -> set[str]:
+        names = [f"trunk-{number}" for number in range(16)]
+        servers = Servers(SimpleNamespace(servers=names), random.Random(0))
+        servers.heard(names, [])
+        for _ in range(4):
+            servers.vacate("trunk-0", (False, False), is_striped=True)
+        servers.failed("trunk-0", "it hung up")
+        return {servers.choose() for _ in range(4)}
+
+    [server] = asyncio.run(chosen())
+    assert server != "trunk-0"

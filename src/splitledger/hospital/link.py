@@ -31,7 +31,11 @@ PACE = 0.95  # of the measured speed
 # How far above the pace a probe goes, by the direction's boldness. A gentle one builds too short a
 # queue to lose a packet. It comes twice, as an error in timing often lets one seem to keep up.
 PROBES = 0.09, 0.09, 0.2, 0.4, 0.7
-KEPT_UP = 0.975  # of its pace: a payload that arrives so fast was held back by nothing else
+# The kernel may fall several percent short of a pace, so only a probe of this boldness proves that
+# the link is the limit. Probes are so bold while the lanes are new, and now and then afterwards.
+TELLING = 2
+KEPT_UP = 0.7  # of what a probe adds to the pace: if so much of it arrives, nothing held it back
+GAINED = 0.1  # on the pace: a probe that gains so much has found a higher speed, if not its own
 SLOW = 0.65  # of the rate of a good payload: one below that met a narrower place than this link
 ASKS_AHEAD = 3  # times the quickest ask, as most take longer
 HITCHES = 1.1  # times the best case is how long a step takes a site that runs flat out
@@ -52,10 +56,10 @@ _HANDLING_S = 0.004
 
 class Pace(NamedTuple):
     bytes_s: int  # or 0 for no limit
-    is_probe: bool
+    probe: float = 0.0  # by what share that is above the usual pace
 
 
-_UNPACED = Pace(0, False)
+_UNPACED = Pace(0)
 
 
 class _Direction:
@@ -63,18 +67,23 @@ class _Direction:
 
     def __init__(self) -> None:
         self._rates = collections.deque[float](maxlen=_REMEMBERED)  # in bytes a second
-        self._boldness, self._planned = len(PROBES) - 1, 0
+        self._boldness = len(PROBES) - 1
+        self._planned = self._noted = 0  # payloads
         self.bytes_s = math.inf  # the pace of a payload that is no probe
 
     def note(self, size_bytes: int, took_s: float, pace: Pace) -> bool:
         """Takes note of a payload that was sent at this pace, and returns whether it was slow."""
         on_the_link_s = max(took_s - _HANDLING_S, took_s / 2, _LEAST_S)
         bytes_s = min(size_bytes / on_the_link_s, pace.bytes_s or math.inf)
-        if pace.is_probe:
-            boldness = self._boldness + (1 if bytes_s >= KEPT_UP * pace.bytes_s else -1)
-            self._boldness = min(max(boldness, 0), len(PROBES) - 1)
+        self._noted += 1
+        if pace.probe:
+            gain = bytes_s * (1 + pace.probe) / pace.bytes_s - 1
+            change = 1 if gain >= KEPT_UP * pace.probe else 0 if gain >= GAINED else -1
+            self._boldness = min(max(self._boldness + change, 0), len(PROBES) - 1)
         elif took_s > WARM_PAYLOAD_S:
             self._boldness = 0
+        if took_s <= WARM_PAYLOAD_S and (self._noted < _WARMING or not self._noted % _REMEMBERED):
+            self._boldness = max(self._boldness, TELLING)
         if bytes_s > 1.15 * self.bytes_s:  # so the link has grown, or a connection has got warm
             self._rates.clear()
         self._rates.append(bytes_s)
@@ -96,9 +105,9 @@ class _Direction:
         """Returns the limit for the next payload, which is `bytes_s` unless that is a probe."""
         self._planned += 1
         is_due = self._boldness > 0 or not self._planned % _PROBE_EVERY
-        if is_probe := may_probe and is_due:
-            bytes_s *= 1 + PROBES[self._boldness]
-        return Pace(math.ceil(bytes_s), is_probe) if bytes_s < MOST_NUMBER else _UNPACED
+        probe = PROBES[self._boldness] if may_probe and is_due else 0.0
+        bytes_s *= 1 + probe
+        return Pace(math.ceil(bytes_s), probe) if bytes_s < MOST_NUMBER else _UNPACED
 
 
 @dataclass(eq=False)

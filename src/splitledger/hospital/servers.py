@@ -38,6 +38,8 @@ class Servers:
         self._left_s: dict[str, float] = {}  # when, for a slow path
         self._vacated: list[str] = []  # one for each step that has ended and has no successor yet
         self._last: str | None = None  # where a step last voted
+        self._has_lanes = False  # that step had
+        self._refuge = ""  # where a step last went that could not go where it wanted
         self.home = chance.choice(network.servers)
 
     @property
@@ -73,7 +75,7 @@ class Servers:
             self._left_s[slowest], self._striped[slowest] = now_s(), 0
             self._were_slow.clear()
         self._vacated.append(server)
-        self._last = server
+        self._last, self._has_lanes = server, is_striped
 
     def _share_of_slow_payloads(self, server: str) -> float:
         """A slow path holds up the payloads to other servers too, but not every one of them."""
@@ -85,7 +87,10 @@ class Servers:
         acceptable = self._trusted() if named else self._quick(self._apart() or self._trusted())
         if wanted is not None and wanted in acceptable:
             return wanted
-        return self._any()
+        # Steps that spread over several servers would leave all their lanes too idle to get warm.
+        if not self._has_lanes or self._refuge not in self._quick(self._apart() or self._trusted()):
+            self._refuge = self._any()
+        return self._refuge
 
     def in_turn(self, turn: int) -> str:
         """The same server for the same number, for as long as the same ones are trusted."""
