@@ -4,6 +4,7 @@
 
 The hospital is at one end of a path (`paths.py`), and four trunk servers with their ledger are at
 the other. The contestants take turns. `moving:N` only moves bytes, on N connections.
+`flare`, `flower` and `torch-rpc` are the other frameworks, with words as in `python -m benchmarks`.
 
 `--shrink 4` divides the link's speed, the kernel's buffers and the batch by four. A payload then
 takes as long as before, and a window is as small against the path, but fewer cores are needed.
@@ -12,6 +13,7 @@ takes as long as before, and a window is as small against the path, but fewer co
 import argparse
 import contextlib
 import dataclasses
+import functools
 import os
 import signal
 import subprocess
@@ -25,11 +27,15 @@ from benchmarks import moving, waits
 from benchmarks.heat import BUILD, ROOT
 from benchmarks.paths import SERVERS_HOST, Ends, NetworkPath, laid
 from benchmarks.product import source_of
+from benchmarks.reference import peers_python
 from splitledger.allocator import preloading_tcmalloc
 from splitledger.config.job import USUAL_BATCH_SIZE
+from splitledger.config.node import load_node
 
 SERVERS = 4
 STARTING_S = 120
+CORE = [f"{role}-{number}" for role in ("trunk", "ledger") for number in range(SERVERS)]
+PROGRAM = [sys.executable, "-m", "splitledger"]
 
 
 @contextlib.contextmanager
@@ -55,35 +61,60 @@ def move(ends: Ends, home: Path, connections: str, given: argparse.Namespace) ->
         return subprocess.check_output(command, text=True).strip()
 
 
-def train(ends: Ends, home: Path, version: str, given: argparse.Namespace) -> str:
-    source = str((source_of(version) if version else ROOT) / "src")
+def provide_kits(home: Path, source: str, given: argparse.Namespace) -> None:
     (home / "job.toml").write_text(
         f"studies = [1_800_000]\ntrunk_servers = {SERVERS}\nin_flight = {given.in_flight}\n"
         f"batch_size = {USUAL_BATCH_SIZE // given.shrink}\n"
     )
-    core = [f"{role}-{number}" for role in ("trunk", "ledger") for number in range(SERVERS)]
-    lines = ['job = "job.toml"', "[hosts]", *(f'{name} = "{SERVERS_HOST}"' for name in core)]
+    lines = ['job = "job.toml"', "[hosts]", *(f'{name} = "{SERVERS_HOST}"' for name in CORE)]
     (home / "alliance.toml").write_text("\n".join(lines))
-    program, trace = [sys.executable, "-m", "splitledger"], home / "steps.jsonl"
-    provision = [*program, "provision", "alliance.toml", "--dir=alliance", "--trial"]
+    provision = [*PROGRAM, "provision", "alliance.toml", "--dir=alliance", "--trial"]
     environment = os.environ | {"PYTHONPATH": source}
     subprocess.run(provision, cwd=home, env=environment, check=True, capture_output=True)
 
+
+def until_written(path: Path, log: Path) -> None:
+    until_s = time.monotonic() + STARTING_S
+    while not (path.exists() and path.stat().st_size):
+        if time.monotonic() > until_s:
+            sys.exit(f"No step was saved:\n{log.read_text()}")
+        time.sleep(0.1)
+
+
+def train_with(module: str, ends: Ends, home: Path, words: str, given: argparse.Namespace) -> str:
+    """Trains with another framework, whose hospital keeps to one server."""
+    provide_kits(home, str(ROOT / "src"), given)
+    program = [str(peers_python()), "-m", f"benchmarks.references.{module}"]
+    with contextlib.ExitStack() as nodes:
+        for role, end in ("trunk", ends.servers), ("hospital", ends.hospital):
+            node_file = home / f"alliance/kits/{role}-0/config/{role}-0.toml"
+            command = [*end, *program, role, str(node_file), *filter(None, words.split(":"))]
+            variables = {"PYTHONPATH": f"{ROOT / 'src'}:{ROOT}", "TP_SOCKET_IFNAME": end[-1]}
+            variables |= preloading_tcmalloc()
+            nodes.enter_context(running(command, home / f"{role}.log", **variables))
+        until_written(history := load_node(node_file).history_path, home / "hospital.log")
+        time.sleep(waits.WARMING_S)
+        before = history.read_text().count("\n")
+        time.sleep(given.seconds)
+        steps = history.read_text().count("\n") - before
+    return f"{steps / given.seconds:.2f} steps/s"
+
+
+def train(ends: Ends, home: Path, version: str, given: argparse.Namespace) -> str:
+    source, trace = str((source_of(version) if version else ROOT) / "src"), home / "steps.jsonl"
+    provide_kits(home, source, given)
+
     def start(end: list[str], name: str, **variables: str) -> None:
-        command = [*end, *program, "start", str(home / "alliance/kits" / name)]
+        command = [*end, *PROGRAM, "start", str(home / "alliance/kits" / name)]
         variables |= preloading_tcmalloc()
         nodes.enter_context(running(command, home / f"{name}.log", **variables))
 
     with contextlib.ExitStack() as nodes:
-        for name in core:
+        for name in CORE:
             start(ends.servers, name, PYTHONPATH=source)
         traced = f"{source}:{ROOT / 'benchmarks/trace'}"
         start(ends.hospital, "hospital-0", PYTHONPATH=traced, BENCHMARK_TRACE=str(trace))
-        until_s = time.monotonic() + STARTING_S
-        while not trace.exists():
-            if time.monotonic() > until_s:
-                sys.exit(f"No step was saved:\n{(home / 'hospital-0.log').read_text()}")
-            time.sleep(0.1)
+        until_written(trace, home / "hospital-0.log")
         time.sleep(waits.WARMING_S + given.seconds)
     refused = (home / "hospital-0.log").read_text().count(" is refused: ")
     return f"{waits.in_one_line(trace)}; {refused} refused"
@@ -104,7 +135,8 @@ def main() -> None:
     BUILD.mkdir(exist_ok=True)
     for name in given.contestants * given.repeats:
         contestant, _, variant = name.partition(":")
-        run = {"moving": move, "splitledger": train}[contestant]
+        other = functools.partial(train_with, contestant.replace("-", "_"))
+        run = {"moving": move, "splitledger": train}.get(contestant, other)
         # Not under /tmp, which may be in memory: an fsync must reach a disk.
         with tempfile.TemporaryDirectory(dir=BUILD) as home, laid(path) as ends:
             print(f"{name}: {run(ends, Path(home), variant, given)}", flush=True)

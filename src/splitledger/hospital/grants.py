@@ -30,6 +30,7 @@ from splitledger.protocol.ports import LinkError
 from splitledger.protocol.steps import MOST_NUMBER, microseconds
 
 _HANDOVERS_REMEMBERED = 8
+_MOST_SPARE_S = 0.015  # by which an early ask may take longer than the quickest, and be in time
 
 
 @dataclass(eq=False)
@@ -126,7 +127,8 @@ class Grants:
             return math.inf
         # An outcome comes only after those of all earlier steps.
         stuck = min(self._unvoted, default=math.inf)
-        lead_s = min(self._handovers_s, default=math.inf) - self._link.ask_s
+        ask_s = self._link.ask_s + min(self._link.ask_s / 2, _MOST_SPARE_S)
+        lead_s = min(self._handovers_s, default=math.inf) - ask_s
         early_s = sorted(at_s + lead_s for step, at_s in self._expected.values() if step < stuck)
         due_s = [-math.inf] * len(self._ready) + ([] if self._link.has_waited else early_s)
         return due_s[self._asks] if self._asks < len(due_s) else math.inf
