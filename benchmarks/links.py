@@ -88,12 +88,14 @@ def train_with(module: str, ends: Ends, home: Path, words: str, given: argparse.
     with contextlib.ExitStack() as nodes:
         for role, end in ("trunk", ends.servers), ("hospital", ends.hospital):
             node_file = home / f"alliance/kits/{role}-0/config/{role}-0.toml"
-            for name in "lock", "flare.key", "flare.pem":  # so that both have one authority
+            for name in "flare.key", "flare.pem":  # so that both have one authority
                 (Path(load_node(node_file).credentials).parent / name).symlink_to(home / name)
             command = [*end, *program, role, str(node_file), *filter(None, words.split(":"))]
             variables = {"PYTHONPATH": f"{ROOT / 'src'}:{ROOT}", "TP_SOCKET_IFNAME": end[-1]}
             variables |= preloading_tcmalloc()
             nodes.enter_context(running(command, home / f"{role}.log", **variables))
+            if module == "flare":
+                until_written(home / "flare.pem", home / "trunk.log")
         until_written(history := load_node(node_file).history_path, home / "hospital.log")
         time.sleep(waits.WARMING_S)
         before = history.read_text().count("\n")
