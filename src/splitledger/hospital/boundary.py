@@ -218,6 +218,11 @@ class Exchange:
         return self._channel.is_local
 
     @property
+    def stripes(self) -> int:
+        """How many the server has granted."""
+        return self._stripes[1] if self._stripes else 0
+
+    @property
     def _striping(self) -> Striping | None:
         return Striping(self._channel.peer, *self._stripes, *self._pace) if self._stripes else None
 

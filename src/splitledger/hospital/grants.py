@@ -187,5 +187,6 @@ class Grants:
             async with exchange.bounded(lease_s):
                 if redirect := await exchange.ask(ask):
                     return redirect
-            link.note_ask(now_s() - asked_s)
+            crossing.stripes = exchange.stripes
+            link.note_ask(crossing, now_s() - asked_s)
             return Granted(server, exchange, crossing, lease_s, now_s(), conversation.pop_all())
