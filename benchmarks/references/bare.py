@@ -122,16 +122,15 @@ class Server:
 
     async def _pass(self, granted: Granted) -> None:
         run, channel = self._ports.passes.run, granted.channel
-        await granted.send_grant()
-        await channel.receive(messages.Activations)
+        await granted.announced()
         room = self._model.room(parties.CUT_BYTES)
         activations = await channel.receive_payload(parties.CUT_BYTES, into=room)
         trunk_pass = await run(self._model.forward, self._served, activations)
         await channel.send(messages.Features(), trunk_pass.features)
         await channel.receive(messages.FeatureGradient)
         pulled = await channel.receive_payload(len(trunk_pass.features))
-        answer, gradient = await run(trunk_pass.backward, pulled)
-        self._sums.append((1, gradient))
+        answer, gradient, _ = await run(trunk_pass.finish, pulled)
+        self._sums.append((1, bytes(gradient)))  # a view would keep the pass's fork
         self._changed.notify()
         await channel.send(messages.ActivationGradient(0, bytes(16)), answer)
 

@@ -112,3 +112,14 @@ def test_steps_in_stripes_leave_a_failed_server_together() -> None:
 
     [server] = asyncio.run(chosen())
     assert server != "trunk-0"
+
+
+@pytest.mark.parametrize(("stripes", "took_s", "asks"), [(8, 0.1, 4), (8, 0.5, 1), (0, 0.02, 1)])
+def test_asks_overlap_on_lanes_unless_the_server_has_kept_one_waiting(stripes, took_s, asks):
+    async def most_asks() -> int:
+        link = await warm_link()
+        for each_s in 0.02, took_s:
+            link.note_ask(link.plan(stripes), each_s)
+        return link.most_asks
+
+    assert asyncio.run(most_asks()) == asks
