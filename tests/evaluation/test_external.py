@@ -1,8 +1,10 @@
 """An exported model is used and measured on one machine, without its run."""
 
 import csv
+import dataclasses
 import io
 import json
+import shutil
 import zipfile
 from pathlib import Path
 
@@ -10,21 +12,28 @@ import numpy as np
 import onnx
 import pytest
 import torch
+from msgspec.structs import replace
 from onnx.reference import ReferenceEvaluator
 from PIL import Image
 from sklearn.metrics import precision_score, recall_score, roc_auc_score
 
 from splitledger import BadInputError, Findings, read_scans
+from splitledger.config.files import read_toml, write_toml
+from splitledger.config.folder import RunFolder
+from splitledger.config.node import NodeConfig
 from splitledger.config.scans import Scans
+from splitledger.learning.network.joined import OFFSETS
+from splitledger.learning.tensors import decode, encode
 from splitledger.learning.trunk import Trunk
 from splitledger.results import export
 from splitledger.results.about import about_of
 from splitledger.results.evaluation import external
 from splitledger.results.evaluation.subgroups import Grouping
 from splitledger.results.exported import ExportedModel, task_in_words
+from tests.alliance.kits import Kits
 from tests.clusters import splitledger, write_job
 from tests.tasks import test_untrained
-from tests.tasks.tasked import Unmeasured, job_of
+from tests.tasks.tasked import NAME, Unmeasured, job_of
 
 STUDIES = 64
 JOB = """studies = [56]
@@ -104,6 +113,15 @@ def test_a_hospital_is_described_without_the_job_s_code(home: Path) -> None:
     assert "0.344" in splitledger("describe", home / "run").stdout
 
 
+def test_a_kit_that_names_no_folder_is_described_from_the_usual_one(home, tmp_path) -> None:
+    """Its node file has no `[scans]` if the alliance's first job was a synthetic one."""
+    (kits := Kits(tmp_path, JOB.partition("[scans]")[0])).provision("--trial")
+    node_file = (kit := RunFolder(kits.kit(NAME))).node_file(NAME)
+    write_toml(node_file, replace(read_toml(node_file, NodeConfig), scans=None))
+    shutil.copytree(home / "scans", kit.scans(NAME))
+    assert f"{STUDIES} studies" in splitledger("describe", kit.root).stdout
+
+
 def measured(model: ExportedModel, folder: Path, *by: str, labels=None) -> external.Tested:
     scans = Scans(folder=str(folder), labels=labels and str(labels))
     return external.evaluate(model, scans, [*map(Grouping.of, by)], {}, (), lambda _: None)
@@ -155,6 +173,23 @@ def test_each_built_in_task_is_measured(tmp_path, task, trained_on, heading, cel
     found, key = measured(ExportedModel(path), tmp_path).as_json(), own.network.task.metric.lower()
     assert found["c"][key] is not None
     assert (found["b"][key] is None) == (task == "findings")  # which no label has trained
+
+
+def test_a_model_that_is_very_sure_keeps_the_order_of_its_scores(tmp_path: Path) -> None:
+    own, _ = test_untrained.trained(job := job_of(("a", "b", "c")), test_untrained.ALL)
+    trunk, logits = Trunk(job).initial_state(), []
+    for offset in 0.0, 20.0:
+        part = encode(decode(own.own_part) | {OFFSETS: torch.full([3], offset)})
+        sure = dataclasses.replace(own, own_part=part)
+        (path := tmp_path / "it.pt2").write_bytes(export.as_program(sure, trunk))
+        scores = ExportedModel(path).score(test_untrained.SCANS[:, :1])
+        logits.append(torch.tensor(scores).logit() - offset)
+    torch.testing.assert_close(*logits, atol=1e-4, rtol=0)
+
+
+def test_a_column_cannot_be_divided_in_two_ways(home: Path) -> None:
+    with pytest.raises(BadInputError, match="`age` twice"):
+        measured(ExportedModel(home / "model.pt2"), home / "scans", "age:40", "age:65")
 
 
 def test_a_task_counts_as_built_in_only_if_it_measures_alike() -> None:

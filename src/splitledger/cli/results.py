@@ -227,16 +227,21 @@ def describe(
     from splitledger.results import describing, places
 
     if place.is_file():
+        if offered:
+            raise BadInputError(f"{place} is one job. Omit `--job`, or name a hospital's kit.")
         job = load_job(place)
         name, scans = hospital or job.hospitals[0], job.scans
     else:
         config = places.hospital_in(place, hospital)
-        job, name, scans = load_job(Path(config.job)), config.name, config.scans
+        job, name = load_job(Path(config.job)), config.name
+        scans = config.scans or Scans(folder=str(RunFolder(place).scans(name)))
         job = job.grown(config.admitted)
     if offered or RunFolder(place).queue.exists():
         asyncio.run(commands.look(copy := commands.open_copy(place)))
         own = [each.job for each in copy.queue.jobs if name in each.job.hospitals]
         job = commands.job_named(copy, offered).job if offered else [job, *own][-1]
+        if offered and name not in job.hospitals:
+            raise BadInputError(f"Job {offered} does not ask for {name}'s studies. Name another.")
     check_hospital(job, name, "--hospital")
     counts = describing.describe(job, name, scans, numbers)
     print(json.dumps(counts) if as_json else "\n".join(describing.lines(name, counts)))

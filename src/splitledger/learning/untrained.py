@@ -103,8 +103,8 @@ class Untrained:
         self.findings = list(itertools.compress(findings, self._flags.tolist()))
         self.takes_grey = bool(record.get(_GREY, True))
         self._network, self._every = network, findings
-        self.withheld = self._probe().isnan() if self.findings else torch.tensor(False)
-        self.is_wholly = bool(self.withheld.all())  # so that the model predicts nothing
+        self._withheld = self._probe().isnan() if self.findings else torch.tensor(False)
+        self.is_wholly = bool(self._withheld.all())  # so that the model predicts nothing
 
     def _probe(self) -> Tensor:
         task, logits = self._network.task, torch.zeros(1, *self._network.logit_shape)
@@ -124,7 +124,7 @@ class Untrained:
 
     def measured(self, measures: Mapping[str, Measure]) -> dict[str, Measure]:
         """Takes the values out of the measures of whatever is not predicted."""
-        withheld = measures if self.is_wholly else self.findings if self.withheld.any() else ()
+        withheld = measures if self.is_wholly else self.findings if self._withheld.any() else ()
         return {
             name: Measure(None, each.counts, dict.fromkeys(each.others))
             if name in withheld

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 import torch
 
 from splitledger.errors import BadInputError, FatalError, is_passing
+from splitledger.learning.network.joined import TASK
 from splitledger.learning.studies import Floats, Shape
 from splitledger.learning.tasks.classes import Classes
 from splitledger.learning.tasks.findings import Findings
@@ -67,7 +68,7 @@ class ExportedModel:
         self.untrained = Untrained(b"", self.network, about.findings, about.untrained)
         self.untrained.takes_grey = about.takes_grey
         try:
-            self._module = torch.export.load(path).module()
+            self._logits_of = _without_task(torch.export.load(path).module())
         except Exception as error:  # PyTorch has no error of its own for this
             if is_passing(error):
                 raise
@@ -78,11 +79,28 @@ class ExportedModel:
 
     def score(self, scans: Floats) -> Floats:
         with torch.no_grad():
-            predictions = self._module(torch.tensor(scans).contiguous()).double()
-        if not (predictions.isfinite() | self.untrained.withheld).all():
+            logits = self._logits_of(torch.tensor(scans).contiguous())
+        if not (predictions := self.network.task.predict(logits.double())).isfinite().all():
             raise FatalError(
                 f"{self.path} gives NaN or infinity. Check that the scans are scaled as in "
                 "training."
             )
         found: Floats = predictions.numpy()
         return found
+
+
+def _without_task(model: torch.fx.GraphModule) -> torch.fx.GraphModule:
+    """Makes a loaded model end with its logits.
+
+    Its last layer computes in float32, where all logits above 17 give a probability of exactly 1.
+    Such ties would change the AUROC, and defeat a threshold that `evaluate` found in the run.
+    """
+
+    def is_of_the_task(node: torch.fx.Node) -> bool:
+        layers = [name for name, _ in node.meta.get("nn_module_stack", {}).values()]
+        return node.op == "call_function" and TASK in layers
+
+    logits = next(filter(is_of_the_task, model.graph.nodes)).args[0]
+    model.graph.output_node().args = ((logits,),)
+    model.recompile()
+    return model

@@ -19,6 +19,7 @@ if TYPE_CHECKING:
 
 OFFSETS = "offsets"  # the tensor with one number for each output, which is added to the logits
 EXPORTED_OFFSETS = "splitledger.offsets"  # its name among a model's own tensors
+TASK = "task"  # the name of the last layer, which turns logits into predictions
 
 
 def load_model(path: str | os.PathLike[str], build: str | Callable[..., SplitNetwork]) -> nn.Module:
@@ -100,7 +101,7 @@ def joined(network: SplitNetwork, offsets: Tensor | None = None) -> nn.Sequentia
     from splitledger.learning.tasks.task import Predicting
 
     shifting = {} if offsets is None else {OFFSETS: Shifting(offsets)}
-    in_order = OrderedDict(**layers_of(network), **shifting, task=Predicting(network.task))
+    in_order = OrderedDict(**layers_of(network), **shifting, **{TASK: Predicting(network.task)})
     return nn.Sequential(in_order).eval().requires_grad_(False)
 
 

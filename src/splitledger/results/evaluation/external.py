@@ -90,10 +90,11 @@ def evaluate(
     tell: Callable[[str], None],
 ) -> Tested:
     task, findings = model.network.task, model.findings
+    columns = [grouping.column for grouping in groupings]
+    if twice := [each for each in columns if columns.count(each) > 1]:
+        raise BadInputError(f"`--by` names `{twice[0]}` twice. Give it once, with all its limits.")
     wanted = sources.Wanted(findings, task, model.network.input_shape)._replace(
-        arithmetic=model.reading.version,
-        is_for_a_test=True,
-        by=[grouping.column for grouping in groupings],
+        arithmetic=model.reading.version, is_for_a_test=True, by=columns
     )
     scans = replace(scans, window=scans.window or model.reading.window)
     listing = (

@@ -1,0 +1,11 @@
+# An exported model tied its surest scores
+
+**Symptom.** `predict model.pt2` and `evaluate model.pt2` gave exactly 1 for every logit above about 17, although the same commands on
+the run told those studies apart. The ties change the AUROC, and a threshold near 1 that `evaluate` had found in the run then calls other
+studies positive. No release had this.
+
+**Cause.** The run turns logits into probabilities in float64. The file's last layer does so in float32, and its result was only widened
+afterwards.
+
+**Fix.** Both commands cut that layer off the loaded graph, and apply the task in float64. The file itself is unchanged, so whoever loads
+it with PyTorch or as ONNX still gets float32.
