@@ -52,8 +52,10 @@ class Site:
         asyncio.run(self.copy.take([notice]))
         return self.copy.queue.by_run[statement.run]
 
-    def is_offered(self, epsilon: float | None, *findings: str, **files: CodeFile) -> Queued:
-        text = f"studies = [64]\n[data]\nfindings = {list(findings)}\n[privacy]\n"
+    def is_offered(
+        self, epsilon: float | None, *findings: str, more: str = "", **files: CodeFile
+    ) -> Queued:
+        text = f"studies = [64]\n{more}\n[data]\nfindings = {list(findings)}\n[privacy]\n"
         text += f"label_epsilon = {epsilon}" if epsilon else ""
         attempt = self.copy.queue.next_attempt
         plan = Plan(self.copy.config.run, f"job-{attempt}", text, "stand-in", files, {})
@@ -231,3 +233,12 @@ def test_a_site_approves_an_ended_job_only_to_rebuild_its_own_model(
     with contextlib.nullcontext() if may_approve else pytest.raises(BadInputError, match="failed"):
         asyncio.run(commands.approve(site.copy, job.name, None))
     assert site.copy.queue.by_run[job.run].is_approved_by(FOUNDER) == may_approve
+
+
+def test_only_a_person_accepts_pruning_without_a_mirror(site: Site) -> None:
+    policy = Policy(answer_automatically=True)
+    job = site.is_offered(2, more="[disks]\nprune_unmirrored = true")
+    assert consent.may_approve(site.copy, site.is_offered(2), policy)
+    assert not consent.may_approve(site.copy, job, policy)
+    site.copy.config = replace(site.copy.config, mirror="elsewhere")
+    assert consent.may_approve(site.copy, job, policy)

@@ -150,6 +150,8 @@ def may_approve(copy: Copy, job: Queued, policy: Policy) -> bool:
         return False
     if lacks_a_copy_for(copy, job, policy):
         return False
+    if job.job.disks.prune_unmirrored and not copy.config.mirror:  # or its author would consent
+        return False
     if policy.share_scores and _scores_with(copy, job) > policy.max_automatic_scores:
         return False
     return set(job.job.data.findings) <= set(policy.findings)
