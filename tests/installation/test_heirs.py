@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from splitledger.cli import results
-from splitledger.concurrency import Waits, race
+from splitledger.concurrency import Waits, now_s, race
 from splitledger.config.folder import OPERATOR
 from splitledger.config.job import Data
 from splitledger.data import sides
@@ -135,6 +135,22 @@ def test_the_running_job_waits_while_the_job_before_it_is_mended(lonely: Lonelie
         assert await inherits(site, heir) == ""
 
 
+def test_no_job_fails_while_a_job_further_back_can_be_mended(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        await (node := lonely(SITE)).hears_that_first_has_finished()
+        second = await heir_of(node, node.first)
+        third, site = await heir_of(node, second.run, has_finished=False), site_of(node)
+        assert await inherits(site, third) and await inherits(site, second)
+        assert await inherits(site, third)
+        assert [each.run for each in site._to_refill()] == [node.first]
+        make_folder((part := part_path(node.state, 0)).parent)
+        part.write_bytes(b"part")
+        await site._note_whole(Duty(node.first, 0))
+        assert [each.run for each in site._to_refill()] == [second.run]
+        assert await inherits(site, second) == ""
+
+
 def test_a_closed_job_whose_start_is_lost_says_so_and_makes_way(
     lonely: Lonelies, caplog: pytest.LogCaptureFixture
 ) -> None:
@@ -143,6 +159,7 @@ def test_a_closed_job_whose_start_is_lost_says_so_and_makes_way(
         await (node := lonely(SITE)).hears_that_first_has_finished()
         heir, site = await heir_of(node, node.first), site_of(node)
         site._lacking[heir.run] = 30.0
+        site._failed_s[node.first] = now_s()  # so that job is beyond help
 
         async def prepare(duty: Duty) -> str:
             return await inherits(site, heir)

@@ -398,9 +398,12 @@ class Party(Node):
             self._lacking.setdefault(duty.run, REFILL_TURN_S)
         self._scrubbed_s[duty] = now_s()
 
+    def _can_refill(self, job: Queued) -> bool:
+        return not self._is_failing(job.run)
+
     def _to_refill(self) -> list[Queued]:
         """One at a time. Each has ever longer turns, so one that is beyond help holds up none."""
-        sound = (job for job in reversed(self._kept()) if not self._is_failing(job.run))
+        sound = filter(self._can_refill, reversed(self._kept()))
         lacking = {job.run: job for job in sound if job.run in self._lacking}
         running = self._copy.queue.running
         if running and running.plan.start and running.plan.start.run in lacking:

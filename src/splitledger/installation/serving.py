@@ -261,7 +261,7 @@ class _Site(Party):
         return await super()._prepare(duty)
 
     async def _inherit(self, duty: Duty, start: Inheritance, heir: Credentials) -> str:
-        """Copies the sealed model. Only the running job waits while the earlier one is mended."""
+        """Copies the sealed model. If that is lost, it waits while the earlier job is mended."""
         job, earlier = self._job(duty), self._copy.queue.by_run.get(start.run)
         was_refilled = duty.run in self._awaiting and start.run not in self._lacking
         self._awaiting.discard(duty.run)
@@ -269,7 +269,7 @@ class _Site(Party):
             return ""
         is_behind = not (earlier and earlier.ended)  # in its copy of the queue
         may_help = earlier in self._kept() and not (was_refilled or self._is_failing(start.run))
-        if is_behind or (may_help and not duty.is_closed):
+        if is_behind or may_help:
             self._awaiting.add(duty.run)
             self._lacking.setdefault(start.run, REFILL_TURN_S)
             return f"its part of the snapshot that job {job.name} starts from"
@@ -282,6 +282,11 @@ class _Site(Party):
             f"{heir.enrolment} or the earlier job's files, or have the operator leave this "
             "node out."
         )
+
+    def _can_refill(self, job: Queued) -> bool:
+        """A job that waits for its start gives up its turn until that is mended, or beyond help."""
+        run = job.plan.start.run if job.plan.start and job.run in self._awaiting else ""
+        return super()._can_refill(job) and (run not in self._lacking or self._is_failing(run))
 
     async def _hand_over(self, job: Queued, needs_record: bool = True) -> str:
         """Returns why the job cannot be given its start, if it cannot."""
