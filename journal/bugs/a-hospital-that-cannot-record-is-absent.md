@@ -9,6 +9,6 @@ switched off.
 **Fix.** The hospital must stay silent, by promise B3. But [absence retires nobody by default](../one-log.md), and with
 `retire_after_s` set it counts only once another hospital has finished.
 
-**Test.** `test_nor_is_one_that_waits_for_room_for_its_egress_record` in `tests/simulation/test_retiring.py`.
+**Test.** `test_by_default_a_run_waits_for_a_hospital_whose_egress_record_has_no_room` in `tests/simulation/test_retiring.py`.
 
 **Cost.** None.

@@ -10,6 +10,7 @@ from splitledger.config.job import Job
 from splitledger.config.versions import FIRST, NEWEST
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.protocol.entries import Mark, encode
+from splitledger.protocol.sightings import Sightings
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.members import Member
 from tests.simulation.outsiders import Operator
@@ -122,9 +123,17 @@ def test_a_hospital_that_waits_for_room_for_a_snapshot_is_not_absent(monkeypatch
         assert 0 in alliance.hospitals[1].disk.parts.visible
 
 
-def test_nor_is_one_that_waits_for_room_for_its_egress_record(monkeypatch) -> None:
-    with running(3_200_000, 3_200_000) as alliance:
-        alliance.hospitals[0].slowness, disk = 10, alliance.hospitals[1].disk
+@pytest.mark.parametrize("calls", [False, True])
+def test_nor_is_one_that_calls_with_a_release_of_another_wire(monkeypatch, calls: bool) -> None:
+    monkeypatch.setattr(Sightings, "turned_away_since", lambda *_: ["hospital-1"] * calls)
+    with running(32, 32, absent=1, versions=FIRST) as alliance:
+        run_for(alliance, 2 * RETIRE_AFTER_S)
+        assert bool(alliance.oracle.replay.retired) != calls
+
+
+def test_by_default_a_run_waits_for_a_hospital_whose_egress_record_has_no_room(monkeypatch) -> None:
+    with running(32, 3_200_000, retire_after_s=Job(studies=(32,)).retire_after_s) as alliance:
+        disk = alliance.hospitals[1].disk
         monkeypatch.setattr(disk, "wait_out_errors", lambda _: asyncio.sleep(2 * RETIRE_AFTER_S))
         run_for(alliance, 2 * RETIRE_AFTER_S)
         assert not alliance.oracle.replay.retired
