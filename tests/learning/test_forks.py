@@ -12,6 +12,8 @@ import pytest
 from splitledger.concurrency import race
 from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
+from splitledger.config.numerics import Numerics
+from splitledger.errors import is_passing
 from splitledger.learning.network.building import network_of
 from splitledger.learning.trunk import Trunk
 from splitledger.process import ThreadWorkers
@@ -19,6 +21,7 @@ from splitledger.protocol.models import ModelError, NonFiniteError, RoundFacts, 
 from splitledger.protocol.steps import digest
 from splitledger.trunk.calls import AwaitedWorkers
 from splitledger.trunk.forks import ForkedTrunk
+from tests.clusters import wait_until
 
 JOB = Job(studies=(32,))
 
@@ -185,3 +188,19 @@ def test_a_fork_that_hangs_is_ended_once_its_pass_is_given_up(
 
     with forked(job) as (trunk, fork_server):
         asyncio.run(race(give_up(trunk, fork_server), trunk.end_with_the_fork_server()))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/reference/known-issues.md")
+def test_a_fork_that_is_killed_during_the_fingerprint_is_outlasted(monkeypatch) -> None:
+    def killed(trunk: ForkedTrunk, work: str) -> object:
+        fork = make(trunk, work)
+        wait_until(fork_server.children)
+        fork_server.children()[0].kill()
+        return fork
+
+    make = ForkedTrunk._fork
+    monkeypatch.setattr(ForkedTrunk, "_fork", killed)
+    job = Job(studies=(32,), batch_size=2, numerics=Numerics(threads_a_pass=2))
+    with forked(job) as (trunk, fork_server), pytest.raises((ModelError, MemoryError)) as raised:
+        trunk.terms()
+    assert is_passing(raised.value)
