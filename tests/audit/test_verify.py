@@ -17,7 +17,7 @@ from splitledger.audit.verify.promises import broken_promises
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import Closed, Join, Refused, Retire, Saved, encode
 from splitledger.protocol.steps import Step, StepId, digest
-from splitledger.storage.blobs import BlobFiles, blob_path
+from splitledger.storage.blobs import BlobFiles, BlobStore, blob_path
 from splitledger.storage.files import exclusive
 from splitledger.storage.records import records_path
 from tests.audit.forger import problems, under_next_id, with_flipped_bit
@@ -171,7 +171,7 @@ def test_a_gradient_in_no_round_that_is_damaged_or_lost(forger) -> None:
     states = [forger.folder.state(name) for name in step.save.shard]
     for state in states:
         with contextlib.closing(BlobFiles(state)) as files:
-            asyncio.run(files.write(step.save.blob, data))
+            asyncio.run(BlobStore(files).write(step.save.blob, data))
 
     def found_after_damage(*states: Path) -> str:
         for path in (blob_path(state, step.save.blob) for state in states):

@@ -62,8 +62,10 @@ class Witness:
     def pace(self, *limits) -> None:
         pass
 
-    async def receive(self, expected) -> None:
+    async def receive(self, expected=None) -> None:
         await asyncio.Future()
+
+    receive_any = receive
 
     async def note(self, departure: Departure) -> None:
         self.events.append(departure)
