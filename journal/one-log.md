@@ -53,3 +53,19 @@ servers compute nothing for a retired hospital. Each finished job is still rebui
 
 **What it costs.** A retired hospital that loses its state disk, its mirror and its credentials' backup cannot make its
 part again. The file serves `[start]` only: `predict` and `export` still read the job's state folder.
+
+## The first job is an ordinary job
+
+**The problem.** The first job had no plan, so about 50 conditions asked for one. And `start` kept no queue, so what the
+operator did under `start` was unknown to `serve`.
+
+**What was chosen.** Every job has a plan. The first job's brings no files, and `Queued.is_first` marks what really
+differs: its folders, its approval and its admissions. Its run ID and its notices are as they were. `start` runs `serve`'s
+code for that job, and exits with the status of the job's process.
+
+| Option | Verdict |
+|---|---|
+| `start` closes the finished job, as `serve` does | Rejected. The guides let users prune and share evaluations after the end. |
+| A hospital under `start` first waits to hear of its own withdrawal | Rejected. It would report no bad input while the servers are down. |
+| `hospital`, `trunk` and `ledger` become aliases of `start` | Rejected. They are the processes that `run` and `serve` start. |
+| Each job gets its own copy of `[scans]` at approval | Not done. A site that moves its scans or corrects a column would have to edit each copy. |

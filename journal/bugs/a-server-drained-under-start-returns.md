@@ -1,4 +1,4 @@
-# Open: a server that left under `start` counts as down once the nodes run `serve`
+# A server that left under `start` counted as down once the nodes ran `serve`
 
 **How it showed.** A tester of the operator's tools found it. Two servers were drained while the nodes ran `start`.
 After the change to `serve`, the hospital waited for them for good, and later jobs were planned on them. Nothing was
@@ -7,11 +7,9 @@ lost, and `retire` for each of them mended it.
 **Cause.** Under `start`, `drain` and `retire` write only to the job's log. The queue of jobs does not exist yet, and it
 alone tells a hospital which servers have left.
 
-**Fix.** None has been tried. The operator's folder could keep a signed notice, and hand it on with the next command
-about the queue. That would still leave the hospital waiting until then, and the notice cannot be taken back, so we did
-not add it just before the release.
+**Fix.** [`start` is now `serve` for the first job](../one-log.md), so the queue is told. A server that left under
+release 0.2.0's `start` still needs one more `retire`.
 
-**Test.** `test_a_server_that_was_drained_under_start_has_left_the_queue_too` in
-`tests/installation/test_operators_slips.py`, which is expected to fail.
+**Test.** `tests/installation/test_start_and_serve.py`.
 
 **Cost.** None.

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import load_job
-from splitledger.config.node import NodeConfig, split_address
+from splitledger.config.node import NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy
 from splitledger.identity.credentials import Credentials
 from splitledger.process import dying_with_us
@@ -152,6 +152,11 @@ class Kits(contextlib.ExitStack):
                     preexec_fn=dying_with_us(),
                 )
             self.callback(_kill, process)
+
+    def start_bare(self, *names: str) -> None:
+        """Starts each node's process for the job directly, for a test that strikes that process."""
+        for name in names:
+            self.start(name, command=role_of(name))
 
     def said_by(self, name: str) -> str:
         return (self.home / f"{name}.log").read_text()

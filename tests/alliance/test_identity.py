@@ -31,12 +31,13 @@ THEIRS = Step(StepId("hospital-0", 1, 0), 0)
 
 
 @contextlib.contextmanager
-def training(home: Path, servers: int) -> Iterator[Kits]:
+def training(home: Path, servers: int, is_bare: bool = False) -> Iterator[Kits]:
     """hospital-0 trains. hospital-1 is the test's to play."""
     job = ("studies = [4, 4]", "epochs = 100000", "in_flight = 1", f"trunk_servers = {servers}")
     with Kits(home, *job, "[data]", "held_out = 2") as kits:
         kits.provision("--trial")
-        kits.start(*kits.job.members, *kits.job.servers, "hospital-0")
+        start = kits.start_bare if is_bare else kits.start
+        start(*kits.job.members, *kits.job.servers, "hospital-0")
         kits.until_more_saved("hospital-0")
         yield kits
 
@@ -99,7 +100,8 @@ def without_a_certificate(kits: Kits) -> ssl.SSLContext:
 
 
 def test_only_the_alliance_is_let_in_and_each_acts_only_as_itself(tmp_path: Path) -> None:
-    with training(tmp_path, servers=1) as kits:
+    # Under `start` and `serve`, a server also takes the queue's orders from its own certificate.
+    with training(tmp_path, servers=1, is_bare=True) as kits:
         strangers_are_turned_away(kits)
         each_role_keeps_to_its_own(kits)
         a_hospital_cannot_speak_for_another(kits)

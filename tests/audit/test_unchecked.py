@@ -1,6 +1,7 @@
 """A kit's checks say what they could not check, and exit with neither 0 nor 1 for that."""
 
 import json
+import os
 import shutil
 import signal
 import threading
@@ -141,7 +142,7 @@ def test_a_hospitals_replay_says_that_it_waits_for_the_servers(kits: Kits, monke
 
     def signal_the_servers(number: signal.Signals) -> None:
         for name in kits.job.servers:
-            kits.processes[name].send_signal(number)
+            os.killpg(kits.processes[name].pid, number)
 
     def wake_them_once_it_has_spoken() -> None:
         try:

@@ -37,7 +37,7 @@ def test_nodes_outlast_a_want_of_descriptors_as_they_import(kits: Kits) -> None:
         return library in Path(f"/proc/{family(name)[-1]}/maps").read_text()
 
     for name, library in (("ledger-0", "_rust"), ("trunk-0", "libc10"), ("hospital-0", "libc10")):
-        kits.start(name)
+        kits.start_bare(name)
         wait_until(lambda: has_loaded(name, library))  # noqa: B023
         with without_descriptors(*family(name)):
             wait_until(lambda: "Too many open files" in kits.said_by(name), 60)  # noqa: B023

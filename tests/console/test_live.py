@@ -64,7 +64,7 @@ def test_an_operator_watches_nodes_fail(page: Page, tmp_path: Path) -> None:
         options = ["--log-format", "json", "--metrics-file", site_file]
         strikes = Strikes(tmp_path, signal.SIGSTOP)
         with said.open("w") as out:
-            command = [*strikes.program("hospital-1"), "start", kits.kit("hospital-1"), *options]
+            command = [*strikes.program("hospital-1"), "hospital", kits.kit("hospital-1"), *options]
             site = subprocess.Popen(command, stdout=out)
         kits.callback(site.wait)
         kits.callback(site.kill)

@@ -48,7 +48,7 @@ def started(home: Path, studies: int, threads: int = 4) -> Iterator[Kits]:
     with Kits(home, f"studies = [{studies}]", SMALL) as kits:
         kits.provision("--trial")
         kits.edit("trunk-0", "threads = 4", f"threads = {threads}")
-        kits.start(*kits.job.nodes)
+        kits.start_bare(*kits.job.nodes)
         kits.until_more_saved("hospital-0", 20)
         yield kits
 

@@ -9,7 +9,6 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from splitledger.cli import change
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.node import NodeConfig
@@ -188,16 +187,3 @@ def test_an_older_kit_retries_the_first_job_for_a_hospital_that_was_admitted(
                 await leaving.commands.retry(copy, "first")
         else:
             assert (await leaving.commands.retry(copy, "first")).attempt == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the job's log is told.")
-def test_a_server_that_was_drained_under_start_has_left_the_queue_too(
-    alliance: RunFolder, tmp_path: Path
-) -> None:
-    home = RunFolder(shutil.copytree(alliance.root, tmp_path / "alliance"))
-    with (
-        mock.patch.object(Contacts, "compare_with_all", return_value=[]),  # as none runs `serve`
-        mock.patch("splitledger.operations.orders.give"),
-    ):
-        change.drain(home.root, "trunk-0")
-    assert "trunk-0" not in Copy(home.node_file(OPERATOR)).servers

@@ -39,9 +39,9 @@ def test_every_kind_of_node_is_replaced_and_each_party_checks_its_own(tmp_path: 
         kits.give_a_dns_entry("ledger-2")
         kits.start(*kits.job.nodes)
         kits.until_more_saved("hospital-0", 40)
-        kits.processes["hospital-0"].send_signal(signal.SIGSTOP)  # or the run might end first
+        os.killpg(kits.processes["hospital-0"].pid, signal.SIGSTOP)  # or the run might end first
         splitledger("pause", root)
-        kits.processes["hospital-0"].send_signal(signal.SIGCONT)
+        os.killpg(kits.processes["hospital-0"].pid, signal.SIGCONT)
         splitledger("snapshot", root)
 
         kits.hosts["trunk-2"] = kits.hosts["trunk-0"] + "00"

@@ -95,17 +95,17 @@ def test_kits(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
         for name in kits.job.hospitals:
             kits.edit(name, f"../scans/{name}", str(tmp_path / name))
         assert "00001.png: no such file" in splitledger("preflight", kit, "--json", status=1).stdout
-        assert "00001.png: no such file" in splitledger("start", kit, status=2).stderr
+        assert "00001.png: no such file" in splitledger("hospital", kit, status=2).stderr
 
         table.write_text(table.read_text().replace("00001", private))
-        kits.start(*kits.job.members, *kits.job.servers)
+        kits.start_bare(*kits.job.members, *kits.job.servers)
         tap_every_command(tmp_path, monkeypatch)
-        kits.start("hospital-0")
+        kits.start_bare("hospital-0")
         kits.until_more_saved("hospital-0")
         splitledger("snapshot", kits.root, "--wait-s", 0)
         assert "is pending" in splitledger("predict", kit, new, status=1).stderr
         assert "is pending" in splitledger("export", kits.root, status=1).stderr
-        kits.start("hospital-1")
+        kits.start_bare("hospital-1")
         wait_until(lambda: not kits.status()["trunk-0"]["snapshots"][0]["awaited"])
 
         splitledger("predict", kit, new, "--out", tmp_path / "scores.csv")
@@ -124,7 +124,9 @@ def test_kits(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
         (kit / "cache").rename(tmp_path / "lost")
         assert kits.processes["hospital-0"].wait(100) == 1
         assert f"{private}.png has changed" in kits.said_by("hospital-0")
-        assert f"{private}.png: has another picture" in splitledger("start", kit, status=2).stderr
+        assert (
+            f"{private}.png: has another picture" in splitledger("hospital", kit, status=2).stderr
+        )
     sent = b"".join(path.read_bytes() for path in (tmp_path / "wire").iterdir())
     assert b"AskSnapshots" in sent and b"Vote" in sent
     assert not [

@@ -48,7 +48,7 @@ def finished(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
         kits.edit(NAME, "\nstate = ", '\nmirror = "../mirror"\nstate = ')
         kit.mirror.mkdir()
         (strikes := Strikes(home, signal.SIGKILL)).arm("hospital.told")
-        subprocess.run([*strikes.program(NAME), "start", kit.root], timeout=200)
+        subprocess.run([*strikes.program(NAME), "hospital", kit.root], timeout=200)
         shutil.copytree(credentials.folder, kit.root / "backup")
         own_job = kit.node(NAME).own_job()
         _, taken = open_held(own_job, NAME, credentials.secret(), credentials.studies)
@@ -209,6 +209,7 @@ def test_a_served_job_goes_on_after_the_window_was_set_for_a_later_job(
 def test_preflight_reads_the_scans_as_the_hospital_will(kit: RunFolder, is_served: bool) -> None:
     written = kit.node_file(NAME).read_text()
     kit.node_file(NAME).write_text(written.replace("[scans]", "[scans]\nwindow = [50, 200]"))
+    shutil.rmtree(kit.queue)  # which only `start` and `serve` keep
     if is_served:
         copy = Copy(kit.node_file(NAME))
         asyncio.run(copy.say(copy.sealed(Serving(copy.config.run, 1, bytes(16), (), True))))

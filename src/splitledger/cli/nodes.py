@@ -44,22 +44,25 @@ _PANEL = "Run one node"
 @app.command(rich_help_panel=_PANEL)
 def serve(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) -> None:
     """Run a kit's node for one job after another, beginning with the job that is in the kit."""
-    with _started(_role_in(kit, metrics_file), kit, form):
-        numerics.pin()
-        from splitledger.installation.serving import serve
-
-        asyncio.run(serve(node_file_in(kit), form, metrics_file))
+    _serve(kit, form, metrics_file, is_for_one_job=False)
 
 
 @app.command(rich_help_panel=_PANEL)
 def start(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) -> None:
     """Run a kit's node (a hospital, trunk server or ledger member) for the one job in the kit."""
-    if (role := _role_in(kit, metrics_file)) == "hospital":
-        hospital(kit, form, metrics_file)
-    elif role == "trunk":
-        trunk(kit, form)
-    else:
-        ledger(kit, form)
+    _serve(kit, form, metrics_file, is_for_one_job=True)
+
+
+def _serve(kit: Path, form: LogFormat, metrics_file: Path | None, is_for_one_job: bool) -> None:
+    with _started(_role_in(kit, metrics_file), kit, form):
+        numerics.pin()
+        from splitledger.installation.duties import JobEndedError
+        from splitledger.installation.serving import serve
+
+        try:
+            asyncio.run(serve(node_file_in(kit), form, metrics_file, is_for_one_job))
+        except JobEndedError as end:
+            raise end.__cause__ or typer.Exit(end.status) from None
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -18,7 +18,7 @@ from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.config.scans import Scans, scans_named
 from splitledger.data.spreadsheets import write_rows
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import numerics
 from splitledger.results.about import ONNX, PROGRAM, WEIGHTS
 from splitledger.whole_files import replacing
@@ -237,7 +237,13 @@ def describe(
         scans = config.scans or Scans(folder=str(RunFolder(place).scans(name)))
         job = job.grown(config.admitted)
     if offered or RunFolder(place).queue.exists():
-        asyncio.run(commands.look(copy := commands.open_copy(place)))
+        copy = commands.open_copy(place)
+        try:
+            asyncio.run(commands.look(copy))
+        except FatalError as error:  # the servers of a single job may be gone for good
+            if offered or copy.queue.jobs[1:]:
+                raise
+            print(f"Warning: {error} This goes by the kit's own job.", file=sys.stderr)
         own = [each.job for each in copy.queue.jobs if name in each.job.hospitals]
         job = commands.job_named(copy, offered).job if offered else [job, *own][-1]
         if offered and name not in job.hospitals:

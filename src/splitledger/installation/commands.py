@@ -105,6 +105,7 @@ async def look(copy: Copy, name: str | None = None) -> tuple[dict[str, int], dic
         if name and role_of(own) == "operator":
             await _keep_start(copy, job_named(copy, name))
         _warn_of_silence(copy, [*contacts.waiting], "may know more than is shown here")
+        copy.job(copy.config.run).is_left_open = contacts.is_left_open
         return contacts.saved, contacts.waiting
 
 

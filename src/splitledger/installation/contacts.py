@@ -84,6 +84,7 @@ class Contacts(contextlib.ExitStack):
         self.network.learn(copy.servers)
         self.saved: dict[str, int] = {}  # the most steps that any server has told of, by run
         self.waiting: dict[str, str] = {}  # what each server last said that it waits for
+        self.is_left_open = False  # some server has said so of the first job
         self._copy, self._name = copy, config.name
         self._heard: dict[str, _Heard] = {}
         self._missed_since_s: dict[str, float] = {}
@@ -209,6 +210,7 @@ class Contacts(contextlib.ExitStack):
                 raise LinkError(f"{server} has yet more to tell of the queue")
             news = await self._hear(server, may_wait=False)
         self.waiting[server] = news.waiting
+        self.is_left_open |= news.is_left_open
         for run in news.saved.keys() & self._copy.queue.by_run.keys():
             self.saved[run] = max(news.saved[run], self.saved.get(run, 0))
         for notice in self._lacking_in(self._heard[server].shared):

@@ -42,6 +42,7 @@ _PAGE_BYTES = 1 << 22
 class Desk:
     def __init__(self, copy: Copy) -> None:
         self.saved: dict[str, int] = {}  # steps, by run, where this server has just counted them
+        self.is_left_open = False  # the first job, which has finished under `start`
         self.waits = Waits()  # of `serve`, which `splitledger jobs` shows
         self.backups = backups.Heard(copy)
         self._copy = copy
@@ -104,7 +105,14 @@ class Desk:
         words = "free space on its disk" if self._is_full else self.waits.describe(at_once=True)
         waiting = words[:MAX_WAITING_CHARACTERS]
         news = QueueNews(
-            self._process, count, self.saved, len(told), waiting, copy.revoked, count < copy.count
+            self._process,
+            count,
+            self.saved,
+            len(told),
+            waiting,
+            copy.revoked,
+            count < copy.count,
+            self.is_left_open,
         )
         await channel.send(news, told)
 

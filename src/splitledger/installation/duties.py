@@ -52,6 +52,13 @@ class LostStartError(BadInputError):
     """The node has lost its part of the snapshot from which a job starts."""
 
 
+class JobEndedError(Exception):
+    """Ends `start` with the exit status of its job's process, which has said why."""
+
+    def __init__(self, status: int) -> None:
+        self.status = status
+
+
 class Duty(NamedTuple):
     run: str
     attempt: int
@@ -67,6 +74,8 @@ class Duty(NamedTuple):
 
 class Node:
     """What `serve` does in every role."""
+
+    is_for_one_job = False  # as under `start`, which runs only the job that came with the kit
 
     def __init__(self, copy: Copy, contacts: Contacts, log_format: str) -> None:
         self._copy, self._contacts, self._log_format = copy, contacts, log_format
@@ -145,7 +154,7 @@ class Node:
     async def _see_to_duties(self) -> None:
         self._copy.read_again()
         jobs, duties = self._copy.queue.jobs, self._duties()
-        duties = [duty for duty in duties if duty not in self._given_up]
+        duties = [duty for duty in duties if duty not in self._given_up and self._runs(duty.run)]
         for duty, child in list(self._children.items()):
             if child.done():
                 del self._children[duty]
@@ -184,6 +193,13 @@ class Node:
             if self._role == "trunk" and not (note := self._final_note(job)).exists():
                 await asyncio.to_thread(write_durably, note, b"")
 
+    def _runs(self, run: str) -> bool:
+        return run == self._copy.config.run or not self.is_for_one_job
+
+    def _ends_with(self, duty: Duty) -> bool:
+        """A server's process for a closed job ends whenever it is idle."""
+        return self.is_for_one_job and (self._role == "hospital" or not duty.is_closed)
+
     def _job(self, duty: Duty) -> Queued:
         return self._copy.job(duty.run)
 
@@ -210,6 +226,10 @@ class Node:
 
         while True:
             status, error = await race(self._run_once(duty), until_healthy())
+            if status >= 0 and self._ends_with(duty):
+                if status == 0:
+                    await self._finish(duty, is_retired=False)
+                raise JobEndedError(status)
             if status == 0 or (status == 1 and error.startswith(_RETIRED)):
                 await self._finish(duty, is_retired=status != 0)
                 return
@@ -228,6 +248,8 @@ class Node:
         except BadInputError as error:
             if is_passing(error):
                 raise
+            if self._ends_with(duty):
+                raise JobEndedError(2) from error
             return Exit(2, str(error))
         return await self._run_process(duty)
 
@@ -264,7 +286,10 @@ class Member(Node):
         job = self._job(duty)
         async with self._backing_up:
             self._compared_s.pop(job.run, None)
-        if not await backups.restore(self._copy, self._contacts, job):
+        # A job that has never stopped has no backups, and `recover` may have only one server.
+        has_stopped = job.attempt or sum(each.has_begun for each in self._copy.queue.jobs) > 1
+        may_have_backup = has_stopped or not self.is_for_one_job
+        if may_have_backup and not await backups.restore(self._copy, self._contacts, job):
             apart = self._copy.machines.in_words("two")
             return f"trunk servers {apart}, which may have its backup of job {job.name}"
         note_servers(self._copy)  # those of the first job's node file may all have left

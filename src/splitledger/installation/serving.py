@@ -4,6 +4,8 @@ ledger member  the running job
 hospital       the running job, if it takes part in it; and a closed job that it may lack some of
 trunk server   the running job; and closed jobs, when somebody asks for one or the server lacks its
                replicas
+
+`splitledger start` is the same for the first job alone, and ends when that job's process does.
 """
 
 import asyncio
@@ -35,7 +37,15 @@ from splitledger.installation.children import Exit, run_command
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.desk import Desk
-from splitledger.installation.duties import LOST_START, Duty, LostStartError, Member, Party, Work
+from splitledger.installation.duties import (
+    LOST_START,
+    Duty,
+    LostStartError,
+    Member,
+    Node,
+    Party,
+    Work,
+)
 from splitledger.installation.folders import (
     folder_of,
     inherit_trunk,
@@ -69,21 +79,26 @@ _REPLACED = "Another process has joined as this hospital"
 _OTHER_SECRET = "This hospital joined the run with a different secret"
 
 
-async def serve(node_file: Path, log_format: str, metrics_file: Path | None) -> None:
+async def serve(
+    node_file: Path, log_format: str, metrics_file: Path | None, is_for_one_job: bool = False
+) -> None:
     copy = Copy(node_file)
     config, role = copy.config, role_of(copy.config.name)
     with exclusive(copy.kit.queue):
         door = Door(copy.credentials, config.servers, config.listen) if role == "trunk" else None
         with Contacts(copy, config.queue_egress_path, door) as contacts:
+            node: Node
+            beside = []
             if door:
-                desk = Desk(copy)
-                server = _Server(copy, contacts, log_format, desk)
+                node = server = _Server(copy, contacts, log_format, desk := Desk(copy))
                 jobs = server.inboxes, server.open, server.running_label
-                await server.run(door.serve_jobs(desk.answer, *jobs))
+                beside.append(door.serve_jobs(desk.answer, *jobs))
             elif role == "hospital":
-                await _Site(copy, contacts, log_format, metrics_file).run()
+                node = _Site(copy, contacts, log_format, metrics_file)
             else:
-                await Member(copy, contacts, log_format).run()
+                node = Member(copy, contacts, log_format)
+            node.is_for_one_job = is_for_one_job
+            await node.run(*beside)
 
 
 class _Site(Party):
@@ -232,7 +247,18 @@ class _Site(Party):
         is_approved = job.is_approved_by(self._name)
         return is_approved or consent.may_approve(self._copy, job, policy_of(self._copy))
 
+    def _first_duty(self) -> Duty:
+        """Returns what `start` does, even for a finished job: its exit status is the check."""
+        job = self._copy.job(self._copy.config.run)
+        if job.stays_away(self._name):
+            raise FatalError("This hospital has declined its job, or has been left out of it.")
+        if job.failure and not job.has_final_snapshot:
+            raise FatalError(f"The job has failed, because {job.failure}. Tell the operator.")
+        return Duty(job.run, job.attempt, is_closed=job.is_over)
+
     def _duties(self) -> list[Duty]:
+        if self.is_for_one_job:
+            return [self._first_duty()]
         running = filter(self._takes_part_in, filter(None, [self._copy.queue.running]))
         undone = (job for job in running if not job.site_is(self._name, "done"))
         # A process that refills a job must never pass for one that trains, if the job goes on.
@@ -247,6 +273,8 @@ class _Site(Party):
         if duty.is_unfinished:  # it needs neither the code nor consent, as it sends nothing
             lay_out(self._copy, self._job(duty))
             return ""
+        if self.is_for_one_job:  # whoever types `start` consents anew, so it waits for no server
+            return await super()._prepare(duty)
         may_tell = not (job := self._job(duty)).is_over or policy_of(self._copy).share_scores
         if may_tell and not (self._contacts.has_heard_all and self._takes_part_in(job)):
             silent = ", ".join(self._contacts.silent) or "the trunk servers"
@@ -353,11 +381,14 @@ class _Site(Party):
         if is_retired:
             self._given_up.add(duty)
             return
-        if not was_refill:
+        if not (was_refill or self.is_for_one_job):
             await self._share_evaluation(duty)
         await self._note_whole(duty)
         if not was_refill:
             await self._say(duty, "done")
+        if self.is_for_one_job:  # which now exits
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._seal(self._job(duty)), 2 * FAILING_APART_S)
 
     async def _share_evaluation(self, duty: Duty) -> None:
         """The alliance's table of them is in the job's log, which closes when the job ends."""
@@ -520,17 +551,20 @@ class _Server(Party):
                 self._tell(f"end of {job.run}", words)
 
     async def _keep_jobs_going(self) -> None:
-        await keep_jobs_going(self._copy, self._contacts, self._desk)
+        await keep_jobs_going(self._copy, self._contacts, self._desk, self.is_for_one_job)
 
     def _is_in(self, job: Queued) -> bool:
-        return self._copy.runs_on(job, self._name) and not self._has_left(job)
+        """Under `start`, the job's process finds out by itself that it has left, and says how."""
+        is_in = self._copy.runs_on(job, self._name) and not self._has_left(job)
+        return is_in or self.is_for_one_job
 
     def _has_left(self, job: Queued) -> bool:
         return Duty(job.run, job.attempt) in self._given_up or self._name in self._copy.queue.gone
 
     def _kept(self) -> list[Queued]:
         """Also a job that waits to go on, and a job that ran before this server was enrolled."""
-        return [job for job in self._copy.queue.closed if not self._has_left(job)]
+        closed = (job for job in self._copy.queue.closed if self._runs(job.run))
+        return [job for job in closed if not self._has_left(job)]
 
     def _keeping(self, job: Queued) -> Duty:
         """The job is checked again whenever a server tells of more log, or comes, or goes."""

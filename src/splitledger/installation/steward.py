@@ -47,7 +47,16 @@ from splitledger.storage.log_end import LogEnd
 log = logging.getLogger(__name__)
 
 
-async def keep_jobs_going(copy: Copy, contacts: Contacts, desk: Desk) -> None:
+async def keep_jobs_going(
+    copy: Copy, contacts: Contacts, desk: Desk, is_for_one_job: bool = False
+) -> None:
+    """Begins and ends jobs. Under `start` it knows only the first, and leaves that one open."""
+    while is_for_one_job:
+        if (first := copy.job(copy.config.run)) is copy.queue.running:
+            await _see_out(copy, contacts, first, desk, closes=False)
+        elif first in copy.queue.ready and contacts.has_heard_another:
+            await _begin(copy, contacts, first)
+        await asyncio.sleep(QUEUE_LOOK_S)
     turns = collections.Counter[tuple[str, int]]()  # that each attempt at a job has had
     while copy.config.name not in copy.queue.gone:
         if job := copy.queue.running:
@@ -110,7 +119,12 @@ def _asking(config: NodeConfig) -> contextlib.closing[Operator]:
 
 
 async def _see_out(
-    copy: Copy, contacts: Contacts, job: Queued, desk: Desk, patience_s: float = math.inf
+    copy: Copy,
+    contacts: Contacts,
+    job: Queued,
+    desk: Desk,
+    patience_s: float = math.inf,
+    closes: bool = True,
 ) -> None:
     def is_past() -> bool:
         now = copy.queue.running
@@ -138,6 +152,7 @@ async def _see_out(
             contacts.saved[job.run] = max(end.saved, contacts.saved.get(job.run, 0))
             if status := watch.now:
                 desk.saved[job.run] = end.saved
+                desk.is_left_open = status.finished and not (closes or _failure_in(status))
                 await take_the_lead()
                 await tell_of_servers(status)
             else:
@@ -148,7 +163,7 @@ async def _see_out(
                 await tell_how_far(copy, contacts, job, end)
 
     with _asking(lay_out(copy, job)) as operator:
-        watch = _Watch(copy, operator, job.run)
+        watch = _Watch(copy, operator, job.run, closes)
         giving_way = _give_way_if_stalled(copy, contacts, desk, watch, patience_s)
         with desk.waits.on(lambda: watch.awaited):
             ended = await race(until_past(), keep_telling(), giving_way, watch.until_ended())
@@ -198,7 +213,8 @@ def _end_in(status: Status | None) -> LogEnd:
 class _Watch:
     """Watches one attempt at one job, to find out when and how that attempt ends."""
 
-    def __init__(self, copy: Copy, operator: Operator, run: str) -> None:
+    def __init__(self, copy: Copy, operator: Operator, run: str, closes: bool = True) -> None:
+        self._closes = closes  # a finished job, which then takes no `prune` and no evaluation
         self.last: Status | None = None  # the furthest that this server's process has reported
         self.now: Status | None = None  # its latest answer, if it has the ledger
         self.awaited = ""  # before the job can be declared finished
@@ -222,7 +238,9 @@ class _Watch:
             if status and status.ready:
                 await self._give_orders(job, status)
             if status and status.finished:
-                if end := await self._end_of_log(job, status):
+                if (self._closes or job.is_cancelled) and (
+                    end := await self._end_of_log(job, status)
+                ):
                     return _ended(job, status, _failure_in(status), end)
             elif is_in_job and (failure := self._failure(job, status)):
                 return _ended(job, self.last, CANCELLED if job.is_cancelled else failure)

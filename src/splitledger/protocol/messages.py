@@ -490,6 +490,7 @@ class QueueNews(Tagged, frozen=True):
     waiting: Waiting  # its `serve`
     revoked: tuple[Number, Number] = (0, 0)  # certificates, on its core and its edge list
     has_more: bool = False  # than fit in one answer
+    is_left_open: bool = False  # the first job has finished, but `start` does not close it
 
 
 class FetchCode(Tagged, frozen=True):

@@ -78,6 +78,7 @@ class Queued:
     is_to_be_deleted: bool = False  # that is so, and enough keys in force call the removal final
     is_deleted: bool = False  # some node may have deleted it, so it stays removed
     lacks_its_start: bool = False
+    is_left_open: bool = False  # it has finished under `start`. Only `jobs` asks, to show that.
     grown_to: int = 0  # servers, if some have been added
     sites: dict[str, SiteReport] = field(default_factory=dict)
     servers: dict[str, ServerReport] = field(default_factory=dict)
@@ -407,7 +408,7 @@ class Queue:
         return [e for e in kept if e.plan.start and e.plan.start.run == job.run]
 
     def state_of(self, job: Queued) -> JobState:
-        if job.is_over:
+        if job.is_over or job.is_left_open:
             return "failed" if job.failure else "finished"
         return "running" if job is self.running else "waiting"
 
