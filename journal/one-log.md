@@ -69,3 +69,64 @@ code for that job, and exits with the status of the job's process.
 | A hospital under `start` first waits to hear of its own withdrawal | Rejected. It would report no bad input while the servers are down. |
 | `hospital`, `trunk` and `ledger` become aliases of `start` | Rejected. They are the processes that `run` and `serve` start. |
 | Each job gets its own copy of `[scans]` at approval | Not done. A site that moves its scans or corrects a column would have to edit each copy. |
+
+## The plan for one ledger
+
+None of this is built. It is to land whole, as two queues must never be in one release.
+
+### Entries
+
+A ledger value becomes `(run, bytes)`, and an empty run means the alliance. A job's `State.read` gets only its own entries,
+so each job keeps its positions, its chain hash and its `records.sqlite`. A job's position is then no longer etcd's
+revision, so each archive stores the revision that it has reached, and trimming waits for the slowest open job.
+
+| Entry | Signed by | Replaces |
+|---|---|---|
+| `Offer`, `LeftOut`, `Cancelled`, `Removed` | an operator, with today's bytes and warrants | the same notices, and the final `Removed` |
+| `Answer`, `SiteReport`, `Serving` | a hospital, with today's seals | the same notices, without their turns |
+| `Open(run, attempt)` | a server | `Began`, places and `take_the_lead` |
+| `Close(run, attempt, why)`, where `why` is finished, failed, cancelled or gave way | a server | `Ended`, `Reached`, `Denied` and `_end_of_log` |
+| `ServerReport`, `Add`, `Drain`, `Retire`, zones | a server or an operator | `Enrolled`, `Grown`, `Dismissed` and `ZonesNamed` |
+| `Revoke(serials)` | the authority | all doubt: what a key signed before this entry counts, and nothing after it |
+| `Imported(state)` | the authority | nothing. It is the first entry after the migration. |
+
+The reader drops the entries of a job that is not open, so `Close` is the job's exact end. It copies each change of servers
+into every open job's log, and again at `Open`. `start` and `run` propose no `Close` for a finished job. Two things stay
+outside the ledger: `decline` writes a local file first, and revocation lists are still pushed directly.
+
+### Modules
+
+| New | Job |
+|---|---|
+| `protocol/alliance.py` | The pure `Alliance.read`, which takes over `Queued`'s properties. |
+| `trunk/log/dealing.py` | Reads the ledger once, and gives each job a `Ledger` port of its own, so that `LogReader` hardly changes. |
+| `trunk/jobs.py` | One process: a `Keeper` for each job on demand, and a `TrunkServer` for each open one. It proposes `Open` and `Close` by the steward's rules. |
+| `installation/site.py` | `_Site` without gossip. Its child writes a typed result to a pipe. `models.py`, `consent.py` and `code.py` stay. |
+| `installation/upgrade/` | `splitledger upgrade`, with frozen copies of `belief.py` and of the reading half of `queue.py` and `copy.py`. |
+
+Deleted: `backups.py`, `contacts.py`, `desk.py`, `keeping.py`, `leaving.py`, `restores.py`, `steward.py`, `wishes.py` and most
+of `duties.py` in `installation/`, and `ledger/member/backup.py`, `transport/door.py`, `storage/log_end.py`,
+`audit/installation.py`, `Closing` and the hidden options.
+
+### Migration
+
+`upgrade` runs with all nodes stopped, and writes only new files, so it can be repeated after a kill.
+
+1. It reads the notices of every server that has not left. It refuses while an end is doubted or a removal is not final.
+2. For each job without a final snapshot, it picks the newest of the members' disks and backups by `member/rules.py`, and
+   appends that tail to the servers' logs. A job that has given up its turn is such a job, and so is one left open by `start`.
+3. It signs a new generation, whose first entry is `Imported`. A node changes over only when it holds that generation.
+
+The members' disks are on separate machines, so step 2 needs the members to answer, as for `recover`. This is the largest risk.
+
+### Order of work, for three developers
+
+| Stage | A: the protocol | B: the servers | C: hospitals and commands |
+|---|---|---|---|
+| 1, together | Fix the entries, the `Alliance` type and the typed result. | | |
+| 2 | `Alliance.read`, with the cases of `test_queue.py` and the theft schedules | `dealing.py` with one job, which must keep every seed and bit | The typed result and the local `decline`, which can land alone |
+| 3 | The simulator with several jobs, old disks, partitions, stolen keys and removal | `trunk/jobs.py`, with `timing()` made per job, and members that know no job | Commands through `as_of_now`, and `site.py` |
+| 4 | 20,000 seeds, and a test for each bug of the old queue | Deleting the queue | `upgrade`, on the stored kits, killed at every write |
+
+Stages 3 and 4 stay on one branch. Several jobs at once come afterwards: `Open` then only needs the jobs' hospitals to
+differ, and each server divides its memory and credits between the open jobs.
