@@ -70,6 +70,13 @@ code for that job, and exits with the status of the job's process.
 | `hospital`, `trunk` and `ledger` become aliases of `start` | Rejected. They are the processes that `run` and `serve` start. |
 | Each job gets its own copy of `[scans]` at approval | Not done. A site that moves its scans or corrects a column would have to edit each copy. |
 
+**What it costs.** Each node under `start` has one more process. Beside the tutorial's finished job, over 15 s, that process
+took 72 MiB and 0.9 to 1.2% of a core at a member, and 1.7 to 2.1% at a server. A hospital's was not measured, nor the
+effect on the main job. The step adds more lines than it deletes, because `run` still needs nodes without a queue.
+
+**What failed.** A member with a new disk waited for two servers that might have its backup, so `recover` with one server
+hung. Under `start` it now waits only if the job has ever stopped. Under `serve` it still waits.
+
 ## The plan for one ledger
 
 None of this is built. It is to land whole, as two queues must never be in one release.
