@@ -94,6 +94,19 @@ def test_one_site_cannot_fill_the_credits_against_another() -> None:
     assert "small" in starting(situation(UNEVEN, waiting=waiting, credits={"here": 2}))
 
 
+@pytest.mark.parametrize(
+    ("total", "waited_s", "first"), [(100, 1.4, "large"), (100, 1.6, "small"), (5, 2.1, "large")]
+)
+def test_a_late_site_goes_first_unless_it_is_very_small(total, waited_s: float, first: str) -> None:
+    now = situation(
+        {"large": Batches(1000), "twin": Batches(1000), "small": Batches(total)},
+        running=[runs("twin", NOW_S)] * 9,
+        credits={"here": 10},
+        started_s={"large": NOW_S - 0.5, "small": NOW_S - waited_s},
+    )
+    assert starting(now) == [first]
+
+
 def test_a_sites_steps_start_in_the_order_in_which_they_asked() -> None:
     waiting = [Waiting("here", request("large")) for _ in range(3)]
     assert next(iter(schedule(situation(UNEVEN, waiting=waiting), NOW_S))) == waiting[0]
@@ -289,6 +302,14 @@ def test_a_slow_sites_credit_is_kept_while_it_moves_to_the_server_that_has_it() 
     assert server.report(0.1, [there], memory=room) == []
     moved = replace(request(slow[0]), may_move=False)
     assert server.report(0.2, [there, moved], memory=room) == [moved]
+
+
+@pytest.mark.parametrize(("credits", "are_busy"), [(4, False), (20, True), (40, False)])
+def test_servers_are_busy_if_many_steps_take_their_credits(credits: int, are_busy: bool) -> None:
+    server = Server()
+    server.credits = credits
+    server.report(0.0, list(map(request, JOB.hospitals)))
+    assert server.scheduler.are_busy == are_busy
 
 
 def test_a_new_coordinator_counts_the_steps_that_run_already() -> None:

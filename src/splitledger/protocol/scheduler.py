@@ -44,7 +44,7 @@ import statistics
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
-from splitledger.config.timing import ANSWER_S, GUESSED_STEP_S, LATE_S, LONGEST_SPACING_S
+from splitledger.config.timing import ANSWER_S, FEW_STEPS, GUESSED_STEP_S, LATE_S, LONGEST_SPACING_S
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.lags import Lags
 from splitledger.protocol.messages import Report, Request, Slowness
@@ -55,6 +55,7 @@ FULL = 1.5  # a server runs up to this many steps for each of its credits, befor
 HEADROOM = 0.9  # of the usual cycle, so that an estimate that is a little high costs no speed
 LONGEST_SPACING_CYCLES = 12  # about `LONGEST_SPACING_S` at the main job's speed
 LATE_TIMES = 1.2  # a site's mean time between steps, over the whole job
+BUSY = 0.85  # of the credits that the servers offer
 EASY = 0.1  # of a lease: going forward or backward in no more than this is no threat to it
 UNBURDENED_SERVERS = 16  # among so many, the coordinator has no time left for passes
 FEWEST_RUNNING = 8  # that a job allows, however little staleness it bears
@@ -208,6 +209,7 @@ class Scheduler:
         self._sent_on: dict[str, Running] = {}  # by slow site: the credit that is kept for it
         self._steps, self._cycles = _Usual(GUESSED_STEP_S), _Usual(0.0)
         self.step_s = GUESSED_STEP_S  # as it was at the last decision
+        self.are_busy = False  # likewise: many steps ran, and had nearly all the servers' credits
         self._step_s_at: dict[str, float] = {}  # a running mean
 
     def note(self, server: str, report: Report, now_s: float) -> None:
@@ -238,6 +240,8 @@ class Scheduler:
         slow = set(self._lags.slowness.slow)
         quick = self._of_the_quick(state, {n: of for n, of in batches.items() if n not in slow})
         self.step_s, starts = quick.step_s, schedule(quick, now_s)
+        taken = len(quick.running) + len(starts)
+        self.are_busy = taken > max(FEW_STEPS, BUSY * sum(quick.credits.values()))
         if slow:
             starts |= schedule(self._of_the_slow(quick, batches, now_s), now_s)
         for (asked_at, request), server in starts.items():

@@ -26,11 +26,16 @@ from splitledger.trunk.log.reader import LogReader
 MOST_ENTRIES = 512  # in a group commit
 WRITES_AT_ONCE = 4
 WRITES_A_STEP = 2 * FEW_STEPS  # in the time that a step takes
+WRITES_A_BUSY_STEP = 5
 
 
-def commit_every_s(step_s: float, servers: int) -> float:
-    """Returns the time between two writes under load, if a step holds its credit for `step_s`."""
-    return min(LONGEST_COMMIT_S, max(step_s / WRITES_A_STEP, COMMIT_S_A_SERVER * servers))
+def commit_every_s(step_s: float, servers: int, are_busy: bool) -> float:
+    """Returns the time between two writes under load, if a step holds its credit for `step_s`.
+
+    While the servers `are_busy`, a hospital that heard sooner would only wait longer for a credit.
+    """
+    writes = WRITES_A_BUSY_STEP if are_busy else WRITES_A_STEP
+    return min(LONGEST_COMMIT_S, max(step_s / writes, COMMIT_S_A_SERVER * servers))
 
 
 @dataclass

@@ -164,7 +164,7 @@ class Coordinator:
     # Group commits.
 
     def _commit_every_s(self) -> float:
-        return commit_every_s(self._scheduler.step_s, len(self._heard))
+        return commit_every_s(self._scheduler.step_s, len(self._heard), self._scheduler.are_busy)
 
     # Heartbeats.
 
