@@ -48,7 +48,7 @@ LATE_S = 1.5  # a site that has started no step for so long goes first, unless i
 GUESSED_STEP_S = 0.33  # how long a step holds its credit, until a coordinator has timed one
 LONGEST_ASK_S = 30.0  # a step that has had no credit by then asks again
 MEMORY_WAIT_S = 5.0  # a pass waits this long for memory, or a lease if that is longer
-SCHEDULE_S_A_HOSPITAL = 50e-6  # between two looks at the queue, which take longer as it grows
+SCHEDULE_S_A_HOSPITAL = 100e-6  # between two looks at the queue, which take longer as it grows
 SCHEDULE_AT_LEAST_EVERY_S = 0.02  # while a step waits, as its spacing may run out
 
 # Hospitals.
