@@ -8,8 +8,8 @@ test has one seed, and any change of timing draws another run from it. With seed
 **Cause,** from reading. Beside the site's quick passes, the other sites count as slow, and so share one server with its slow
 passes. A pass makes way for a site of its own kind only after a whole lease.
 
-**Fix.** None. The hand-over is now left out for small versions, which is why the test passes again with its own seed. That
-mends nothing. The cure is a pass that holds only its activations while it waits, as for
+**Fix.** Only in part. One quick pass no longer makes a site the measure of the others, if two of its last nine lags were too long
+even beside theirs. The scene broke its limit with 15 of 40 seeds before, and with 3 of 80 afterwards. The cure is a pass that holds only its activations while it waits, as for
 [many slow hospitals](many-hospitals-turn-slow-at-once.md).
 
 **Test.** `test_such_a_site_keeps_nobody_for_a_lease_with_any_seed` in `tests/simulation/test_slow_sites.py`, which is
