@@ -123,3 +123,12 @@ def test_asks_overlap_on_lanes_unless_the_server_has_kept_one_waiting(stripes, t
         return link.most_asks
 
     assert asyncio.run(most_asks()) == asks
+
+
+def test_a_link_rests_from_probes_after_a_slow_payload_but_not_for_good() -> None:
+    async def probes() -> list[bool]:
+        link = await warm_link()
+        await upload(link, LINK_BYTES_S / 2)
+        return [(await upload(link)).up_pace.probe > 0 for _ in range(20)]
+
+    assert asyncio.run(probes()).index(True) >= 16
