@@ -173,6 +173,9 @@ def test_each_built_in_task_is_measured(tmp_path, task, trained_on, heading, cel
     found, key = measured(ExportedModel(path), tmp_path).as_json(), own.network.task.metric.lower()
     assert found["c"][key] is not None
     assert (found["b"][key] is None) == (task == "findings")  # which no label has trained
+    scans = read_scans(path, [tmp_path / "0.png", tmp_path / "1.png"])
+    wanted = torch.export.load(path).module()(torch.tensor(scans))
+    np.testing.assert_allclose(ExportedModel(path).score(scans)[:, 2], wanted[:, 2], rtol=1e-5)
 
 
 def test_a_model_that_is_very_sure_keeps_the_order_of_its_scores(tmp_path: Path) -> None:
