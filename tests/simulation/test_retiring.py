@@ -139,6 +139,16 @@ def test_by_default_a_run_waits_for_a_hospital_whose_egress_record_has_no_room(m
         assert not alliance.oracle.replay.retired
 
 
+def test_nobody_is_retired_in_a_pause_though_another_hospital_has_finished() -> None:
+    with running(32, 32, absent=1, retire_after_s=10.0) as alliance:
+        (operator := Operator(alliance)).is_calm = True
+        operator.pause(20)
+        run_for(alliance, 20)
+        assert not alliance.oracle.replay.retired
+        run_for(alliance, 20)
+        assert list(alliance.oracle.replay.retired) == ["hospital-1"]
+
+
 def test_nobody_is_retired_while_the_servers_take_no_new_connections() -> None:
     """One hospital's connection has outlived the servers' certificates."""
     with running(640, 32, absent=1) as alliance:
