@@ -26,7 +26,7 @@ SERVERS_HOST = "192.0.2.2"
 
 # From <linux/if_tun.h>.
 _TUNSETIFF, _TUNSETOFFLOAD = 0x400454CA, 0x400454D0
-_IFF_TUN, _IFF_NO_PI, _IFF_VNET_HDR = 0x1, 0x1000, 0x4000
+_IFF_TUN, _IFF_TAP, _IFF_NO_PI, _IFF_VNET_HDR = 0x1, 0x2, 0x1000, 0x4000
 _TUN_F_CSUM, _TUN_F_TSO4 = 0x1, 0x2
 _OFFLOAD = struct.Struct("4xH4x")  # precedes each packet, with the size of its segments
 _HEADER_BYTES = 52  # of IP and TCP, for each segment
@@ -67,7 +67,7 @@ def laid(path: NetworkPath) -> Iterator[Ends]:
         )
         for source, sink in devices, devices[::-1]:
             wire = multiprocessing.get_context("fork").Process(
-                target=_carry, args=(source, sink, path), daemon=True
+                target=carry, args=(source, sink, path), daemon=True
             )
             wire.start()
             stack.callback(wire.kill)
@@ -82,11 +82,8 @@ def _namespace(name: str, host: str, path: NetworkPath) -> Iterator[int]:
         subprocess.run(["ip", *words.split()], check=True)
 
     ip(f"netns add {name}")
-    device = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+    device = new_device(name, path)
     try:
-        flags = _IFF_TUN | _IFF_NO_PI | _IFF_VNET_HDR
-        fcntl.ioctl(device, _TUNSETIFF, struct.pack("16sH22x", name.encode(), flags))
-        fcntl.ioctl(device, _TUNSETOFFLOAD, _TUN_F_CSUM | (0 if path.loss_percent else _TUN_F_TSO4))
         ip(f"link set {name} netns {name}")
         ip(f"-n {name} link set lo up")
         ip(f"-n {name} link set {name} mtu {path.packet_bytes} txqueuelen 10000 up")
@@ -103,7 +100,16 @@ def _namespace(name: str, host: str, path: NetworkPath) -> Iterator[int]:
         ip(f"netns delete {name}")
 
 
-def _carry(source: int, sink: int, path: NetworkPath) -> None:
+def new_device(name: str, path: NetworkPath, is_ethernet: bool = False) -> int:
+    """Makes the device at one end of a path, and returns its descriptor."""
+    device = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+    flags = (_IFF_TAP if is_ethernet else _IFF_TUN) | _IFF_NO_PI | _IFF_VNET_HDR
+    fcntl.ioctl(device, _TUNSETIFF, struct.pack("16sH22x", name.encode(), flags))
+    fcntl.ioctl(device, _TUNSETOFFLOAD, _TUN_F_CSUM | (0 if path.loss_percent else _TUN_F_TSO4))
+    return device
+
+
+def carry(source: int, sink: int, path: NetworkPath) -> None:
     """Carries one direction of the link, without end."""
     os.nice(-10)  # a wire does not wait for the processor
     on_the_way = collections.deque[tuple[float, bytes]]()

@@ -137,6 +137,11 @@ def hospital(state):
     }
 
 
+def sealed_models(folder, run):
+    """The sealed files of that run's models, in a kit's `credentials/` or in a mirror."""
+    return sorted(folder.rglob(f"{run}.model-*[0-9]"))
+
+
 def revocation_lists(kit):
     return {path: path.read_bytes() for path in kit.glob("credentials/*/*.crl")}
 

@@ -248,6 +248,17 @@ def a_settlement_is_not_the_one_that_was_filed(record, job):
     job["settlements"]["hospital-0"]["0"] = "0" * 32
 
 
+@breaks("C13")
+def a_job_that_fits_is_pruned(record, job):
+    record["scenario"] = "one with large disks"
+    job["entries"].append({"at": 1, "kind": "Prune", "snapshot": None, "version": 8})
+
+
+@breaks("L13")
+def an_absent_hospital_is_retired_unasked(record, job):
+    job["entries"].append({"at": 1, "kind": "Retire", "about": "hospital-0"})
+
+
 @breaks("Q1")
 def two_jobs_train_at_once(record, job):
     record["jobs"]["a"]["told"]["hospital-0"][0]["time"] = job["told"]["hospital-0"][8]["time"]

@@ -4,6 +4,7 @@ Each check yields `(promise, holds, what)` for everything that it has compared.
 """
 
 import base64
+import bisect
 import collections
 import json
 import math
@@ -664,6 +665,12 @@ def orders(job):
             all(each["snapshot"] in allowed for each in job.entries["Prune"]),
             "the log has a Prune that no `--yes` asked for",
         )
+    if "history_mib" not in job.spec.get("disks", {}) and job.record["scenario"] != "prune-to-fit":
+        unasked = [each for each in job.entries["Prune"] if each["snapshot"] is None]
+        yield "C13", not unasked, f"a job that fits has been pruned: {unasked}"
+    if "retire_after_s" not in job.spec:
+        retired = {each["about"] for each in job.entries["Retire"]} & {*job.hospitals}
+        yield "L13", not retired, f"{sorted(retired)} were retired without an order"
     for outage in job.record["outages"]:
         inside = [
             step
@@ -784,8 +791,11 @@ def queue(record):
         if any(job.get("is_finished") for job in record["jobs"].values()):
             yield "Q7", job.get("is_finished"), f"job {name} has not finished: {last.get(name)}"
     for name, times in spans.items():
+        # Only a job that its scenario has made to give way may have a second turn.
+        count = bisect.bisect(times, record["jobs"][name].get("gave_way_at", math.inf))
+        turns = [turn for turn in (times[:count], times[count:]) if turn]
         for other in spans.keys() - {name}:
-            inside = [when for when in spans[other] if times[0] < when < times[-1]]
+            inside = [when for when in spans[other] for turn in turns if turn[0] < when < turn[-1]]
             yield (
                 "Q1",
                 not inside,

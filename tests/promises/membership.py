@@ -126,20 +126,22 @@ def retires_nobody(rig, when):
 def absences(rig):
     """A hospital is down in a pause. Two lose their state folders, and one its way to its mirror.
 
-    Only then does one stay away, while the ledger fails for a moment again and again.
+    Only then does one stay away, while the ledger fails for a moment again and again. A fourth
+    hospital has trained all its steps before any of this, or no absence would count.
     """
     top = f"lease_s = 10.0\nretire_after_s = {RETIRE_AFTER_S}"
     tables = "[disks]\nhistory_mib = 8\n[training]\nround_steps = 2"
-    rig.write_job("first", [64000] * 3, 2, top, tables)
+    rig.write_job("first", [64000] * 3 + [400], 2, top, tables)
     rig.launch(mirrors=True, mbit_s=4)
     strikes, chance = Faults(rig), rig.chance
     absent = rig.hospitals[2]  # the forgeries need hospital-0 to stay
     stranded, slow = chance.sample(rig.hospitals[:2], 2)
 
     def all_train():
-        staying = [name for name in rig.hospitals if name not in rig.dismissed]
+        staying = [name for name in rig.hospitals[:3] if name not in rig.dismissed]
         rig.wait_for("L4", "every hospital to train", trains_again(rig, staying))
 
+    rig.wait_for("L4", "hospital-3 to train all its steps", lambda: rig.saved("hospital-3") == 50)
     rig.insist("pause", rig.dir)
     with strikes.holding("kill", [absent], chance), rig.noting("outages", kind="pause"):
         retires_nobody(rig, "in a pause")
@@ -157,7 +159,6 @@ def absences(rig):
     all_train()
     rig.kill(absent)
     rig.dismissed.add(absent)
-    rig.insist("stop", rig.dir)  # as absence counts only once another hospital has no steps left
     since, outages = time.monotonic(), 0
     while outages < 5 and not until(lambda: absent in retired(rig), 16, 2):
         strikes.strike("pause", chance.sample(MEMBERS, 2), 4, chance)
@@ -171,6 +172,7 @@ def absences(rig):
     )
     if absent not in retired(rig):
         rig.insist("retire", rig.dir, absent)
+    rig.insist("stop", rig.dir)
     rig.finish()
 
 

@@ -54,6 +54,14 @@ def build_large(setting):
     trunk.add_module("last", nn.Linear(512, 64))
     return SplitNetwork(bottom=network.bottom, trunk=trunk, head=network.head,
                         input_shape=(1, 32, 32))
+
+
+def build_wide(setting):
+    # It has 2 MiB of activations in a step, which is enough for four stripes.
+    network = build(setting)
+    bottom = nn.Sequential(nn.Conv2d(1, 64, 3, 1, 1), nn.BatchNorm2d(64), nn.ReLU())
+    trunk = nn.Sequential(nn.Conv2d(64, 4, 2, 2), *network.trunk)
+    return SplitNetwork(bottom=bottom, trunk=trunk, head=network.head, input_shape=(1, 32, 32))
 """
 
 
@@ -326,14 +334,18 @@ class Rig:
     def launch(self, together=(), mirrors=False, mbit_s=None, verb="start", small_disks=()):
         if (done := self.provision(together, mirrors))["status"]:
             raise SetUpError(f"provision: {done['err']}")
-        for name in small_disks:  # which can be filled. The namespace takes the mounts with it.
-            (disk := self.state(name).parent).mkdir(exist_ok=True)
-            shell(f"mount -t tmpfs -o size=400m tmpfs '{disk}'")
+        for name in small_disks:
+            self.give_disk(name, 400)
         self.verb = verb
         self.pace(mbit_s)
         self.start(*self.nodes)
         if not until(lambda: all(self.saved(name) >= 3 for name in self.hospitals), 180):
             raise SetUpError(f"the alliance does not start: {self.waits()} {self.record['exits']}")
+
+    def give_disk(self, name, mib):
+        """Gives a node a state disk that can be filled. The namespace takes the mount with it."""
+        (disk := self.state(name).parent).mkdir(exist_ok=True)
+        shell(f"mount -t tmpfs -o size={mib}m tmpfs '{disk}'")
 
     @property
     def nodes(self):
