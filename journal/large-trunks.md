@@ -80,7 +80,7 @@ products, in which PyTorch lets go of Python's lock. Threads need no protocol, a
 The number of owners is the trunk's size over 2.5 times its largest weight. More could not be much quicker, as the largest weight
 sets the least time, and each owner needs about five times its weight's size in memory.
 
-**Gradients still go through the fork's socket.** We expected shared memory to win there too. It does not, because fresh
+**Gradients went through the fork's socket,** until [their way was redesigned](gradients.md). We expected shared memory to win there too. It does not, because fresh
 shared pages are dear. These are medians of six, in CPU ms on a virtual Zen 5:
 
 | | 1 MiB | 94 MiB |
@@ -107,7 +107,7 @@ and ViT without a new format. A tensor of an odd size misaligns those before it,
 
 ## What is left
 
-- A step's gradient is still sent twice, written three times and hashed five times, in 32 bits.
-- The summers are still the last √N servers, and all owners are on the coordinator.
-- A frame still holds at most 2 GiB, and the estimate of time still leaves the rounds out.
+- A step's gradient is still sent twice, written three times and hashed five times ([its costs](gradients.md)).
+- All owners are on the coordinator.
+- The estimate of time still leaves the rounds out.
 - Steps in flight, threads and the budget do not yet follow from the network.

@@ -8,7 +8,7 @@ transfers for each step.
 
 **The decision.** Servers form groups, and each sends one of its gradient's copies to the same server in
 its group, the *summer*. Summers add up what they hold, and the closer fetches only their subtotals
-(e1e8f5d).
+(e1e8f5d). The groups have since become [teams of three](gradients.md).
 
 ## Options
 

@@ -247,6 +247,7 @@ class FakeBlobFiles(_Store):
     async def write(self, draft: Draft, chunk: Buffer, is_last: bool) -> None:
         if not is_last:
             await asyncio.sleep(self._disk.delay_s() / 4)
+        draft.fill(chunk)
         blob, content = draft.blob, self._drafts.pop(draft, b"") + chunk
         if self._disk.failing or (is_last and digest(content) != blob.digest):
             await asyncio.sleep(0.001)

@@ -23,6 +23,7 @@ from pathlib import Path
 from typing import Protocol
 
 import msgspec
+import numpy as np
 from blake3 import blake3
 
 from splitledger.buffers import Recycler, aligned_buffer
@@ -75,6 +76,13 @@ class Draft:
     is_read_soon: bool = False  # so it should stay in the page cache
     so_far: blake3 = field(default_factory=blake3)
     file: FileIO | None = None
+    source: memoryview | None = None  # of the next chunk, unless that has been filled already
+
+    def fill(self, room: Buffer) -> None:
+        """Copies the source and lets go of it, so that a stalled disk keeps only `room` alive."""
+        source, self.source = self.source, None
+        if source:
+            np.copyto(np.frombuffer(room, np.uint8), np.frombuffer(source, np.uint8))
 
 
 class Medium(Protocol):
@@ -92,7 +100,7 @@ class Medium(Protocol):
         """Returns a part of what is there and the size of it all, and hashes that part."""
 
     async def write(self, draft: Draft, chunk: Buffer, is_last: bool) -> None:
-        """Adds a chunk. After the last, the blob matches its digest and is durable.
+        """Has the draft fill a chunk, and adds it. After the last, the blob is whole and durable.
 
         It harms no replica that is there.
         """
@@ -168,19 +176,29 @@ class BlobStore:
 
     async def write(self, blob: Blob, data: Buffer, is_read_soon: bool = False) -> None:
         async def fill(chunk: slice, room: memoryview) -> None:
-            room[:] = memoryview(data)[chunk]  # or a stalled disk would keep all of it alive
+            if chunk.stop < len(data):
+                draft.source = memoryview(data)[chunk]
+            else:  # so that the last chunk is written even if the caller leaves
+                room[:] = memoryview(data)[chunk]
 
-        await self.receive(blob, len(data), fill, "", is_read_soon)
+        draft = Draft(blob, is_read_soon)
+        try:
+            await self._receive(draft, len(data), fill, "")
+        finally:
+            draft.source = None
 
     async def receive(
         self, blob: Blob, size_bytes: int, fill: Fill, peer: str, is_read_soon: bool = False
     ) -> None:
+        await self._receive(Draft(blob, is_read_soon), size_bytes, fill, peer)
+
+    async def _receive(self, draft: Draft, size_bytes: int, fill: Fill, peer: str) -> None:
         def end_turn(written: asyncio.Task[None]) -> None:
             self._turns.end(peer)
             if not written.cancelled():
                 written.exception()  # marks it as seen, in case the caller has left
 
-        draft, writing = Draft(blob, is_read_soon), None
+        writing = None
         try:
             for chunk in chunks.chunks_of(size_bytes):
                 await self._turns.begin(peer)
@@ -288,6 +306,7 @@ class BlobFiles:
     def _write(self, draft: Draft, chunk: Buffer, is_last: bool) -> None:
         blob, path = draft.blob, self._folder / _name_of(draft.blob)
         try:
+            draft.fill(chunk)
             draft.so_far.update(chunk)
             if is_last and draft.so_far.digest(DIGEST_BYTES) != blob.digest:
                 raise OSError(f"{blob.kind} {blob.label} does not match its digest")
