@@ -8,9 +8,12 @@ from msgspec.structs import replace
 from splitledger.cluster.preparation import prepared
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Disks, Job
+from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training
 from splitledger.errors import BadInputError
+from splitledger.learning.trunk import sizes_of
 from splitledger.operations import estimates
+from splitledger.trunk.process import check_budget
 
 LONG = Job(studies=(3_200_000,), epochs=10)
 
@@ -43,3 +46,12 @@ def test_the_fix_suits_the_job(
     monkeypatch.setattr(estimates, "_free_bytes", lambda _: 20 << 30)
     with pytest.raises(BadInputError, match=fix):
         estimates.check_room(job, tmp_path / "job.toml", tmp_path)
+
+
+def test_a_large_trunks_memory_is_estimated_near_its_budget() -> None:
+    network = NetworkChoice(build="benchmarks.heavy:build", options={"blocks": 100})
+    job = Job(studies=(32,), in_flight=1, network=network, trunk_memory_mib=900)
+    check_budget(job, Path("job.toml"), sizes_of(job))
+    estimate = estimates.Estimate(job)
+    estimate._start = 0, 0  # which is PyTorch's own memory, and lies outside the budget
+    assert 0.8 < estimate.server_memory_bytes / (job.trunk_memory_mib << 20) < 1.5

@@ -26,7 +26,7 @@ from splitledger.learning.numerics import slowness_of
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import sizes_of
 from splitledger.operations.duration import duration
-from splitledger.protocol.budget import SMALL_BYTES, bytes_for_passes
+from splitledger.protocol.budget import SMALL_BYTES, bytes_for_passes, for_rounds
 from splitledger.protocol.disk_needs import (
     FEWEST_ROUNDS,
     JOURNAL_BYTES,
@@ -46,8 +46,6 @@ _RECORDS_STEP_BYTES = 1000  # at a hospital: its history, its egress record and 
 _SERVER_BYTES = 80 << 20  # a server's own process and its rounds' fork, beside its fork server
 _MEMORY_SLACK = 1.25  # nodes took up to a quarter more than what is counted here
 _UNEVEN = 1.5  # times its share of the open steps, at the busiest server
-_ROUND_STATES = 12  # in a coordinator's memory: a few versions, and the copies in its rounds' fork
-_ROUND_SUMS = 16  # and as many arrays of the weights' size, to add up, store and serve
 
 
 @dataclass
@@ -92,7 +90,7 @@ class Estimate:
         limit_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, self._weights_bytes)
         busiest = math.ceil(_UNEVEN * self._open_steps / job.trunk_servers)
         passes = min(limit_bytes // pass_bytes, busiest, self._open_steps)
-        rounds_bytes = _ROUND_STATES * self._state_bytes + _ROUND_SUMS * self._weights_bytes
+        rounds_bytes = for_rounds(self._weights_bytes)
         rounds_bytes += beside_the_rounds(sizes_of(job)) - beside_the_rounds(TrunkSizes(0, 0, 0))
         if job.epochs > 1 and self._weights_bytes <= SMALL_BYTES:
             scorers = min(SCORERS_KEPT, math.ceil(len(job.hospitals) / job.trunk_servers))
