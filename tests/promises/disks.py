@@ -137,9 +137,16 @@ def hospital(state):
     }
 
 
-def sealed_models(folder, run):
-    """The sealed files of that run's models, in a kit's `credentials/` or in a mirror."""
-    return sorted(folder.rglob(f"{run}.model-*[0-9]"))
+def sealed_models(kit, mirror, run):
+    """Returns the contents of a run's sealed models in a hospital's kit, and in its mirror."""
+    places = kit.glob(f"credentials/*/{run}.model-*[0-9]"), mirror.glob(f"{run}.*/model-*[0-9]")
+    return [{path.read_bytes() for path in paths} for paths in places]
+
+
+def lose_models(kit):
+    """Deletes a kit's sealed models, and the copies that later jobs have taken of them."""
+    for path in *kit.glob("credentials/*/*.model-*"), *kit.glob("jobs/*/credentials/*/start.*"):
+        path.unlink()
 
 
 def revocation_lists(kit):

@@ -30,20 +30,19 @@ def giving_way(rig):
     rig.wait_for("Q12", "the first job to finish", lambda: states(rig).get("first") == "finished")
     rig.see("L13", rig.saved(absent) == 200, f"{absent} has saved {rig.saved(absent)} of 200 steps")
 
-    def sealed(name):
-        places = rig.kit(name) / "credentials", rig.mirror(name)
-        return [disks.sealed_models(place, rig.run_of("first")) for place in places]
+    def has_both_copies(name):
+        own, mirrored = disks.sealed_models(rig.kit(name), rig.mirror(name), rig.run_of("first"))
+        return own and own == mirrored
 
     for name in rig.hospitals:
-        has_both = until(lambda name=name: all(sealed(name)), 60, 0.5)
-        rig.see("Q13", has_both, f"{name}'s kit and mirror have the sealed models {sealed(name)}")
+        has_both = until(lambda name=name: has_both_copies(name), 60, 0.5)
+        rig.see("Q13", has_both, f"{name}'s kit and mirror do not have the same sealed model")
     rig.pace(2)
     offer(rig, "b", [1600, 1600], '[start]\nrun = "first"')
     answer(rig, "approve", "b", 0, 1)
     name = chance.choice(rig.hospitals)
     rig.wait_for("L4", "job b to train", lambda: rig.saved(name, "b") > 20, "b")
     with strikes.holding("wipe", [name], chance):
-        for path in disks.sealed_models(rig.kit(name), "*"):
-            path.unlink()
+        disks.lose_models(rig.kit(name))
     rig.wait_for("Q13", f"{name} to finish job b", lambda: rig.saved(name, "b") == 200, "b")
     finish_queue(rig)
