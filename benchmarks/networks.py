@@ -3,7 +3,7 @@
     python -m benchmarks.networks resnet50 --seconds 600 --measure cluster passes ddp
     python -m benchmarks.networks vit-b16 --side 32 --batch 4 --set training.round_steps=3
 
-The job names only the network and the studies, unless `--set` adds a line to it. A study counts
+The job names only the network, the studies and mirrors, unless `--set` adds a line. A study counts
 once it is in a round. The cluster is timed from the end of one round to the end of another, and is
 then stopped. `benchmarks.ceilings` measures the passes alone, and PyTorch's DDP. On a machine that
 has other work, compare the processor times.
@@ -64,6 +64,7 @@ def job_text(asked: argparse.Namespace) -> str:
         f"studies = {studies}",
         f"batch_size = {asked.batch}",
         f"trunk_servers = {asked.servers}",
+        "disks.mirror = true",  # or the whole job's history would have to fit the disk
         f"data.held_out = {asked.batch}",
         f'network.build = "{module}:build"',
         f'network.path = "{NETWORKS}"',
@@ -198,6 +199,7 @@ def on_a_cluster(asked: argparse.Namespace, job_file: Path) -> Figures:
         "in_flight": log.job.in_flight,
         "threads_a_pass": log.job.numerics.threads_a_pass,
         "trunk_memory_mib": log.job.trunk_memory_mib,
+        "round_steps": log.job.round_steps,
     }
     if asked.replay:
         subprocess.run([*_COMMAND, "replay", folder.root], check=True, stdout=subprocess.DEVNULL)

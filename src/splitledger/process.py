@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from splitledger.concurrency import Waits, first_cause, race
+from splitledger.config.chosen import USABLE_SHARE
 from splitledger.config.timing import LOOK_S
 from splitledger.errors import StartAgainError, is_passing
 from splitledger.protocol.ports import Args, DamagedError, R
@@ -26,6 +27,7 @@ log = logging.getLogger(__name__)
 
 # On a saturated machine, heartbeats and decisions must not queue for a processor behind passes.
 PASS_NICENESS = 10
+NODE_BYTES = 512 << 20  # that Python, PyTorch and a library of networks take by themselves
 _PR_SET_PDEATHSIG = 1
 
 # On a worker's thread: an event that is set once nobody wants the result of its work.
@@ -162,6 +164,14 @@ def say_waiting(path: Path, words: str) -> bool:
     except OSError:
         return False
     return True
+
+
+def usable_memory_bytes() -> int:
+    """Returns how much of this machine's memory nodes may take, or of a container's if less."""
+    memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    with contextlib.suppress(OSError, ValueError):  # there is no limit
+        memory_bytes = min(memory_bytes, int(Path("/sys/fs/cgroup/memory.max").read_text()))
+    return int(USABLE_SHARE * memory_bytes)
 
 
 def dying_with_us() -> Callable[[], None]:

@@ -112,7 +112,8 @@ def test_no_site_is_asked_to_take_part_in_a_job_whose_budget_every_server_would_
     (tmp_path / "code").mkdir()
     (tmp_path / "code" / "wide.py").write_text(WIDE)
     wide = '[network]\nbuild = "wide:build"\npath = "code"'
-    job = write_job(tmp_path, "studies = [64]\ntrunk_servers = 2", wide * (command == "provision"))
+    keys = "studies = [64]\ntrunk_memory_mib = 512"
+    job = write_job(tmp_path, f"{keys}\ntrunk_servers = 2", wide * (command == "provision"))
     hosts = [
         f'{name} = "127.251.0.{n + 1}"' for n, name in enumerate([*MEMBERS, "trunk-0", "trunk-1"])
     ]
@@ -122,6 +123,6 @@ def test_no_site_is_asked_to_take_part_in_a_job_whose_budget_every_server_would_
         done = splitledger(*providing, status=2)
     else:
         splitledger(*providing)
-        write_job(tmp_path, "studies = [64]", wide)
+        write_job(tmp_path, keys, wide)
         done = splitledger("submit", tmp_path / "alliance", job, "--name", "wide", status=2)
     assert re.search(r"job.toml: `trunk_memory_mib` is 512.*Raise it to \d+", done.stderr)

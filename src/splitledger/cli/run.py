@@ -11,6 +11,7 @@ import typer
 from splitledger import extras
 from splitledger.cli.arguments import JobFile
 from splitledger.concurrency import race
+from splitledger.config.chosen import Chosen, left_open, only
 from splitledger.config.files import write_toml
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job, load_job
@@ -72,7 +73,13 @@ def drill(
     from splitledger.cluster.random_faults import with_random_faults
 
     job = with_random_faults(load_job(job_file), seed, faults)
-    write_toml(out, job)
+    usual = Chosen(
+        in_flight=job.in_flight,
+        trunk_memory_mib=job.trunk_memory_mib,
+        threads_a_pass=job.numerics.threads_a_pass,
+        round_steps=job.training.round_steps,
+    )
+    write_toml(out, job.with_chosen(only(left_open(job_file), usual)))  # so `run` still chooses
     print(f"Wrote a job with {len(job.event)} faults. To run it: splitledger run {out} --dir DIR")
 
 

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import msgspec
 
+from splitledger.config.chosen import Chosen
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Event
 from splitledger.config.names import Sites
@@ -58,6 +59,7 @@ class Logbook(msgspec.Struct):
     code: str  # the digest of its network
     scans: Scans | None = None  # the job's, as the node files were last given it
     start: str | None = None  # the ID of the run whose weights it began with
+    chosen: Chosen = Chosen()  # for the settings that the job file leaves out
     stretches: list[Stretch] = []
     fired: list[Fired] = []
     usage: dict[str, Usage] = {}

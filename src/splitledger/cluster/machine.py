@@ -1,4 +1,4 @@
-"""What this machine has to give: processors, ports and file descriptors."""
+"""What this machine has to give: processors, memory, ports and file descriptors."""
 
 import contextlib
 import math
@@ -9,8 +9,12 @@ import socket
 from collections.abc import Iterator
 from pathlib import Path
 
+import psutil
+
+from splitledger.config.chosen import Machine
 from splitledger.config.job import Job
 from splitledger.errors import FatalError
+from splitledger.process import usable_memory_bytes
 
 HOST = "127.0.0.1"
 _NODE_CORES = 6
@@ -26,6 +30,12 @@ def usable_cores() -> int:
         quota, period = Path("/sys/fs/cgroup/cpu.max").read_text().split()
         cores = min(cores, math.ceil(int(quota) / int(period)))
     return cores
+
+
+def this_machine() -> Machine:
+    """Returns what a run may take here, which leaves other programs the memory that they have."""
+    memory_bytes = min(usable_memory_bytes(), psutil.virtual_memory().available)
+    return Machine(cores=usable_cores(), memory_mib=memory_bytes >> 20)
 
 
 def cores_for(name: str, job: Job) -> set[int]:

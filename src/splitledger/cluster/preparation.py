@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from splitledger.cluster.from_snapshot import inherited_files
 from splitledger.cluster.links import Links
 from splitledger.cluster.logbook import Logbook, logbook_path
-from splitledger.cluster.machine import HOST, usable_cores
+from splitledger.cluster.machine import HOST, this_machine, usable_cores
 from splitledger.cluster.resuming import (
     check_npz,
     follow_scans,
@@ -25,6 +25,7 @@ from splitledger.cluster.resuming import (
     starting_run,
 )
 from splitledger.cluster.scans import check_scans
+from splitledger.config.chosen import chosen_for_run
 from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job, difference, load_job
@@ -41,6 +42,7 @@ from splitledger.identity.credentials import write_private
 from splitledger.learning.network.user_code import code_digest, copy_code, folder_of, is_copied
 from splitledger.ledger.member.etcd import find_etcd
 from splitledger.operations.provision import node_config, write_node_file, zones_for
+from splitledger.operations.sizing import as_begun, in_words, sized
 from splitledger.protocol.lease import lease_for
 from splitledger.storage.files import exclusive, files_in, make_folder
 from splitledger.whole_files import DRAFT
@@ -55,6 +57,8 @@ def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]
     """Holds the folder against a second launcher."""
     require_known_format(folder.job_file)
     job = _tried(load_job(job_file).with_versions(versions_of_run(folder.root)), job_file, folder)
+    job = as_begun(job, job_file, earlier := chosen_for_run(folder.root))
+    job = sized(job, job_file, this_machine(), is_shared=True, is_new=earlier is None)
     _check_folder(job, job_file, folder)
     _check_job(job, job_file)
     inherited = {}
@@ -79,6 +83,9 @@ def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]
             if not logbook_path(folder).exists():
                 _create(job, folder, inherited)
             logbook = Logbook.load(folder)
+            if logbook.chosen != job.chosen:
+                logbook.chosen = job.chosen
+                logbook.save(folder)
         except OSError as error:
             raise BadInputError(
                 f"{folder.root}: {error.strerror}. Give `--dir` a folder that you can write to."
@@ -130,6 +137,8 @@ def _warn(job: Job) -> None:
         None, [export_warning(job), length_warning(job.total_steps, job.trunk_servers)]
     ):
         log.warning(warning)
+    if chosen := in_words(job):
+        log.info("For this machine, the job runs with %s.", chosen)
 
 
 def _check_job(job: Job, job_file: Path) -> None:
@@ -231,7 +240,7 @@ def _create(job: Job, folder: RunFolder, inherited: dict[Path, bytes]) -> None:
     for path, content in inherited.items():
         write_private(path, content)
     code, start = code_digest(job.network), starting_run(job)
-    Logbook(authorities.run, job.identity(), code, job.scans, start).save(folder)
+    Logbook(authorities.run, job.identity(), code, job.scans, start, job.chosen).save(folder)
 
 
 def write_node_files(job: Job, run: str, folder: RunFolder, links: Links) -> None:
@@ -267,12 +276,17 @@ def write_node_files(job: Job, run: str, folder: RunFolder, links: Links) -> Non
 
 
 def _credits(job: Job) -> int:
-    """One a core: the servers share this machine's, and a step waits for no link."""
-    return math.ceil(usable_cores() / len(job.servers))
+    """One a core: the servers share this machine's, and a step waits for no link.
+
+    Long passes have a few more, so that one is ready to begin whenever another ends.
+    """
+    cores = math.ceil(usable_cores() / len(job.servers))
+    return math.ceil(1.25 * job.numerics.passes_at_once(cores)) if job.has_long_passes else cores
 
 
 def _threads(job: Job, role: str) -> int:
     """Its share of the cores, but two so that a long pass holds up no other."""
     if role == "trunk":
-        return max(2, usable_cores() // len(job.servers))
+        rounded = math.ceil if job.has_long_passes else math.floor  # as little else needs a core
+        return max(2, rounded(usable_cores() / len(job.servers)))
     return max(2, min(4, usable_cores() // len(job.hospitals)))

@@ -12,6 +12,7 @@ from typing import Annotated
 from msgspec import Meta
 from msgspec.structs import replace
 
+from splitledger.config.chosen import USABLE_SHARE, Machine
 from splitledger.config.files import Section, read_toml
 from splitledger.config.job import Count, Job, check_members, load_job
 from splitledger.config.names import Sites, by_name, check_names, plain
@@ -20,12 +21,19 @@ from splitledger.config.zones import MOST_ZONE_CHARACTERS
 from splitledger.errors import BadInputError
 
 Port = Annotated[int, Meta(ge=1, le=65_000)]
+_GIB_A_CORE = 4  # as most servers have
 _HOST = re.compile(r"[A-Za-z0-9]([A-Za-z0-9.-]*[A-Za-z0-9])?")
 
 
 class Threads(Section, frozen=True, kw_only=True):
     trunk: Count = 4
     hospital: Count = 2
+
+
+def server_machine(cores: int = Threads().trunk, memory_gib: int | None = None) -> Machine:
+    """Returns what a trunk server is taken to have, by what the alliance file says."""
+    memory_mib = USABLE_SHARE * ((memory_gib or _GIB_A_CORE * cores) << 10)
+    return Machine(cores=cores, memory_mib=min(10**9, int(memory_mib)))
 
 
 class Alliance(Section, frozen=True, kw_only=True):
@@ -37,6 +45,7 @@ class Alliance(Section, frozen=True, kw_only=True):
     port: Port = 7443
     ledger_port: Port = 7380  # for trunk servers; the one after it is for other members
     threads: Threads = Threads()
+    server_memory_gib: Annotated[int, Meta(ge=1, le=100_000)] | None = None  # of each trunk server
 
     def __post_init__(self) -> None:
         for name, host in self.hosts.items():
@@ -93,6 +102,10 @@ class Alliance(Section, frozen=True, kw_only=True):
                 f"`zones` leaves out {', '.join(missing)}. List every node of `[hosts]` in its "
                 "zone, even one that has left the run."
             )
+
+    @property
+    def server_machine(self) -> Machine:
+        return server_machine(self.threads.trunk, self.server_memory_gib)
 
     @property
     def zone_by_node(self) -> dict[str, str]:

@@ -14,6 +14,7 @@ from msgspec import Meta
 from msgspec.structs import force_setattr, replace
 
 from splitledger.config import training
+from splitledger.config.chosen import MOST_IN_FLIGHT, Chosen, chosen_for_run, left_open, only
 from splitledger.config.files import Section, read_toml
 from splitledger.config.names import (
     EVERY_HOSPITAL,
@@ -43,6 +44,7 @@ from splitledger.config.versions import (
 from splitledger.errors import BadInputError
 
 USUAL_BATCH_SIZE = 32
+USUAL_IN_FLIGHT, USUAL_MEMORY_MIB = 4, 512  # no less is ever chosen: see `operations/sizing.py`
 MEMBERS = ("ledger-0", "ledger-1", "ledger-2", "ledger-3")
 
 _MOST_PARTS = 5000  # of hospitals, over the epochs' snapshots, all of which a `Status` must hold
@@ -166,14 +168,14 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
     epochs: Count = 1
     batch_size: BatchSize = USUAL_BATCH_SIZE  # studies a step
-    in_flight: Annotated[int, Meta(ge=1, le=64)] = 4
+    in_flight: Annotated[int, Meta(ge=1, le=MOST_IN_FLIGHT)] = USUAL_IN_FLIGHT
     # Gives every step one time limit. The gain was not measured. It is off because a limit that is
     # too short for a hospital's link refuses all its steps, so each hospital measures its own. Set
     # it if you want one bound for all steps. See journal/measured-leases.md.
     lease_s: Positive | None = None
     trunk_servers: Annotated[int, Meta(ge=1, le=1000)] = 3
     zones: Count | None = None  # for `run`, which deals the servers to so many: see `zone_by_node`
-    trunk_memory_mib: Count = 512
+    trunk_memory_mib: Count = USUAL_MEMORY_MIB
     # Retires a hospital that is absent for this long while another has trained all its steps, so
     # that the job ends without an operator. It is off because retiring is final, and an outage may
     # last for days. Set it if the job must end by itself. See journal/one-log.md.
@@ -195,6 +197,7 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
     added_servers: int = 0
     folder_format: int = FOLDER_FORMAT  # by which a run's own copy of the job file dates its folder
     versions: Versions = UNRECORDED  # likewise a run's own. See `with_versions`.
+    chosen: Chosen = Chosen()  # likewise: the settings that the user left out
     counted: dict[str, int] = {}  # the studies of hospitals that have counted them: see `counting`
 
     def __post_init__(self) -> None:
@@ -283,7 +286,31 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
     @property
     def usual_lease_s(self) -> float:
         """For whatever waits about as long as a step may take, but for no step in particular."""
-        return self.lease_s or USUAL_LEASE_S
+        return self.lease_s or self.lengthened(USUAL_LEASE_S)
+
+    @property
+    def has_long_passes(self) -> bool:
+        """Whether a step is mostly computing, and takes seconds or more."""
+        return self.chosen.pass_s is not None
+
+    def lengthened(self, wait_s: float) -> float:
+        """Returns a wait that suits short passes, made as much longer as this job's passes are."""
+        return wait_s * max(1, (self.chosen.pass_s or 0) / USUAL_LEASE_S)
+
+    @property
+    def open_steps(self) -> int:
+        """How many steps all the hospitals together keep in flight."""
+        return sum(map(self.in_flight_of, self.hospitals))
+
+    def in_flight_of(self, hospital: str) -> int:
+        """Returns how many steps a hospital keeps open, if its memory allows.
+
+        A number that was chosen is the largest hospital's. The others need fewer to finish with it.
+        """
+        if self.chosen.in_flight != self.in_flight:
+            return self.in_flight
+        share = self.studies_of(hospital) / max(self.founding.values())
+        return min(self.in_flight, max(USUAL_IN_FLIGHT, math.ceil(share * self.in_flight)))
 
     @property
     def round_steps(self) -> int:
@@ -308,6 +335,28 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
         A new run takes the newest versions, even if its job file was copied from an old run.
         """
         return replace(self, versions=of_run or NEWEST, folder_format=FOLDER_FORMAT)
+
+    def with_chosen(self, chosen: Chosen) -> "Job":
+        """Returns the job with these settings, and with the record that they were chosen."""
+        threads = chosen.threads_a_pass or self.numerics.threads_a_pass
+        round_steps = chosen.round_steps or self.training.round_steps
+        return replace(
+            self,
+            in_flight=chosen.in_flight or self.in_flight,
+            trunk_memory_mib=chosen.trunk_memory_mib or self.trunk_memory_mib,
+            numerics=replace(self.numerics, threads_a_pass=threads),
+            training=replace(self.training, round_steps=round_steps),
+            chosen=chosen,
+        )
+
+    def without(self, keys: set[str]) -> "Job":
+        """Returns the job with the usual values for these fields of `Chosen`."""
+        usual = Chosen(
+            in_flight=USUAL_IN_FLIGHT, threads_a_pass=1, trunk_memory_mib=USUAL_MEMORY_MIB
+        )
+        round_steps = None if "round_steps" in keys else self.training.round_steps
+        job = replace(self, training=replace(self.training, round_steps=round_steps))
+        return replace(job.with_chosen(only(keys, usual)), chosen=Chosen())
 
     def planned_before(self, hospital: str) -> int:
         """The studies of the hospitals before it, after which its share of `data.npz` begins."""
@@ -447,6 +496,7 @@ def load_job(path: Path) -> Job:
     job, folder = job.grown(()), path.parent.absolute()
     if path.name == "job.toml" and (of_run := versions_of_run(folder)):
         job = job.with_versions(of_run)
+        job = job.with_chosen(only(left_open(path), chosen_for_run(folder) or job.chosen))
     followed = functools.partial(job.followed, folder)
     if job.data.npz is not None:
         job = replace(job, data=replace(job.data, npz=followed(str(folder / job.data.npz))))

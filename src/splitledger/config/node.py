@@ -9,6 +9,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
+from splitledger.config.chosen import Machine
 from splitledger.config.files import Section, read_toml
 from splitledger.config.job import Job, check_members, load_job
 from splitledger.config.names import Sites, check_names, is_hospital, name_problem
@@ -52,6 +53,7 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     proxy: str | None = None  # through which trunk servers are dialled, by HTTP CONNECT
     threads: Annotated[int, Meta(ge=1)] = 2  # how many passes are computed at once
     credits: Annotated[int, Meta(ge=1)] | None = None  # servers only: steps run at once
+    server_machine: Machine | None = None  # operators only: for which `submit` sizes a job
     # Servers only: a run that this one begins may shrink to one machine, so that a test needs no
     # second machine. The gain was not measured. It is off because the run is lost with that
     # machine. `run` and `provision --trial` turn it on. See journal/machines.md.

@@ -108,6 +108,7 @@ class HospitalPorts:
     note_joined: Callable[[], None] = lambda: None
     turn: int = 0  # of its `serve` among the hospital's copies, if it has one
     is_served: bool = False  # as the running job's hospital
+    in_flight: int | None = None  # if it is to keep fewer steps open than the job allows
 
 
 class Hospital:
@@ -147,7 +148,8 @@ class Hospital:
         )
         self._home = home = HomeServer(boundary, servers, changed, waits, ports.is_served)
         waits.cause = home.missing_machine
-        self._link = link = Link(job.in_flight, job.batch_size * model.cut.activation_bytes)
+        in_flight = ports.in_flight or job.in_flight_of(name)
+        self._link = link = Link(in_flight, job.batch_size * model.cut.activation_bytes)
         self._gauge = gauge = LeaseGauge(job.lease_s)
         self._grants = grants = Grants(
             boundary,
@@ -162,7 +164,7 @@ class Hospital:
             job, model, workers, store, link, servers, grants, home, changed, waits
         )
         recomputer = Recomputer(name, job, model, workers, boundary, home)
-        self._rebuilder = Rebuilder(job, state, recomputer, waits)
+        self._rebuilder = Rebuilder(in_flight, state, recomputer, waits)
         self._overruns = Overruns(job, state, recomputer)
         self._refusals = Refusals(changed, waits, self._overruns)
         measuring = functools.partial(Measurement, model, workers, boundary)

@@ -10,6 +10,7 @@ import msgspec
 
 from splitledger.allocator import give_back_freed_memory
 from splitledger.concurrency import Waits, race
+from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
 from splitledger.crashes import check_in_child
@@ -38,7 +39,7 @@ from splitledger.learning.network.approval import require_approved
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.check import check_last_batch
 from splitledger.learning.terms import own_terms
-from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
+from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in, usable_memory_bytes
 from splitledger.protocol.accounts import Batches
 from splitledger.storage.files import PartFiles, settlement_path
 from splitledger.storage.records import SqliteRecords
@@ -123,6 +124,8 @@ async def _take_part(
             log.warning(warning)
     model = BottomAndHead(job, config.name, secret, studies, credentials.starting_weights())
     terms = own_terms(job)
+    step_bytes = job.batch_size * network_of(job, len(studies.findings)).hospital_study_bytes
+    in_flight = own_in_flight(job, config.name, step_bytes, usable_memory_bytes())
     give_back_freed_memory()  # the checks have taken many times the trunk's size
     own = fingerprint.own if fingerprint else None
     divided = sides_of(job, config.name, own, credentials.folder)
@@ -177,6 +180,7 @@ async def _take_part(
             ports = replace(ports, note_joined=credentials.note_joined, turn=turn or 0)
             ports = replace(ports, is_served=turn is not None and not has_ended)
             ports = replace(ports, papers=PaperFiles(credentials.folder))
+            ports = replace(ports, in_flight=in_flight)
             if fingerprint:
                 ports = replace(ports, require_unchanged=fingerprint.require_unchanged)
                 ports = replace(ports, note_judged=note_judged, stamp_of=fingerprint.stamp_of)
@@ -230,3 +234,12 @@ async def _take_part(
             else ""
         )
         raise FatalError(f"{error} Fix its studies and start again.{names}") from None
+
+
+def own_in_flight(job: Job, name: str, step_bytes: int, memory_bytes: int) -> int:
+    """Returns how many steps to keep open. Unless the job sets that, they get half the memory."""
+    wanted, fitting = job.in_flight_of(name), max(1, memory_bytes // 2 // step_bytes)
+    if job.chosen.in_flight != job.in_flight or wanted <= fitting:
+        return wanted
+    log.warning("keeps %d steps in flight instead of %d, for lack of memory", fitting, wanted)
+    return fitting

@@ -104,7 +104,7 @@ class Recomputer:
 
 @dataclass
 class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
-    _job: Job
+    _in_flight: int
     _state: HospitalState
     _recomputer: Recomputer
     _waits: Waits
@@ -127,7 +127,7 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
         self._note_progress()
         self._begin(save)
         for each in later:
-            if len(self._begun) >= self._job.in_flight or not self._state.can_compute(each):
+            if len(self._begun) >= self._in_flight or not self._state.can_compute(each):
                 break
             self._begin(each)
         return (await self._begun.pop(save)).gradient

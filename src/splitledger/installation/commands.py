@@ -294,7 +294,7 @@ async def cancel(copy: Copy, name: str) -> Queued:
     async with up_to_date(copy) as contacts:
         if (job := job_named(copy, name)).is_cancelled or not job.is_over:
             await say(copy, contacts, Cancelled(job.run, job.attempt, job.is_waiting))
-        until_s = now_s() + 3 * STOPPING_S + ORDER_PATIENCE_S
+        until_s = now_s() + 3 * job.job.lengthened(STOPPING_S) + ORDER_PATIENCE_S
         while not (job := copy.job(job.run)).is_over:
             if now_s() > until_s:
                 raise FatalError(

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from splitledger.config.alliance import server_machine
 from splitledger.config.files import as_toml
 from splitledger.config.job import Job, Start, load_job, require_same_outputs
 from splitledger.config.names import as_choices
@@ -24,6 +25,7 @@ from splitledger.installation.folders import folder_of, lay_out
 from splitledger.learning.network.user_code import code_digest, copy_code, is_copied
 from splitledger.operations.operator import Operator
 from splitledger.operations.provision import tried
+from splitledger.operations.sizing import as_begun
 from splitledger.protocol.entries import TRUNK
 from splitledger.protocol.notices import JOB_NAME, Inheritance, Plan
 from splitledger.protocol.queue import Queued
@@ -48,7 +50,10 @@ def read_job(copy: Copy, path: Path, name: str, draft: Path) -> tuple[Job, str]:
         )
     job = _with_servers(copy, path, name, load_job(path).with_versions(None))
     _check_fit(copy, path, job)
-    job = tried(job, path)
+    # A command that is repeated must offer the same job, though the servers have changed since.
+    earlier = next((each.job.chosen for each in copy.named(name)), None)
+    machine = None if earlier else copy.config.server_machine or server_machine()
+    job = tried(as_begun(job, path, earlier), path, machine, is_new=True)
     if job.scans:
         log.warning("The job's `[scans]` is ignored: each site's node file has its own.")
     if job.network.build != STAND_IN and is_copied(job.network):

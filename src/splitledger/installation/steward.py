@@ -232,7 +232,8 @@ class _Watch:
             if status and _end_in(status) >= _end_in(self.last):
                 self.last = status
             is_in_job = self.last or self._name in job.job.servers  # or it knows nothing of it
-            self._is_hurried = job.is_cancelled and self._has_held("cancelled", 2 * STOPPING_S)
+            stopping_s = job.job.lengthened(STOPPING_S)
+            self._is_hurried = job.is_cancelled and self._has_held("cancelled", 2 * stopping_s)
             if status and (order := _to_add(self._copy, job, status)):
                 await self._propose(order)
             if status and status.ready:
@@ -244,15 +245,15 @@ class _Watch:
                     return _ended(job, status, _failure_in(status), end)
             elif is_in_job and (failure := self._failure(job, status)):
                 return _ended(job, self.last, CANCELLED if job.is_cancelled else failure)
-            elif job.is_cancelled and is_in_job and await self._is_late():
+            elif job.is_cancelled and is_in_job and await self._is_late(stopping_s):
                 return _ended(job, self.last, CANCELLED)
-            if job.is_cancelled and self._has_held("cancelled", 3 * STOPPING_S):
+            if job.is_cancelled and self._has_held("cancelled", 3 * stopping_s):
                 return _ended(job, self.last, CANCELLED)
             await asyncio.sleep(LOOK_S)
 
-    async def _is_late(self) -> bool:
+    async def _is_late(self, stopping_s: float) -> bool:
         """With its final snapshot. This server may be the only one not to know of that."""
-        if not self._has_held("cancelled", STOPPING_S):
+        if not self._has_held("cancelled", stopping_s):
             return False
         return not any(each and each.finished for each in (await self._operator.survey()).values())
 
@@ -318,7 +319,7 @@ class _Watch:
             return None
         self.awaited = ""
         # They evaluate the best epoch only now.
-        is_overdue = self._is_hurried or self._has_held("judged", SCORING_S)
+        is_overdue = self._is_hurried or self._has_held("judged", job.job.lengthened(SCORING_S))
         if not status.settled or (_scoring(job, status) and not is_overdue):
             return None
         before = [each for each in (await self._operator.survey()).values() if each]

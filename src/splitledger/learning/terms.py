@@ -69,7 +69,11 @@ def _processor() -> str:
 
 
 def _train_trunk(job: Job, trunk: Trunk) -> str:
-    """The digest of all that comes out of some rounds. The first step has a full batch."""
+    """Returns the digest of all that comes out of some rounds. The first step has a full batch.
+
+    Portable kernels differ from the hospitals' only in their threads, which that one step shows.
+    """
+    is_brief = job.numerics.trunk == "portable" and job.versions.arithmetic != FIRST.arithmetic
     network, bits = network_of(job), blake3()
     state = trunk.initial_state()
     for number in range(1, _TRUNK_ROUNDS + 1):
@@ -81,6 +85,9 @@ def _train_trunk(job: Job, trunk: Trunk) -> str:
             pulled = draws.uniform((len(inner.features) // 4,), "probe gradient", number, step)
             activation_gradient, gradient = inner.backward((pulled - 0.5).tobytes())
             bits.update(inner.features).update(activation_gradient)
+            if is_brief:
+                probed = (gradient, *map(_probe_muon, _PROBE_SHAPES))
+                return functools.reduce(blake3.update, probed, bits).hexdigest(8)
             total = trunk.add(total, [(1.0, gradient)])
         assert total is not None
         state = trunk.advance(state, total, RoundFacts(number, _ROUND_STEPS, 0.7, 3.0, 0.5))

@@ -17,7 +17,8 @@ from pathlib import Path
 import psutil
 from msgspec.structs import replace
 
-from splitledger.config.job import Disks, Job
+from splitledger.allocator import give_back_freed_memory
+from splitledger.config.job import USUAL_MEMORY_MIB, Disks, Job
 from splitledger.errors import BadInputError
 from splitledger.hospital.store import CHECKPOINT_FACTS
 from splitledger.learning.network.building import network_of
@@ -38,6 +39,7 @@ from splitledger.protocol.disk_needs import (
 from splitledger.protocol.models import TrunkSizes
 from splitledger.protocol.rounds import history_bytes
 from splitledger.trunk.aggregation.versions import LATELY_KEPT, SCORERS_KEPT
+from splitledger.trunk.capacity import FEWEST_PASSES, budget_mib_for
 from splitledger.trunk.forks import beside_a_pass, beside_the_rounds
 from splitledger.trunk.replicas.placement import REPLICAS
 
@@ -58,7 +60,7 @@ class Estimate:
         self._network, sizes = network_of(self._job), sizes_of(self._job)
         self._weights_bytes, self._frozen_bytes = sizes.weights_bytes, sizes.frozen_bytes
         self._state_bytes = self._state_bytes_of(self._network.trunk) - sizes.frozen_bytes
-        self._open_steps = self._job.in_flight * len(self._job.hospitals)
+        self._open_steps = self._job.open_steps
         self._share = min(1, REPLICAS / self._job.trunk_servers)
         trunk = self._weights_bytes, self._state_bytes, self._frozen_bytes
         self.disk_needs = DiskNeeds(self._job, self._job.total_steps, *trunk)
@@ -122,6 +124,7 @@ class Estimate:
         """This process's memory once it has done what a node does first, and its peak."""
         own_terms(self._job)
         peak_kib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+        give_back_freed_memory()  # as a node does
         return psutil.Process().memory_info().rss, peak_kib << 10
 
     @property
@@ -193,7 +196,10 @@ def on_one_machine(job: Job, root: Path, cores: int) -> Iterator[str]:
             f"The run needs about {spelt(disk_bytes)} of disk, but only {spelt(free_bytes)} are "
             "free. Free some space."
         )
-    if memory_bytes > (available_bytes := psutil.virtual_memory().available):
+    # A budget above the least was chosen to fit, by a closer count than these upper limits.
+    least_mib = max(USUAL_MEMORY_MIB, budget_mib_for(FEWEST_PASSES, sizes_of(job)))
+    is_fitted = (job.chosen.trunk_memory_mib or 0) > least_mib
+    if not is_fitted and memory_bytes > (available_bytes := psutil.virtual_memory().available):
         yield (
             f"The nodes may need up to {spelt(memory_bytes)} of memory, but only "
             f"{spelt(available_bytes)} are available. Use fewer servers, or lower `in_flight`."

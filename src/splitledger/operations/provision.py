@@ -17,6 +17,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from splitledger.config.alliance import Alliance, load_alliance
+from splitledger.config.chosen import Machine
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job, difference
@@ -25,13 +26,14 @@ from splitledger.config.node import Member, NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy, asked_of_the_sites
 from splitledger.config.scans import Scans
 from splitledger.config.training import length_warning
-from splitledger.config.versions import Versions, require_known_format
+from splitledger.config.versions import require_known_format
 from splitledger.config.zones import NO_ZONES, Zones
 from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import CORE_ROLES, Credentials
 from splitledger.learning.network.user_code import code_digest, copy_code, folder_of
 from splitledger.operations.layout import check_layout
+from splitledger.operations.sizing import as_begun, in_words, sized
 from splitledger.whole_files import copy_whole, make_folder, write_whole
 
 log = logging.getLogger(__name__)
@@ -44,11 +46,13 @@ def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[st
     """Returns the names of the new kits. For a trial, all keys and secrets are made here."""
     require_known_format(folder.job_file)
     alliance, job = load_alliance(alliance_file)
-    job = job.with_versions(_provisioned_versions(folder))
+    earlier = _provisioned_job(folder)
+    job = job.with_versions(earlier.versions if earlier else None)
+    job = as_begun(job, Path(alliance.job), earlier.chosen if earlier else None)
     _check_folder(folder, job, alliance)
     if not is_trial:
         check_layout(alliance_file, alliance, job, folder)
-    job = tried(job, Path(alliance.job))
+    job = tried(job, Path(alliance.job), alliance.server_machine, is_new=earlier is None)
     code = _same_code(folder, job, alliance)
     if warning := length_warning(job.total_steps, job.trunk_servers):
         log.warning(warning)
@@ -71,10 +75,10 @@ def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[st
     return new
 
 
-def _provisioned_versions(folder: RunFolder) -> Versions | None:
-    """Returns the versions of the job that this folder was provisioned for, if it has been."""
+def _provisioned_job(folder: RunFolder) -> Job | None:
+    """Returns the job that this folder was provisioned for, if it has been."""
     provisioned = [folder, *folder.kits()] if folder.authorities.exists() else []
-    return next((each.job().versions for each in provisioned if each.job_file.exists()), None)
+    return next((each.job() for each in provisioned if each.job_file.exists()), None)
 
 
 def zones_in(folder: RunFolder) -> Zones:
@@ -151,8 +155,11 @@ def write_node_file(folder: RunFolder, config: NodeConfig, job: Job, is_trial: b
     write_toml(path, config)
 
 
-def tried(job: Job, path: Path) -> Job:
-    """Builds the network, to find its files, and whether it fits a server and can be exported."""
+def tried(job: Job, path: Path, machine: Machine | None, is_new: bool) -> Job:
+    """Builds the network, to find its files, and whether it fits a server and can be exported.
+
+    It chooses the settings that the job leaves out for the servers' `machine`, if one is given.
+    """
     if job.network.build == STAND_IN:
         return job
     from splitledger.crashes import in_child
@@ -166,10 +173,20 @@ def tried(job: Job, path: Path) -> Job:
     except BadInputError as error:  # this machine need not have all that the code imports
         log.warning(
             "%s\nThe kits may therefore lack files that the network reads. `splitledger preflight "
-            "KIT` checks that.",
+            "KIT` checks that. Nor can `trunk_memory_mib`, `in_flight` and "
+            "`numerics.threads_a_pass` be chosen here, so set them if the network is large.",
             error,
         )
         return job
+    if machine:
+        job = sized(job, path, machine, is_shared=False, is_new=is_new)
+        if is_new and (chosen := in_words(job)):
+            log.warning(
+                "For trunk servers with %d cores, the job runs with %s. The alliance file's "
+                "`threads.trunk` and `server_memory_gib` say what each server has.",
+                machine.cores,
+                chosen,
+            )
     check_budget(job, path, sizes_of(job))
     if job.network.files:
         log.warning(
@@ -314,7 +331,7 @@ def _copy_folder(source: Path, target: Path) -> None:
 
 def _placed(name: str, run: str, alliance: Alliance, zones: Zones) -> NodeConfig:
     role, own = role_of(name), alliance.members.get(name)
-    return node_config(
+    config = node_config(
         name,
         run,
         servers=alliance.servers,
@@ -324,6 +341,7 @@ def _placed(name: str, run: str, alliance: Alliance, zones: Zones) -> NodeConfig
         listen_peer=_on_every_interface(own.peer if own else None),
         threads=alliance.threads.trunk if role == "trunk" else alliance.threads.hospital,
     )
+    return replace(config, server_machine=alliance.server_machine if role == "operator" else None)
 
 
 def _on_every_interface(address: str | None) -> str | None:

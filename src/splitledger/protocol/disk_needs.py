@@ -70,7 +70,7 @@ class DiskNeeds:
             rounds = min(rounds, self.least_rounds)
         # Steps wait for a round, run ahead of a slow one, or are still open.
         waiting = max(round_span(job.round_steps)[1], job.staleness_steps)
-        gradients = min(self.steps, waiting + job.in_flight * len(job.hospitals))
+        gradients = min(self.steps, waiting + job.open_steps)
         snapshots_bytes = planned_snapshots(job) * (self.state_bytes + self.frozen_bytes)
         blobs_bytes = history_bytes(rounds, *sizes) + gradients * self.weights_bytes
         log_bytes = self.steps * _LOG_STEP_BYTES + JOURNAL_BYTES

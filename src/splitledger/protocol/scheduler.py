@@ -58,6 +58,7 @@ LATE_TIMES = 1.2  # a site's mean time between steps, over the whole job
 BUSY = 0.85  # of the credits that the servers offer
 EASY = 0.1  # of a lease: going forward or backward in no more than this is no threat to it
 UNBURDENED_SERVERS = 16  # among so many, the coordinator has no time left for passes
+LIGHT_BURDEN = 0.25  # of its credits: the most that it gives up if passes are long
 FEWEST_RUNNING = 8  # that a job allows, however little staleness it bears
 _SAMPLES = 5  # of each site
 _LEAST_S = 0.001
@@ -102,6 +103,7 @@ class Means(NamedTuple):
     steps_behind: int  # saved steps that its version of the trunk lacks
     is_draining: bool
     coordinates: int  # how many servers, itself included, or 0
+    has_long_passes: bool = False  # so steps are few, and coordinating them is little work
 
 
 def offer(own: Means, lease_s: float, staleness_steps: int) -> int:
@@ -112,7 +114,8 @@ def offer(own: Means, lease_s: float, staleness_steps: int) -> int:
     # Fewer while its own computing is slow, or it would end no step within its lease.
     credits = math.ceil(credits / max(1.0, own.computing_s / (EASY * lease_s)) ** 2)
     # Every step waits for the coordinator, so that offers fewer the more servers it has.
-    return max(0, math.ceil(credits * (1 - own.coordinates / UNBURDENED_SERVERS)))
+    burden = min(own.coordinates / UNBURDENED_SERVERS, LIGHT_BURDEN if own.has_long_passes else 1)
+    return math.ceil(credits * (1 - burden))
 
 
 def schedule(now: Situation, now_s: float) -> dict[Waiting, str]:

@@ -23,7 +23,6 @@ import msgspec
 
 from splitledger.allocator import give_back_freed_memory, keep_heap_small
 from splitledger.config.job import Job
-from splitledger.config.numerics import PORTABLE
 from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.learning import numerics
 from splitledger.monitoring.logs import LogFormat, start_logging
@@ -63,7 +62,7 @@ class Built(msgspec.Struct, tag=True):
     cut: Cut
     sizes: TrunkSizes
     served_bytes: int
-    terms: Begin | None  # if its numerics are the hospitals'
+    terms: Begin | None  # if its kernels are the hospitals'
 
 
 class Forked(msgspec.Struct):
@@ -207,7 +206,7 @@ def _build(job: Job, start: bytes | None) -> tuple["Trunk", Built]:
         log.warning("%s", slowness)
     check_in_child(job, node=TRUNK)
     trunk = Trunk(job, start, in_bfloat16=job.numerics.trunk == "bfloat16")
-    terms = own_terms(job) if job.numerics == PORTABLE else None
+    terms = own_terms(job) if job.numerics.trunk == "portable" else None
     _ = trunk.frozen_weights  # which all forks then share
     gc.freeze()  # or a fork's collector would write to, and so copy, every page that it shares
     return trunk, Built(trunk.cut, sizes_of(job), trunk.served_bytes, terms)

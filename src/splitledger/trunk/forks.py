@@ -119,16 +119,15 @@ class ForkedTrunk:
 
     def terms(self) -> Begin:
         """Those on which this machine would serve: see `learning/terms.py`."""
-        if self._job.numerics == PORTABLE:
-            terms = self._built[0].terms
-            assert terms is not None
-            return replace(terms, trunk=digest(self.initial_state()))
-        # The log records the hospitals' fingerprint too, and that needs their kernels.
-        with contextlib.closing(ForkedTrunk(replace(self._job, numerics=PORTABLE))) as portable:
+        if (terms := self._built[0].terms) is None:
+            # The log records the hospitals' fingerprint too, and that needs their kernels.
+            with contextlib.closing(ForkedTrunk(replace(self._job, numerics=PORTABLE))) as portable:
+                terms = replace(portable.terms(), job=self._job.identity())
+        if self._job.numerics != PORTABLE:
             with contextlib.closing(self._fork("rounds")) as fork:
                 fingerprint = bytes(fork.ask(Order("fingerprint"))[1]).decode()
-            own = {"job": self._job.identity(), "trunk": digest(self.initial_state())}
-            return replace(portable.terms(), trunk_numerics=fingerprint, **own)
+            terms = replace(terms, trunk_numerics=fingerprint)
+        return replace(terms, trunk=digest(self.initial_state()))
 
     def held_bytes(self, studies: int) -> int:
         """A fork keeps the memory of its largest pass, so a short batch counts as a full one.

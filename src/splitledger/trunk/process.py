@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import logging
-import math
 import random
 from collections.abc import Callable, Coroutine
 from pathlib import Path
@@ -20,9 +19,8 @@ from splitledger.identity.credentials import Credentials
 from splitledger.learning.network.approval import require_code
 from splitledger.ledger.client import EtcdLedger
 from splitledger.process import ThreadWorkers, live_in
-from splitledger.protocol.budget import budget_for, holds_a_pass, left_by_rounds
+from splitledger.protocol.budget import holds_a_pass, left_by_rounds
 from splitledger.protocol.machines import FEWEST_ZONES, Machines
-from splitledger.protocol.messages import MOST_STRIPES
 from splitledger.protocol.models import ModelError, TrunkSizes
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
@@ -35,6 +33,7 @@ from splitledger.transport.routes import is_inbox
 from splitledger.transport.session import CHUNK_BYTES
 from splitledger.transport.upkeep import keep_up, watch
 from splitledger.trunk.calls import AwaitedWorkers
+from splitledger.trunk.capacity import FEWEST_PASSES, budget_mib_for, credits_for, own_budget_mib
 from splitledger.trunk.forks import ForkedTrunk, beside_a_pass, beside_the_rounds
 from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
 from splitledger.trunk.log.salvage import start_again_for, take_back_if_due
@@ -59,8 +58,7 @@ def check_budget(job: Job, path: Path, sizes: TrunkSizes) -> None:
     pass_bytes, weights_bytes = sizes.pass_bytes, sizes.weights_bytes
     whole_bytes = pass_bytes + beside_a_pass(weights_bytes)
     rounds = weights_bytes, beside_the_rounds(sizes)
-    striped_bytes = whole_bytes + MOST_STRIPES * CHUNK_BYTES
-    advised_mib = math.ceil(budget_for(2 * striped_bytes, *rounds) / 2**20)
+    advised_mib = budget_mib_for(FEWEST_PASSES, sizes)
     setting = f"{path}: `trunk_memory_mib` is {job.trunk_memory_mib}"
     fix = f"Raise it to {advised_mib} or more, which is enough for two steps."
     if pass_bytes > (budget_bytes := job.trunk_memory_mib << 20):
@@ -97,8 +95,9 @@ async def run_server(config: NodeConfig, closing: Closing | None = None) -> None
             fewest_machines=1 if config.trial else FEWEST_ZONES,
         )
         check_budget(job, Path(config.job), model.sizes)
-        credits = config.credits or 2 * job.numerics.passes_at_once(config.threads)
-        make = functools.partial(TrunkServer, config.name, config.run, job, terms, model, credits)
+        credits = config.credits or credits_for(job, config.threads)
+        own = replace(job, trunk_memory_mib=own_budget_mib(job, config, model.sizes))
+        make = functools.partial(TrunkServer, config.name, config.run, own, terms, model, credits)
 
         def run(server: TrunkServer) -> Work:
             work = server.run_closed(closing) if closing else server.run()

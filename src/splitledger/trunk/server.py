@@ -330,6 +330,7 @@ class TrunkServer(Keeper):
             steps_behind=state.saved - self._versions.newest.steps,
             is_draining=peers.is_draining(self._name),
             coordinates=len(peers.ready) if peers.coordinator == self._name else 0,
+            has_long_passes=self._job.has_long_passes,
         )
         return offer(own, self._job.lease_s or LONGEST_LEASE_S, state.staleness_steps)
 

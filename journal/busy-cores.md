@@ -1,0 +1,48 @@
+# Busy cores with default settings
+
+**The problem.** With 4 steps in flight at each hospital, the largest site of the main job sets the pace, and about 70 of 1,024 cores
+would work on ResNet-50. The default budget of 512 MiB held no pass of a real network at all. Three more limits lay behind those.
+The bound on staleness allowed 144 running steps. Rounds of at most 47 steps, at 1.5 s each, allowed 31 steps a second, where an epoch
+in 25 minutes needs 67. And among 16 servers the coordinator computed no pass.
+
+**The decision.** `operations/sizing.py` chooses the threads of a pass, the steps in flight, the size of a round and the budget, when a
+run is made. [The rules](../docs/how-to/machines.md#settings-that-are-chosen-for-you) all follow from how many passes run at once.
+The coordinator of a job with long passes keeps three quarters of its credits. Waits that have no lease grow with a guess at the pass's time.
+
+## What staleness costs
+
+`benchmarks/staleness.py` trained the layers of `examples/networks/small.py`, without dropout and with the default optimiser, on synthetic
+studies. The largest site had nine times the studies of the smallest. We could not afford ResNet-50 itself, which may bear staleness better or worse.
+
+| steps, sites | passes at once | `round_steps` | a round, in ticks | median staleness | mean AUROC | worst site |
+|---|---|---|---|---|---|---|
+| 4,800, 8 | 8 | 24 | 8 | 27 | 0.749, 0.741 | 0.730, 0.708 |
+| | 16 | 24 | 8 | 35 | 0.755, 0.738 | 0.731, 0.702 |
+| | 32 | 24 | 8 | 52 | 0.752, 0.740 | 0.733, 0.700 |
+| | 48 | 24 | 8 | 70 | 0.740, 0.733 | 0.719, 0.669 |
+| 100,000, 40 | 64 | 32 | 37 | 121 | 0.859 | 0.825 |
+| | 256 | 128 | 150 | 497 | 0.825 | 0.797 |
+| | 1,024 | 500 | 150 | 1,577 | 0.770 | 0.744 |
+
+The short job has two seeds, and the long one has one. In the long job, the staleness and the fewer updates cannot be told apart.
+We had guessed that a pass for every 375 steps of the job would be harmless, as [the warning on many servers](many-sites.md) implies. It
+costs 0.034 against 64 passes. So the rule is a pass for every 750 steps, the fewest that could still make an epoch in 25 minutes.
+
+## What threads cost
+
+`python -m benchmarks.ceilings passes` with ResNet-50, on six cores of a busy virtual Zen 5, in single runs with the portable kernels of 0.2.0:
+
+| threads a pass | 1 | 2 | 3 | 6 |
+|---|---|---|---|---|
+| CPU s a pass | 10.0 | 12.9 (10.8 in another run) | 12.1 | 15.8 |
+
+So a pass gets threads only where memory or staleness calls for them. A pass of ResNet-50 took 2,489 MiB, and is booked at 3,060. A pass of ViT-B/16 took
+3,756 MiB, and is booked at 5,360. Fresh pages are no cause of idle cores: a fork's first pass spent 5.4 s in the kernel, and later ones under 0.1 s.
+
+## Options
+
+These were reasoned through, and not built.
+
+- **Timing a pass, in place of going by its size.** The same job would then get other bits from one day to the next.
+- **Each server chooses its own threads.** The bits depend on the threads, so each step would have to record them, and a hospital's rebuild would need a server like the first.
+- **An `in_flight` for each hospital in the log's rules.** One upper limit is all that `verify` needs. A hospital is free to use less, also for lack of memory.
