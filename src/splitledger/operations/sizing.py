@@ -31,6 +31,7 @@ _BYTES_A_THREAD = 128 << 20  # of a pass's activations. With less, threads mostl
 _MOST_THREADS_FOR_FRESHNESS = 8  # beyond which a pass hardly gets quicker
 _S_A_GIB = 32  # of activations, on one core: twice what ViT-B/16 takes, and ResNet-50 far less
 _STEPS_A_PASS = 750  # of the job, for each pass at once. With fewer, accuracy falls fast.
+_HOSPITAL_SLACK = 1.5  # for what its layers' backward passes hold, beyond what a step keeps
 _NETWORKS_AT_A_HOSPITAL = 2  # it builds the trunk too, and then its secret bottom
 
 
@@ -59,7 +60,7 @@ def sized(job: Job, job_file: Path, machine: Machine, *, is_shared: bool, is_new
     from splitledger.learning.trunk import sizes_of
 
     network, sizes = network_of(job), sizes_of(job)
-    hospital_bytes = job.batch_size * network.hospital_study_bytes
+    hospital_bytes = int(_HOSPITAL_SLACK * job.batch_size * network.hospital_study_bytes)
     needs = Needs(sizes, sizes.pass_bytes - network.held_bytes(0), hospital_bytes)
     return Sizing(job, left_open(job_file), needs, machine, is_shared).choose(is_new)
 
