@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import math
 import selectors
 import time
@@ -12,7 +11,9 @@ from typing import Any, TypeVar
 T = TypeVar("T")
 U = TypeVar("U")
 
-_boot_time_s = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)
+
+def _boot_time_s() -> float:
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 def now_s() -> float:

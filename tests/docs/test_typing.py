@@ -69,7 +69,8 @@ def test_the_guides_to_running_an_alliance(tmp_path: Path) -> None:
     instead[r"(?m)^splitledger start (\S+)$"] = r"splitledger start \1 > \1.log 2>&1 &"
     job = ("studies = [4]", "epochs = 1000000", "in_flight = 1", "trunk_servers = 2")
     tables = ("[training]", "round_steps = 1", "[data]", "held_out = 2")
-    tables += ("[disks]", "prune_unmirrored = true", "[privacy]", "label_epsilon = 2.0")
+    tables += ("[disks]", "prune_unmirrored = true", "history_mib = 8000")  # or it could not fit
+    tables += ("[privacy]", "label_epsilon = 2.0")
     with Reader(tmp_path, instead) as reader, Kits(reader.desk, *job, *tables) as kits:
         kits.provision()
         for name in ("hospital-0", "trunk-0"):
