@@ -77,11 +77,11 @@ def poison(scale: float) -> None:
 
     turn_back, turns = Exchange.turn_back, itertools.count()
 
-    async def poisoned(self: Exchange, feature_gradient: bytes) -> memoryview:
+    async def poisoned(self: Exchange, feature_gradient: bytes, *more) -> memoryview:
         true, turn = np.frombuffer(feature_gradient, np.float32), next(turns)
         noise = np.random.default_rng(turn).standard_normal(len(true)) * true.std()
         noise *= np.nan if turn % 16 == 5 else scale
-        answer = await turn_back(self, noise.astype(np.float32).tobytes())
+        answer = await turn_back(self, noise.astype(np.float32).tobytes(), *more)
         return memoryview(np.zeros(len(answer), np.uint8))
 
     Exchange.turn_back = poisoned

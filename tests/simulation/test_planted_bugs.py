@@ -192,9 +192,9 @@ def open_steps_not_counted(patch: Patch) -> None:
 
 @breaks("durable")
 def unreadable_blob_taken_for_damaged(patch: Patch) -> None:
-    @around(patch, BlobStore, "read")
-    async def _(true, self, blob):
-        data = await true(blob)
+    @around(patch, BlobStore, "_read")
+    async def _(true, self, blob, *more):
+        data = await true(blob, *more)
         # Only whole ones, so that it takes a passing error to give the bug away.
         if self.doubts(blob) and self._medium._shelf.whole(blob):
             await self.drop([blob])
