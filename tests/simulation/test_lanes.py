@@ -1,5 +1,6 @@
 """What becomes of steps whose stripes find no room, find no connection, or are lost."""
 
+import asyncio
 import contextlib
 from collections.abc import Iterator
 
@@ -67,6 +68,28 @@ def test_a_proxy_that_allows_few_connections_gets_fewer_stripes(monkeypatch, lan
         alliance.world.run(lambda: alliance.world.now_s > 12)
         assert (outcomes(alliance) - before).keys() == {"saved"}
         assert max(granted) == 8 and granted[-1] == count
+
+
+@pytest.mark.xfail(strict=True, reason="Only a lane that cannot be opened halves the stripes.")
+def test_so_does_one_at_which_the_lanes_leave_no_room_for_an_ask(monkeypatch) -> None:
+    dial, listening = FakeNetwork.dial, list[str]()
+
+    @contextlib.asynccontextmanager
+    async def through_the_proxy(network: FakeNetwork, peer: str, purpose: str = ""):
+        if network._process.name == "hospital-0" and not purpose and listening.count(peer) > 4:
+            await asyncio.sleep(0.1)
+            raise LinkError("the proxy opens no tunnel")
+        listening.append(name := peer if purpose.startswith("download") else "")
+        try:
+            async with dial(network, peer, purpose) as channel:
+                yield channel
+        finally:
+            listening.remove(name)
+
+    monkeypatch.setattr(FakeNetwork, "dial", through_the_proxy)
+    with in_stripes(monkeypatch) as (alliance, granted):
+        assert longest_gap_s(alliance, "hospital-0", from_s=16, until_s=28) < 2
+        assert max(granted) == 8 and granted[-1] == 4
 
 
 def test_a_stripe_that_is_lost_without_a_word_does_not_cost_a_lease(monkeypatch) -> None:
