@@ -190,7 +190,6 @@ def test_a_fork_that_hangs_is_ended_once_its_pass_is_given_up(
         asyncio.run(race(give_up(trunk, fork_server), trunk.end_with_the_fork_server()))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/reference/known-issues.md")
 def test_a_fork_that_is_killed_during_the_fingerprint_is_outlasted(monkeypatch) -> None:
     def killed(trunk: ForkedTrunk, work: str) -> object:
         fork = make(trunk, work)

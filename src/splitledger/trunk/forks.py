@@ -125,7 +125,12 @@ class ForkedTrunk:
                 terms = replace(portable.terms(), job=self._job.identity())
         if self._job.numerics != PORTABLE:
             with contextlib.closing(self._fork("rounds")) as fork:
-                fingerprint = bytes(fork.ask(Order("fingerprint"))[1]).decode()
+                try:
+                    fingerprint = bytes(fork.ask(Order("fingerprint"))[1]).decode()
+                except ModelError as error:
+                    if isinstance(error.__cause__, OSError | MemoryError):  # which a node outlasts
+                        raise MemoryError("the process that tries the trunk was ended") from None
+                    raise
             terms = replace(terms, trunk_numerics=fingerprint)
         return replace(terms, trunk=digest(self.initial_state()))
 
