@@ -7,6 +7,7 @@
 link's speed is found by probes that are too gentle to lose a packet. [Early grants](early-grants.md) save a round trip or more.
 
 **Of the four targets, one is nearly met and three are missed.** [What is left](#what-is-left) says what binds, and what to do next.
+[Stalls and cold lanes](stalls.md) has what was done about it, and later figures.
 
 **The question for separate machines** was whether this holds at 19 steps a second and more, which one machine's spare cores could not
 make, and over a wire that is not our own program.
