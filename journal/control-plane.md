@@ -45,7 +45,7 @@ The first and third rows train alike, so AUROC varies by at least 0.007 between 
 
 Five writes add about a quarter to a step's time in flight. That costs nothing while steps queue for the servers' credits, and it would
 cost a hospital on a fast link dearly. So the coordinator writes five times only while 85% of the credits are taken, and otherwise 16 times.
-The second row had five writes throughout.
+The second row had five writes throughout. The rule that chooses between the two has not been timed on 32 cores.
 
 `python -m benchmarks.control` now gives each of 40 hospitals a process. Ten in one process would have filled it at under 600 steps a second.
 
@@ -57,7 +57,8 @@ The second row had five writes throughout.
 | 400 hospitals and 64 servers, `--rate 300`, two stretches | 300 | 0.50, 0.52 | 47.2, 53.0 | 129, 149 ms |
 
 At 645 steps a second the median server took 0.91 cores, so all 16 are nearly full, and not only the coordinator. 1,500 steps a second need
-a step to cost the servers 10 ms, and it costs them 22. After the last row we halved the looks at a queue of 400 hospitals.
+a step to cost the servers 10 ms, and it costs them 22. After the last row we halved the looks at a queue of 400 hospitals, and did not
+measure that. We have no run of the earlier code on this processor, and all these runs came before replicas moved in chunks.
 
 Three smaller changes were not measured alone. A saved step no longer goes through all accounts. A server verifies its own step's vote once, and
 not twice. The coordinator looks at the queue only when a step waits.
