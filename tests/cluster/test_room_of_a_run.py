@@ -1,6 +1,7 @@
 """`run` refuses a new job whose history cannot fit, and names the settings that would."""
 
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -9,10 +10,13 @@ from splitledger.cluster.preparation import prepared
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Disks, Job
 from splitledger.config.network import NetworkChoice
+from splitledger.config.numerics import Numerics
 from splitledger.config.training import Training
 from splitledger.errors import BadInputError
 from splitledger.learning.trunk import sizes_of
 from splitledger.operations import estimates
+from splitledger.protocol.models import ModelError
+from splitledger.trunk.forks import ForkedTrunk
 from splitledger.trunk.process import check_budget
 
 LONG = Job(studies=(3_200_000,), epochs=10)
@@ -55,3 +59,9 @@ def test_a_large_trunks_memory_is_estimated_near_its_budget() -> None:
     estimate = estimates.Estimate(job)
     estimate._start = 0, 0  # which is PyTorch's own memory, and lies outside the budget
     assert 0.8 < estimate.server_memory_bytes / (job.trunk_memory_mib << 20) < 1.5
+
+
+def test_a_worker_that_is_lost_while_the_job_is_timed_ends_no_run(tmp_path, monkeypatch) -> None:
+    monkeypatch.setattr(ForkedTrunk, "forward", Mock(side_effect=ModelError("it was lost")))
+    job = Job(studies=(32,), batch_size=2, numerics=Numerics(threads_a_pass=2))
+    assert "could not be estimated" in next(estimates.on_one_machine(job, tmp_path, cores=2))

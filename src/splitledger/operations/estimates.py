@@ -36,7 +36,7 @@ from splitledger.protocol.disk_needs import (
     prunes_to_fit,
     spelt,
 )
-from splitledger.protocol.models import TrunkSizes
+from splitledger.protocol.models import ModelError, TrunkSizes
 from splitledger.protocol.rounds import history_bytes
 from splitledger.trunk.aggregation.versions import LATELY_KEPT, SCORERS_KEPT
 from splitledger.trunk.capacity import FEWEST_PASSES, budget_mib_for
@@ -185,7 +185,7 @@ def on_one_machine(job: Job, root: Path, cores: int) -> Iterator[str]:
         f"Each trunk server needs up to about {spelt(server_bytes)} of disk and "
         f"{spelt(estimate.server_memory_bytes)} of memory. Each hospital needs up to "
         f"{spelt(max(own_disks))} of disk and {spelt(estimate.hospital_memory_bytes)} of memory. "
-        f"On {cores} idle cores, the run takes about {duration(job, cores)}."
+        f"{_time_in_words(job, cores)}"
     )
     if slowness := slowness_of(job.numerics.trunk):
         yield slowness
@@ -206,6 +206,13 @@ def on_one_machine(job: Job, root: Path, cores: int) -> Iterator[str]:
         )
     if job.disks.history_mib and not is_pruned:
         yield "No history can be pruned without mirrors. Set `mirror = true` under `[disks]`."
+
+
+def _time_in_words(job: Job, cores: int) -> str:
+    try:
+        return f"On {cores} idle cores, the run takes about {duration(job, cores)}."
+    except ModelError as error:  # as when a worker is killed, which the run itself would outlast
+        return f"The run's time could not be estimated ({error})."
 
 
 def _is_pruned(job: Job) -> bool:
