@@ -53,7 +53,7 @@ class Witness:
     def __init__(self) -> None:
         self.events: list[object] = []
 
-    def dial(self, peer: str):
+    def dial(self, peer: str, purpose: str = ""):
         return contextlib.nullcontext(self)
 
     async def send(self, message, payload=b"") -> None:

@@ -70,7 +70,6 @@ def test_a_proxy_that_allows_few_connections_gets_fewer_stripes(monkeypatch, lan
         assert max(granted) == 8 and granted[-1] == count
 
 
-@pytest.mark.xfail(strict=True, reason="Only a lane that cannot be opened halves the stripes.")
 def test_so_does_one_at_which_the_lanes_leave_no_room_for_an_ask(monkeypatch) -> None:
     dial, listening = FakeNetwork.dial, list[str]()
 

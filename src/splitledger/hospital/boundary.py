@@ -340,7 +340,6 @@ class Boundary:
         batch_size: int = 0,
     ) -> None:
         self._hospital = hospital
-        self._network = network
         self._egress = egress
         self._cut = cut
         self._policy = policy
@@ -360,7 +359,7 @@ class Boundary:
         """
         async with contextlib.AsyncExitStack() as conversation:
             async with _within(self._longest_s, server):
-                channel = await conversation.enter_async_context(self._network.dial(server))
+                channel = await conversation.enter_async_context(self.lanes.dial(server))
             yield await conversation.enter_async_context(self._pass_on(channel))
 
     @contextlib.asynccontextmanager
@@ -374,7 +373,7 @@ class Boundary:
         try:
             async with (
                 asyncio.timeout(longest_s),
-                self._network.dial(server) as channel,
+                self.lanes.dial(server) as channel,
                 self._pass_on(channel) as exchange,
             ):
                 exchange.of_studies(studies)
@@ -471,7 +470,7 @@ class Boundary:
     async def _dial(self, server: str) -> AsyncIterator[tuple[Outlet, Channel]]:
         """Holds a conversation that is no pass."""
         try:
-            async with _within(self._longest_s, server), self._network.dial(server) as channel:
+            async with _within(self._longest_s, server), self.lanes.dial(server) as channel:
                 yield Outlet(self._hospital, channel, self._egress, {}), channel
         except DeclinedError as declined:
             if declined.reason in ("non-finite", "pruned"):

@@ -68,7 +68,7 @@ class Lanes:
         """Returns once the kernel has taken every stripe."""
 
         async def upload(index: int, stripe: memoryview) -> None:
-            async with self._lane(striping, f"upload {index}") as lane:
+            async with self.dial(striping.server, f"upload {index}", striping.stripes) as lane:
                 lane.pace(-(-striping.pace_bytes_s // striping.stripes), striping.queue_s)
                 await lane.send(Stripe(striping.ticket, index), stripe)
 
@@ -110,16 +110,24 @@ class Lanes:
                 downlink.awaited.pop(stripe, None)
 
     @contextlib.asynccontextmanager
-    async def _lane(self, striping: Striping, purpose: str) -> AsyncIterator[Channel]:
-        """Dials a lane. If that fails, later steps have half as many stripes for a while."""
+    async def dial(
+        self, server: str, purpose: str = "", stripes: int = 0
+    ) -> AsyncIterator[Channel]:
+        """Dials a server, for a lane of one of so many `stripes` or for any other conversation.
+
+        If a lane cannot be opened, later steps have half as many stripes for a while. So they have
+        if no connection can be opened beside live lanes, as those may have used up a proxy's limit.
+        """
         async with contextlib.AsyncExitStack() as conversation:
             try:
-                dialling = self._network.dial(striping.server, purpose)
+                dialling = self._network.dial(server, purpose)
                 lane = await conversation.enter_async_context(dialling)
             except LinkError as error:
-                if striping.stripes // 2 < self.most_stripes:
+                if not stripes and server in self._downlinks:
+                    stripes = len(self._downlinks[server].listeners)
+                if stripes > 1 and stripes // 2 < self.most_stripes:
                     log.warning("opens fewer connections for a while: %s", error)
-                    self._fewer = striping.stripes // 2
+                    self._fewer = stripes // 2
                     self._fewer_until_s = now_s() + FEWER_LANES_S
                 raise
             yield lane
@@ -128,7 +136,9 @@ class Lanes:
         """Listens on one lane, until the server ends that while no step awaits a stripe on it."""
         try:
             while any(stripe.index == index for stripe in downlink.awaited):
-                async with self._lane(striping, f"download {index}") as lane:
+                async with self.dial(
+                    striping.server, f"download {index}", striping.stripes
+                ) as lane:
                     lane.pace(0, striping.queue_s)
                     await self._send(lane, Listen(downlink.name, index))
                     await self._receive_stripes(lane, downlink)
