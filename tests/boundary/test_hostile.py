@@ -16,7 +16,7 @@ from splitledger.cluster.processes import node_command
 from splitledger.concurrency import now_s, race, stop
 from splitledger.config.node import split_address
 from splitledger.identity.authorities import Authorities
-from splitledger.protocol.entries import Refuse, decode_entry
+from splitledger.protocol.entries import Pause, Refuse, decode_entry
 from splitledger.protocol.messages import Done, Grant, Message, Recompute
 from splitledger.protocol.ports import Channel, LinkError
 from splitledger.transport import limits
@@ -65,10 +65,23 @@ def test_honest_sites_train_and_learn_beside_hostile_ones(tmp_path: Path) -> Non
             sockets.append(server.num_fds())
             hostile_sockets.append(await asyncio.to_thread(held_for, server, flooder))
 
+    async def train_once_flooded(cluster) -> None:
+        """The job is held until the junk gets through, or it could be over before that."""
+
+        def junk() -> int:
+            return [decode_entry(row.entry) for row in read_facts(cluster.folder).rows].count(None)
+
+        await cluster.operator.propose(Pause(0), lambda status: status.paused)
+        async with asyncio.timeout(180):
+            while await asyncio.to_thread(junk) <= 64:
+                await asyncio.sleep(0.5)
+        await asyncio.to_thread(splitledger, "resume", cluster.folder.root)
+        await cluster.until_saved(cluster.job.total_steps - 1)
+
     async def finish() -> tuple[Run, float]:
         async with launch(job, tmp_path / "run", command) as cluster:
-            began_s, all_steps = now_s(), cluster.job.total_steps - 1
-            await race(cluster.until_saved(all_steps), count_sockets(cluster.nodes))
+            began_s = now_s()
+            await race(train_once_flooded(cluster), count_sockets(cluster.nodes))
             cluster.nodes[FLOODER].vanish()
             await cluster.operator.retire(FLOODER)
             await cluster.finish()
