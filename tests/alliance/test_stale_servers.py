@@ -12,6 +12,7 @@ import pytest
 
 from splitledger.audit.sources.servers import TrunkServers
 from splitledger.concurrency import Waits
+from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job, Start
 from splitledger.errors import FatalError
 from splitledger.hospital.state import HospitalState
@@ -190,6 +191,13 @@ def test_a_later_job_does_not_start_from_a_stale_servers_best_epoch(tmp_path, is
         assert start.snapshot == 1
 
 
+async def until_stored(operator: Operator) -> None:
+    """A server stores the log a moment after it has read it."""
+    position = (await operator.as_of_now()).position
+    while not (own := await operator.inspect("trunk-0")) or own.durable < position:
+        await asyncio.sleep(0.1)
+
+
 def test_a_failed_job_on_real_servers_is_evaluated_only_while_enough_say_so(tmp_path) -> None:
     lines = "studies = [8000]", "trunk_servers = 3", "batch_size = 2", "[data]", "held_out = 8"
     with Kits(tmp_path, *lines) as kits:
@@ -197,6 +205,8 @@ def test_a_failed_job_on_real_servers_is_evaluated_only_while_enough_say_so(tmp_
         kits.start(*kits.job.nodes)
         kits.until_more_saved(SITE)
         splitledger("snapshot", kits.root)
+        with closing(Operator(RunFolder(kits.root).node("operator"))) as operator:
+            asyncio.run(until_stored(operator))
         kits.close()
 
         def keep_closed(server: str) -> None:

@@ -76,7 +76,9 @@ def test_honest_sites_train_and_learn_beside_hostile_ones(tmp_path: Path) -> Non
             while await asyncio.to_thread(junk) <= 64:
                 await asyncio.sleep(0.5)
         await asyncio.to_thread(splitledger, "resume", cluster.folder.root)
+        before = await asyncio.to_thread(junk)
         await cluster.until_saved(cluster.job.total_steps - 1)
+        assert await asyncio.to_thread(junk) > before  # so the flood went on beside the steps
 
     async def finish() -> tuple[Run, float]:
         async with launch(job, tmp_path / "run", command) as cluster:

@@ -72,7 +72,7 @@ def test_an_operator_stops_a_run_on_separate_machines(tmp_path: Path) -> None:
             assert "The run ends after" in clusters.splitledger("stop", kits.root).stdout
         kits.start("hospital-1", "hospital-2")  # which joins only after the stop
         assert [kits.processes[name].wait(300) for name in kits.job.hospitals] == [0] * 3
-        assert kits.saved_by("hospital-2") == kits.job.in_flight
+        assert kits.saved_by("hospital-2") == RunFolder(kits.root).job().in_flight
         for command in ("verify", "replay"):
             clusters.splitledger(command, kits.kit("hospital-1"))
         assert "stopped early" in clusters.splitledger("verify", kits.gather().root).stdout

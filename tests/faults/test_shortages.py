@@ -45,7 +45,7 @@ def without_memory(*processes: psutil.Process) -> Iterator[None]:
 
 @contextlib.contextmanager
 def started(home: Path, studies: int, threads: int = 4) -> Iterator[Kits]:
-    with Kits(home, f"studies = [{studies}]", SMALL) as kits:
+    with Kits(home, f"studies = [{studies}]", "in_flight = 4", SMALL) as kits:
         kits.provision("--trial")
         kits.edit("trunk-0", "threads = 4", f"threads = {threads}")
         kits.start_bare(*kits.job.nodes)

@@ -16,6 +16,7 @@ def test_a_site_starts_no_job_until_it_would_have_heard_of_its_withdrawal(
     alliance: RunFolder, tmp_path: Path
 ) -> None:
     copy, contacts = Site(alliance, tmp_path).copy, mock.Mock(silent=["trunk-1", "trunk-2"])
+    contacts.fetch_code = mock.AsyncMock(return_value=True)
     site, job = serving._Site(copy, contacts, "text", None), copy.queue.running
 
     def awaited(has_heard_all: bool) -> str:

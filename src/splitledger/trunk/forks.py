@@ -128,7 +128,7 @@ class ForkedTrunk:
                 try:
                     fingerprint = bytes(fork.ask(Order("fingerprint"))[1]).decode()
                 except ModelError as error:
-                    if isinstance(error.__cause__, OSError | MemoryError):  # which a node outlasts
+                    if isinstance(error.__context__, OSError | MemoryError):  # a node outlasts it
                         raise MemoryError("the process that tries the trunk was ended") from None
                     raise
             terms = replace(terms, trunk_numerics=fingerprint)
