@@ -45,7 +45,17 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Public TLS](public-tls.md) | one C module on the system's OpenSSL | Intel's AES as a provider; private bindings; `ssl`; pyOpenSSL's public calls |
 | [Workers](workers.md) | every pass has a process of its own, and may have several threads | threads alone; forks that hold several passes; slices of a batch |
 | [Long links](long-links.md) | keep to the connection that is up to speed, and ask ahead | overlapping uploads; larger buffers |
-| [Stripes and early grants](stripes.md), not yet in the product | several connections that all steps share | stripes on a pool of connections |
+| [Filling long links](stripes.md) | stripes on lanes that all steps share | a pool of connections; wider buffers |
+| [Three round trips](early-grants.md) | an ask that names no step, and news that stays | submitting a step early |
+| [Stalls and cold lanes](stalls.md) | gentle probes, and lanes that are kept warm | stripes on thin links |
+| [Handing work to threads](hand-overs.md) | one future for each call | `ThreadPoolExecutor` |
+| [A newer OpenSSL](openssl.md) | conda-forge's, in the virtual environment | requiring a newer system |
+| [The chains](chains.md) | one kernel with portable bits at any width | oneDNN's native kernels at the hospitals |
+| [The control plane](control-plane.md) | rations that gather only under load | uvloop; a coordinator that passes the log on |
+| [Gradients](gradients.md) | chunks, teams of three, and awaited forks | two copies; direct writes for every copy |
+| [Busy cores](busy-cores.md) | settings chosen from the network and the machines | fixed defaults |
+| [Slow nodes](slow-nodes.md) | followers that compare the ledger's leader with the others | a leader that judges itself |
+| [One log](one-log.md) | no retirement for absence, an ordinary first job, and sealed models | inferring absence; rebuilding chains |
 | [Flow control](flow-control.md) | measure the link, pace both directions just below it, and upload by a timetable; on a thin link, downloads take turns | two uploads at once; stripes and one stream, in a model |
 | [Shortages](shortages.md) | a spoilt thread or a lost fork is replaced | starting the whole node again |
 | [Memory](memory.md) | tcmalloc where it is installed | a heap of our own in C; keeping all freed memory, or an allowance |
@@ -114,6 +124,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Cutting a whole model](cutting.md) | record a real run into a `torch.fx` graph | symbolic tracing; `torch.export` |
 | [Using the result](using-the-result.md) | a `torch.export` program | a state dict; TorchScript |
 | [Evaluating](evaluating.md) | resampled patients, with a widened interval for shares; a signed entry with coarse numbers | percentiles; resampled studies; pooled predictions |
+| [A model without its run](external-tests.md) | an export that says how its scans are read | preprocessing in the graph |
 | [The best epoch, and stopping early](best-epoch.md) | snapshots and scores in the log; a stop that leaves the open batches | a watcher that decides; refusing the open steps |
 | [Wrong answers and lost runs](wrong-answers.md) | whole patients; flagged scores; corrections once joined; watched builds | leaving findings out; a mark on disk; copying the folder |
 | [Hospitals' names](names.md) | any short DNS label that is no other role's; a table's order does not count | a prefix on every name; display names over numbers |
