@@ -69,7 +69,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Hubs](hubs.md) | two servers pass on everyone's health | heartbeats from all to all |
 | [One machine](one-machine.md) | keep each node to six cores | a dozen knobs that did nothing |
 | [Lost speed](lost-speed.md) | start TLS records in mid-page, and pay for the rest | a setting of glibc; more credits; sums of biases in NumPy |
-| [Large trunks](large-trunks.md) | threads that own a weight each, a standby, and one copy of each version | owner processes; updates in place; gradients in shared memory |
+| [Large trunks](large-trunks.md) | threads that own a weight each, updates in place, a standby, and old states on the disk | owner processes; a new state for each round |
 | [Replay](replay.md) | small tasks, on a process for each core | threads |
 | [Compression](compression.md) | bfloat16 or 8 bits, on request | one scale for each study |
 | [The sparse cut](sparse-cut.md) | a bitmap for each study, proved harmless on autograd's graph | one bitmap for the batch; a trial alone |
