@@ -27,11 +27,12 @@ and report.
 | Half of the hospitals must be witnesses, as before | Kept only for runs of 0.2.0, whose operators never chose the key. |
 | One finished hospital is witness enough | Chosen for new runs. |
 
-**What it costs.** With the key set, an election begins the count again, and a hospital that reads its scans for longer
+**What it costs.** With the key set, a hospital that reads its scans for longer
 than the key allows is retired if another has finished. With `keep_best`, the best epoch waits for an absent hospital.
 
 **What failed.** At first the coordinator named the absent only after 30 s, and no longer said that they were the
-majority. Three of the simulator's seeds then stalled, because its operator acts on those words.
+majority. Three of the simulator's seeds then stalled, because its operator acts on those words. We also let a new
+coordinator count from zero, to save 35 lines. That brought [an old bug](bugs/absent-hospital-never-retired.md) back.
 
 ## A finished model is a sealed file
 

@@ -14,3 +14,7 @@ after it for a count that is out of date.
 
 **Cost.** Heartbeats and reports have a new field. The counts are only in memory, so they begin again if all servers
 restart at once. That errs on the side of retiring later.
+
+**It came back** in 5125e2f4, which let a new coordinator count from zero. A short outage of the ledger causes an election,
+so in the checker's scenario `absences` a hospital was not retired after 115 s. The counts are handed over again, but only
+in a job that sets `retire_after_s`.

@@ -50,6 +50,7 @@ class Report(NamedTuple):
     running: list
     entries: list
     hospitals: list[str]
+    absences: dict | None
     memory: list
     turned_away: list
 
@@ -65,6 +66,7 @@ class Heartbeat(NamedTuple):
     chain_hash: str
     addresses: dict
     facts_hash: str
+    absences: dict | None
     slowness: list
     pruned: int
 

@@ -174,8 +174,6 @@ def test_the_count_of_an_absence_goes_on_after_an_interruption(fault: str) -> No
             alliance.log.outages += fault == "outage"
             run_for(alliance, 4)
             alliance.log.outages = 0
-        if fault == "election":  # after which the count begins again
-            run_for(alliance, RETIRE_AFTER_S + 5)
         assert list(retired) == ["hospital-1"]
 
 

@@ -275,6 +275,16 @@ class Request(msgspec.Struct, frozen=True, array_like=True):
     cycle_us: int = 0
 
 
+class Absence(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """Of a hospital: see `trunk/coordination/attendance.py`."""
+
+    for_s: float  # in which it would have been seen
+    progress: int  # its joins and saved steps so far. If the log has more, it has been back.
+
+
+Absences = dict[str, Absence]
+
+
 class Lag(msgspec.Struct, frozen=True, array_like=True):
     """How long a pass has waited for its hospital: see `lags.py`."""
 
@@ -308,6 +318,7 @@ class Report(Tagged, frozen=True):
     running: list[Request]
     entries: list[Save | Seal]  # for the next group commit. The only answer is in the log.
     hospitals: list[str]  # that have lately been here
+    absences: Absences | None = None  # as it last heard, if it has since it started
     memory: Memory = Memory()
     turned_away: list[int] = []  # the tickets of steps that had a credit, but found no room
 
@@ -325,6 +336,7 @@ class Heartbeat(Tagged, frozen=True):
     chain_hash: bytes  # at `position`
     addresses: dict[str, str]  # of the servers that were added to the run
     facts_hash: bytes = b""  # of all that it has concluded by `position`, if anything
+    absences: Absences | None = None
     slowness: Slowness = Slowness()
     pruned: Number = 0  # by `position`, for a server whose disk is too full to read so far
 

@@ -171,6 +171,7 @@ class Attachment:
             self._in_touch_until_s = now_s() + timing().out_of_touch_s
             self._led_s = now_s() if message.is_fit else -math.inf
             self._peers.note(coordinator, message)
+            self._attendance.learn(message.absences)
 
     def _compare_logs(self, coordinator: str, heartbeat: Heartbeat) -> None:
         """Two logs can differ only beyond the fault model. This is where that is noticed."""
@@ -215,6 +216,7 @@ class Attachment:
             running=running,
             entries=entries,
             hospitals=self._attendance.lately_here(),
+            absences=self._attendance.absences,
             memory=self._memory(),
             turned_away=turned_away,
         )

@@ -6,7 +6,10 @@ only absent hospitals could advance the run, or if most hospitals are absent.
 
 Retiring is final, so absence retires a hospital only if the job sets `retire_after_s`. Only time in
 which a hospital that has trained all its steps is kept waiting counts. That hospital also shows
-that the servers can be reached. A new coordinator counts from zero.
+that the servers can be reached.
+
+The counts go out with each heartbeat, so that they outlast an election. A server may have missed
+later heartbeats, and so a hospital's return. So a coordinator goes by the least count of all.
 """
 
 import asyncio
@@ -18,6 +21,7 @@ from collections.abc import Awaitable, Callable, Iterator
 from splitledger.concurrency import Waits, now_s
 from splitledger.config.timing import AWAY_S, HERE_S, LOOK_S
 from splitledger.config.versions import FIRST
+from splitledger.protocol.messages import Absence, Absences
 from splitledger.protocol.ports import Channel
 from splitledger.protocol.sightings import Sightings
 from splitledger.protocol.state import State
@@ -27,6 +31,7 @@ log = logging.getLogger(__name__)
 
 class Attendance:
     def __init__(self, state: State, sightings: Sightings | None = None) -> None:
+        self.absences: Absences | None = None  # None until it has heard or made a count
         self._state, self._sightings = state, sightings or Sightings()
         self._seen: set[str] = set()  # by any server, since the coordinator last looked
         self._here_s: dict[str, float] = {}  # when each hospital was last seen by this one
@@ -34,6 +39,7 @@ class Attendance:
 
     def came(self, hospital: str) -> None:
         self._here_s[hospital] = now_s()
+        self._end_absences([hospital])
 
     @contextlib.contextmanager
     def recomputing(self, channel: Channel) -> Iterator[None]:
@@ -56,10 +62,22 @@ class Attendance:
         not_upgraded = (name for name in callers if name in self._state.accounts)
         return list(dict.fromkeys([*self._here_s, *recomputing, *not_upgraded]))
 
+    def learn(self, absences: Absences | None) -> None:
+        """Takes over the counts in a heartbeat."""
+        if absences is not None:
+            self.absences = {name: of for name, of in absences.items() if not self.is_here(name)}
+
     # On the coordinator.
 
     def seen(self, hospitals: list[str]) -> None:
         self._seen.update(hospitals)
+        self._end_absences(hospitals)
+
+    def compare(self, theirs: Absences | None) -> None:
+        """Lowers the counts to those of a server that has just come to this coordinator."""
+        if theirs is not None:
+            own = theirs if self.absences is None else self.absences
+            self.absences = {name: min(own[name], of) for name, of in theirs.items() if name in own}
 
     async def watch_the_absent(
         self,
@@ -70,7 +88,6 @@ class Attendance:
     ) -> None:
         """Says which absent hospitals hold up the run, and retires them if the job asks for it."""
         watched_s = 0.0  # without a break
-        absent_s: dict[str, float] = {}  # the time that counts, of each hospital that is absent
         missed, missed_s = list[str](), 0.0
         patience_s = min(AWAY_S, retire_after_s or math.inf)
         with waits.on(lambda: self._describe(missed) if missed_s > patience_s else ""):
@@ -81,17 +98,33 @@ class Attendance:
                 could_see = took_s <= 2 * LOOK_S + HERE_S and is_watching()
                 counts = could_see and not self._state.paused and self._are_witnessed(seen)
                 watched_s = watched_s + took_s if counts else 0.0
-                absent = (name for name in self._state.awaited_hospitals() if name not in seen)
-                absent_s = {name: absent_s.get(name, 0.0) + took_s * counts for name in absent}
-                missed = self._missed([*absent_s])
+                absent = [name for name in self._state.awaited_hospitals() if name not in seen]
+                if counts and retire_after_s is not None:
+                    self.absences = {
+                        name: Absence(self._absent_s(name) + took_s, self._progress(name))
+                        for name in absent
+                    }
+                missed = self._missed(absent)
                 missed_s = missed_s + took_s if missed and could_see else 0.0
                 # By then every server has reported, and a hospital that was kept out has come in.
                 if retire_after_s is None or watched_s <= 2 * HERE_S:
                     continue
-                for name, for_s in absent_s.items():
-                    if for_s > retire_after_s and name not in self._seen:  # as proposals take time
+                for name in absent:  # each as it stands when its turn comes, as proposals take time
+                    if (for_s := self._absent_s(name)) > retire_after_s:
                         log.warning("retires %s, which no server has seen for %.0f s", name, for_s)
                         await retire(name)
+
+    def _absent_s(self, hospital: str) -> float:
+        absence = (self.absences or {}).get(hospital)
+        return absence.for_s if absence and absence.progress == self._progress(hospital) else 0.0
+
+    def _progress(self, hospital: str) -> int:
+        account = self._state.accounts[hospital]
+        return account.incarnation + account.batches.saved
+
+    def _end_absences(self, hospitals: list[str]) -> None:
+        if before := self.absences:
+            self.absences = {name: of for name, of in before.items() if name not in hospitals}
 
     def _are_witnessed(self, seen: set[str]) -> bool:
         """Returns whether a hospital with no steps left is here, or has filed its final part."""

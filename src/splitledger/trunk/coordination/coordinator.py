@@ -117,6 +117,8 @@ class Coordinator:
             raise LinkError("it has left the run")
         if server not in self._heard and server != self._name:
             log.info("%s is live", server)
+        if server not in self._heard:
+            self._attendance.compare(report.absences)
         self._heard[server], self._silences[server] = report, 0
         self._scheduler.note(server, report, now_s())
         self._lags.note(report, now_s())
@@ -197,6 +199,7 @@ class Coordinator:
             chain_hash=state.chain_hash,
             addresses=state.roster.addresses,
             facts_hash=self._archive.facts_hash,
+            absences=self._attendance.absences,
             slowness=self._lags.judge(state.accounts, now_s()),
             pruned=state.pruned,
         )
