@@ -334,8 +334,8 @@ class Rig:
     def launch(self, together=(), mirrors=False, mbit_s=None, verb="start", small_disks=()):
         if (done := self.provision(together, mirrors))["status"]:
             raise SetUpError(f"provision: {done['err']}")
-        for name in small_disks:
-            self.give_disk(name, 400)
+        for name in small_disks:  # the servers refuse a job that cannot fit theirs
+            self.give_disk(name, 1200 if name in self.servers else 400)
         self.verb = verb
         self.pace(mbit_s)
         self.start(*self.nodes)
