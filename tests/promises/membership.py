@@ -50,7 +50,8 @@ def move(rig, name):
     rig.running[old] = rig.running.pop(name)
     (rig.home / f"{name}.log").rename(rig.home / f"{old}.log")
     shutil.copytree(rig.kit(name), rig.kit(old), ignore=shutil.ignore_patterns("nodes"))
-    rig.spawn(name, [*machine.inside.split(), COMMAND, "start", rig.kit(old)])
+    # Under `start`, the process that the scenario holds back would be only the member's parent.
+    rig.spawn(name, [*machine.inside.split(), COMMAND, "ledger", rig.kit(old)])
     return old
 
 
