@@ -26,7 +26,7 @@ studies. The largest site had nine times the studies of the smallest. We could n
 
 The short job has two seeds, and the long one has one. In the long job, the staleness and the fewer updates cannot be told apart.
 We had guessed that a pass for every 375 steps of the job would be harmless, as [the warning on many servers](many-sites.md) implies. It
-costs 0.034 against 64 passes. So the rule is a pass for every 750 steps, the fewest that could still make an epoch in 25 minutes.
+costs 0.034 against 64 passes. So the rule is a pass for every 750 steps, which gives the main job 128. That point is not measured.
 
 ## What threads cost
 
@@ -38,6 +38,32 @@ costs 0.034 against 64 passes. So the rule is a pass for every 750 steps, the fe
 
 So a pass gets threads only where memory or staleness calls for them. A pass of ResNet-50 took 2,489 MiB, and is booked at 3,060. A pass of ViT-B/16 took
 3,756 MiB, and is booked at 5,360. Fresh pages are no cause of idle cores: a fork's first pass spent 5.4 s in the kernel, and later ones under 0.1 s.
+
+## The 85% is missed
+
+`python -m benchmarks.networks resnet50 --seconds 85` ran once, with e519debb, on 32 quiet cores of a virtual Zen 3 with 128 GiB. It timed 100 s, and not ten minutes.
+The job had 8 hospitals and 3 servers, and got 2 threads a pass, 9 in flight and 27,552 MiB. It was not replayed.
+
+| | |
+|---|---|
+| studies a second in rounds | 45.6 |
+| cores: passes, servers' other work, rounds, hospitals, ledger and launcher | 25.0, 2.0, 0.6, 1.0, 0.7 |
+| CPU s a step: its pass, and the servers' other work | 17.6, 1.8 |
+| staleness: median, most | 40, 55 |
+| a round on the full machine: median, most | 4.3 s, 5.2 s |
+| PSS: all, the largest server, the largest hospital | 108, 26 and 4.8 GiB |
+| disk after about 200 steps | 5.1 GiB |
+
+The passes alone ran out of time, so the ratio is not known. But passes had only 78% of the cores, so it is at most about that, less what two threads cost.
+About 2.7 cores were idle or not counted. ViT-B/16 and DDP were not measured at this size. Ten steps were refused as `server-lost`, with one election, but none
+of the first 201: probably all came as the run was stopped.
+
+What to try next:
+
+- **One thread a pass.** 33 passes are booked at 99 GiB, and do not fit beside the hospitals. A pass is still booked five times the weights, though it now shares its version and its gradient.
+- **Rounds of 4.3 s** would limit 16 servers to 30 steps a second with rounds of up to 127 steps, which is an epoch in 56 minutes. 25 minutes needs a round in 1.9 s, and under 15 CPU s a step.
+- **The start took about six minutes,** most of it before any node had started: `run` checks the cut network and times a pass, on one core.
+- **A lease can still run out** if a server suddenly gets four times slower. One did, on a machine whose load was over 200.
 
 ## Options
 

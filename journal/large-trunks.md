@@ -110,4 +110,3 @@ and ViT without a new format. A tensor of an odd size misaligns those before it,
 - A step's gradient is still sent twice, written three times and hashed five times ([its costs](gradients.md)).
 - All owners are on the coordinator.
 - The estimate of time still leaves the rounds out.
-- Steps in flight, threads and the budget do not yet follow from the network.
