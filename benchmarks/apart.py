@@ -20,7 +20,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from benchmarks.networks import NETWORKS, Figures, Look, job_options, job_text, progress, watch
-from splitledger.audit.log import read_facts
+from splitledger.audit.log import decide, longest_copy
 from splitledger.config.alliance import server_machine
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import MEMBERS, load_job
@@ -54,7 +54,9 @@ def timed(asked: argparse.Namespace, folder: RunFolder, warm_rounds: int) -> Fig
         return bool(steady) and steady[-1].time_s - steady[0].time_s >= asked.seconds
 
     looks = asyncio.run(watch(folder.node(OPERATOR), is_enough))
-    return progress(read_facts(folder.kit("trunk-0")), looks, looks[0].version + warm_rounds)
+    run = folder.run_id()
+    log = decide(folder.job(), run, longest_copy(folder.kit("trunk-0"), run))
+    return progress(log, looks, looks[0].version + warm_rounds)
 
 
 def projected(job_file: Path, measured: Figures, cores: int, threads_cost: float) -> Figures:
