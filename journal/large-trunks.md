@@ -109,4 +109,5 @@ and ViT without a new format. A tensor of an odd size misaligns those before it,
 
 - A step's gradient is still sent twice, written three times and hashed five times ([its costs](gradients.md)).
 - All owners are on the coordinator.
-- The estimate of time still leaves the rounds out.
+- A version that a server receives lies on its heap before it is copied to shared memory, and the budget does not count the chunks of replicas.
+- We have counted the 12 copies, but have not measured a whole server against them.

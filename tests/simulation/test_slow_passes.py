@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from splitledger.config.job import Job
+from splitledger.config.training import Training
 from splitledger.protocol.messages import Ask, Recompute
 from tests.simulation.machines import Alliance, FakeWorkers
 from tests.simulation.model import SETTLED_BATCHES, TrunkHashes
@@ -172,3 +173,11 @@ def test_a_passing_fault_at_the_start_does_not_stop_a_hospital(
         assert not finishes(alliance, within_s=for_s) and not alliance.world.failure
         upload_s.clear()
         assert finishes(alliance, within_s=60)
+
+
+def test_training_does_not_outrun_the_scores_that_are_to_stop_it(upload_s: Uploads) -> None:
+    upload_s[Recompute] = 0.5
+    job = replace(JOB, studies=(64,), epochs=100, training=Training(patience=2))
+    with running(job) as alliance:
+        assert finishes(alliance, within_s=1000)
+        assert outcomes(alliance)["saved"] < job.total_steps / 2

@@ -375,11 +375,12 @@ class Hospital:
             next_may_ask = attempt.next_may_ask
 
     def _is_training(self) -> bool:
-        return self._is_caught_up and self.state.batches.left > 0 and not self.state.paused
+        is_held = self.state.paused or self._scorer.is_far_behind
+        return self._is_caught_up and self.state.batches.left > 0 and not is_held
 
     def _may_submit(self) -> bool:
         most = min(self._link.most_steps, self.state.batches.left)
-        return len(self._open) < most and not self.state.paused
+        return len(self._open) < most and not (self.state.paused or self._scorer.is_far_behind)
 
     def _next_batch(self) -> int:
         batches = self.state.batches

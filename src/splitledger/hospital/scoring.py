@@ -32,6 +32,7 @@ from splitledger.protocol.ports import MetricsLog, Workers
 
 log = logging.getLogger(__name__)
 
+_SPARE_EPOCHS = 2  # that may be unscored beyond the job's patience, so that a hitch costs no time
 _MOST_WAITING = 4  # if epochs end faster than they are scored, the oldest go without a score
 
 
@@ -75,6 +76,12 @@ class Scorer:
                 statistics = self._measuring(weights, version, to_measure)
             self._waiting.append(_Model(epochs, version, weights, statistics, batches=to_measure))
 
+    @property
+    def is_far_behind(self) -> bool:
+        """Whether training should wait, or it could end before the scores that are to stop it."""
+        patience = self._job.training.patience
+        return patience is not None and len(self._state.unscored) > patience + _SPARE_EPOCHS
+
     def notice_lost_scores(self) -> None:
         """Those of snapshots can be made again."""
         state, noted = self._state, list[int | None]()
@@ -101,6 +108,7 @@ class Scorer:
             for snapshot in self._due():
                 await self._score_snapshot(snapshot)
                 state.unscored.remove(snapshot)
+                self._changed.notify()
         assert state.final_snapshot is not None
         await self._score_snapshot(state.final_snapshot)
         state.scored = True
