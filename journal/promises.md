@@ -358,3 +358,55 @@ for that. The zones' scenarios have not been played on a source that ignores zon
 
 A scenario that measures nothing does fail. In a copy of the checker, one `stall-` scenario was made to train nothing, and
 another to train but time no gap. Both said `MEASURED NOTHING`, and exited with 2.
+
+## Stripes, teams and sealed models: 15 new rows, three new scenarios, and seeds 1401 to 1406
+
+Someone who wrote none of that code added the rows, which makes 132, and the scenarios `long-link`, `giving-way` and `prune-to-fit`.
+With seed 1405, all 34 scenarios were played on one source. **L9 is still broken, and `drain` is slow to return under `start`.** No
+saved step, snapshot or settlement was lost, and no weight was wrong. The 33 scenarios beside `shared` checked 96 rows, with 42,433
+saved steps and 234 faults. The machine had 32 cores, of which the checker shared 10 to 20 with other work.
+
+| Seed | Source | Load | Scenarios | Broken |
+|---|---|---|---|---|
+| 1401 | 8d4f37cb | 70 to 260 | `faults`, `revoked-keys`, `prune-by-hand`. `partitions` ran out of its 800 s. | L4 in `prune-by-hand` |
+| 1402 | 46dd6a5d | 55 to 260 | `prune`, `shared`, `absences`. `long-link` and `giving-way` ran out of their 800 s. | **L7** |
+| 1403 | e115e2df | 55 to 160 | `partitions`, `long-link`, `prune-to-fit` | none |
+| 1404 | 49721a9c | 40 to 160 | `queue`, `lost-part`, `prune-by-hand`, `recover`, `two-members`, `launcher`, `no-consent`, `stale-job`, `replaced-member`. `full-disks` did not start. | L4 in `lost-part` |
+| 1402 | 3ab8a56b with the fix for L7 | 40 to 90 | `absences` | none |
+| 1405 | 484fb4d6, but for one line of `trunk/forks.py` | 45 to 110 | all | **L9,** and see `shared` below |
+| 1406 | e18e8a49 | not noted | `faults`, `scores`, `launcher` | none |
+
+- **`shared`, with seed 1405.** Two servers each drained within 5 s and exited. The first `drain` then took about three more minutes,
+  and the second was still running after 165 s. On 46dd6a5d they took 9 s and 6 s. We suspect 80f07fb1, since which `drain` goes
+  through the queue under `start`, but have not found the cause. This is open.
+- **L7.** [An absent hospital was never retired](bugs/absent-hospital-never-retired.md), as each election began the count again.
+  b4dff1e0 fixes that. It was written by the one who ran the checker.
+- **L9.** A server on a thin link made two hospitals wait for 5.6 s and 5.9 s, at a load of 59. That is
+  [the known bug](bugs/a-server-on-a-thin-link-delays-every-hospital.md).
+- **L4.** Twice a snapshot was not complete within 120 s. In `prune-by-hand`, at a load of 230 to 260 and before any fault, no member
+  could reach even its own address. In `lost-part`, at up to 160, settling advanced throughout, and was just ending. We take the load for
+  the cause, but have not shown that. Neither seed was played again.
+
+Every gap was timed at a load above 32, so none counts as measured on a quiet machine. The longest others were 2.0 s for a lost zone,
+8.5 s for a lost coordinator, and 1.3 s beside a stalled hospital. In `long-link`, the kernel's counters showed lanes in both directions
+at all ten looks, with both seeds that ended.
+
+### What was wrong with the checker
+
+- `absences` and `upgrade` could no longer catch a wrong retirement, as absence now counts only once a hospital has finished. Each has
+  gained a small hospital.
+- `replaced-member` held back only the member's parent, once `start` had a child process. So its run with seed 1404 proves little.
+- The job of `full-disks` was refused, because it cannot fit 400 MiB. The server's disk now has 1,200 MiB, and is filled as before.
+- `giving-way` at first looked for a mirror's sealed model under the wrong name.
+
+### Fault tests that have changed since a4b4f3f3
+
+We read the changes, except those of pruning to fit and of the first three commits, which others checked. These were less strict.
+
+| Test | What had happened | Now |
+|---|---|---|
+| `test_the_count_of_an_absence_goes_on_after_an_interruption[election]` | It waited 35 s longer, which hid the bug of L7. | Its limit is back. |
+| The tests that a pause, another wire or a full egress disk retires nobody | No hospital had finished, so they could not fail. | Mended. With `retire_after_s`, a full egress disk does count as absence. |
+| Four tests of `test_machines_counted.py` | They were deleted, although their code stayed. | Restored. |
+| `tests/faults/test_shortages.py`, and one test each of `test_starting.py` and `test_identity.py` | They start a job's process directly. | Open: they no longer cover the process of `start` itself. |
+| `test_nobody_is_retired_on_the_word_of_a_hospital_beside_the_servers[True]` | It runs only under the rules of 0.2.0. | A new job with `retire_after_s` does retire those hospitals, as the runbook says. |
