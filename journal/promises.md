@@ -362,7 +362,7 @@ another to train but time no gap. Both said `MEASURED NOTHING`, and exited with 
 ## Stripes, teams and sealed models: 15 new rows, three new scenarios, and seeds 1401 to 1406
 
 Someone who wrote none of that code added the rows, which makes 132, and the scenarios `long-link`, `giving-way` and `prune-to-fit`.
-With seed 1405, all 34 scenarios were played on one source. **L9 is still broken, and `drain` is slow to return under `start`.** No
+With seed 1405, all 34 scenarios were played on one source. **`drain` breaks P2 and P10, and L9 is still broken.** No
 saved step, snapshot or settlement was lost, and no weight was wrong. The 33 scenarios beside `shared` checked 96 rows, with 42,433
 saved steps and 234 faults. The machine had 32 cores, of which the checker shared 10 to 20 with other work.
 
@@ -373,12 +373,13 @@ saved steps and 234 faults. The machine had 32 cores, of which the checker share
 | 1403 | e115e2df | 55 to 160 | `partitions`, `long-link`, `prune-to-fit` | none |
 | 1404 | 49721a9c | 40 to 160 | `queue`, `lost-part`, `prune-by-hand`, `recover`, `two-members`, `launcher`, `no-consent`, `stale-job`, `replaced-member`. `full-disks` did not start. | L4 in `lost-part` |
 | 1402 | 3ab8a56b with the fix for L7 | 40 to 90 | `absences` | none |
-| 1405 | 484fb4d6, but for one line of `trunk/forks.py` | 45 to 110 | all | **L9,** and see `shared` below |
+| 1405 | 484fb4d6, but for one line of `trunk/forks.py` | 45 to 110 | all | **L9, P2 and P10** |
 | 1406 | e18e8a49 | not noted | `faults`, `scores`, `launcher` | none |
 
-- **`shared`, with seed 1405.** Two servers each drained within 5 s and exited. The first `drain` then took about three more minutes,
-  and the second was still running after 165 s. On 46dd6a5d they took 9 s and 6 s. We suspect 80f07fb1, since which `drain` goes
-  through the queue under `start`, but have not found the cause. This is open.
+- **P2 and P10, in `shared`. Both bugs are open.** `drain` crashed with `Lock ... is bound to a different event loop`, probably because
+  `cli/change.py` uses one copy of the queue in two calls of `asyncio.run`. The server drained and exited all the same, as it ran `start`.
+  Each repeat of the command then said that the server does not answer, and the `drain` of a second server had not returned after 200 s.
+  `drain` has gone through the queue under `start` since 80f07fb1.
 - **L7.** [An absent hospital was never retired](bugs/absent-hospital-never-retired.md), as each election began the count again.
   b4dff1e0 fixes that. It was written by the one who ran the checker.
 - **L9.** A server on a thin link made two hospitals wait for 5.6 s and 5.9 s, at a load of 59. That is
