@@ -376,7 +376,7 @@ saved steps and 234 faults. The machine had 32 cores, of which the checker share
 | 1405 | 484fb4d6, but for one line of `trunk/forks.py` | 45 to 110 | all | **L9, P2 and P10** |
 | 1406 | e18e8a49 | not noted | `faults`, `scores`, `launcher` | none |
 
-- **P2 and P10, in `shared`. Both bugs are open.** `drain` crashed with `Lock ... is bound to a different event loop`, probably because
+- **P2 and P10, in `shared`. Both bugs have been [fixed since](bugs/an-interrupted-drain-could-not-be-repeated.md).** `drain` crashed with `Lock ... is bound to a different event loop`, probably because
   `cli/change.py` uses one copy of the queue in two calls of `asyncio.run`. The server drained and exited all the same, as it ran `start`.
   Each repeat of the command then said that the server does not answer, and the `drain` of a second server had not returned after 200 s.
   `drain` has gone through the queue under `start` since 80f07fb1.

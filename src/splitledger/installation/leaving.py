@@ -42,7 +42,8 @@ async def installation_of(folder: RunFolder, must_ask: bool = False) -> Copy | N
     copy = commands.open_copy(kit_of(folder).root, "operator", "remove a trunk server")
     with Contacts(copy, copy.config.answers_egress_path) as contacts:
         answered = (must_ask or not copy.held) and await contacts.compare_with_all()
-        return copy if answered or copy.held else None
+    # The caller goes on in another event loop, and this copy's lock may be bound to this one.
+    return commands.open_copy(kit_of(folder).root) if answered or copy.held else None
 
 
 async def retire(copy: Copy, server: str) -> None:
@@ -74,7 +75,8 @@ async def drain(copy: Copy, server: str, wait_s: float, has_begun: Callable[[], 
             raise orders.zones_not_in_force(server)
         orders.require_own_zones(server, copy.config.zones, copy.queue.zones)
         has_left = server in copy.queue.gone
-        if not (has_left or server in contacts.waiting):
+        is_silent = not (has_left or server in contacts.waiting)
+        if is_silent and not await _has_drained(copy, contacts, server):
             raise orders.unanswered_drain(server)
         awaited: dict[str, str] = {}
         try:
@@ -87,6 +89,18 @@ async def drain(copy: Copy, server: str, wait_s: float, has_begun: Callable[[], 
                 how = "has left, but not every job is known to be whole without it"
             raise FatalError(f"{server} {how}.{why} Run this command again.") from None
         await _dismiss(copy, contacts, server, has_left=True)
+
+
+async def _has_drained(copy: Copy, contacts: Contacts, server: str) -> bool:
+    """Says whether the running job has let the server go. Under `start`, the server then exits."""
+    stages = []
+
+    async def look(operator: Operator) -> None:
+        stages.append((await operator.newest()).roster.stage_of(server))
+
+    with contextlib.suppress(FatalError):  # the caller then says that the server does not answer
+        await _order(copy, contacts, look)
+    return "drained" in stages
 
 
 async def _dismiss(copy: Copy, contacts: Contacts, server: str, has_left: bool) -> None:
