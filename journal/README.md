@@ -52,6 +52,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [A newer OpenSSL](openssl.md) | conda-forge's, in the virtual environment | requiring a newer system |
 | [The chains](chains.md) | one kernel with portable bits at any width | oneDNN's native kernels at the hospitals |
 | [The control plane](control-plane.md) | rations that gather only under load | uvloop; a coordinator that passes the log on |
+| [A step's processor time](processor-time.md) | all those changes, timed together | the same job on 0.2.0 |
 | [Gradients](gradients.md) | chunks, teams of three, and awaited forks | two copies; direct writes for every copy |
 | [Busy cores](busy-cores.md) | settings chosen from the network and the machines | fixed defaults |
 | [Slow nodes](slow-nodes.md) | followers that compare the ledger's leader with the others | a leader that judges itself |

@@ -44,7 +44,8 @@ def test_a_lost_record_is_not_made_again_from_other_studies(tmp_path: Path) -> N
         kits.serve()
         kits.until("first", "finished")
         kits.kill(NAME)
-        for path in kits.credentials(NAME).folder.glob("studies.*"):  # as an older backup lacks
+        folder = kits.credentials(NAME).folder
+        for path in *folder.glob("studies.*"), *folder.glob("*.model-*"):  # as an old backup lacks
             path.unlink()
         write_scans(RunFolder(kits.kit(NAME)).scans(NAME), range(30), held_out=range(20, 30))
         kits.serve(NAME)
