@@ -10,6 +10,7 @@ holder of a certificate in that name has chosen it for this run. `Begin` names t
 signs those. So nothing that a hospital has signed in one job counts in another.
 """
 
+import functools
 import hmac
 from typing import TypeVar
 
@@ -98,6 +99,7 @@ def _statement(signed: Signed) -> bytes:
             return encode(replace(signed, signature=UNSIGNED))
 
 
+@functools.lru_cache(maxsize=256)  # a server checks a vote, and soon reads the same in its `Save`
 def _verifies(key: bytes, signature: bytes, statement: bytes) -> bool:
     try:
         Ed25519PublicKey.from_public_bytes(key).verify(signature, statement)

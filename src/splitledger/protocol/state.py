@@ -20,8 +20,9 @@ Those are `_prepare`, `_seal`, `_refuse` and `_join`. The rest of the file treat
 in the same way: it names what it expects to find, so one that lands twice or late does nothing.
 """
 
+import functools
 import math
-from typing import assert_never
+from typing import NamedTuple, assert_never
 
 import msgspec
 
@@ -83,7 +84,14 @@ from splitledger.protocol.snapshots import MOST_MARKS, Snapshot
 from splitledger.protocol.steps import Step, StepId, first_chain_hash, next_chain_hash
 
 
-class State(msgspec.Struct):
+class _Tally(NamedTuple):
+    """What each saved step needs to know of all hospitals. Few steps change it."""
+
+    silent: int  # how many have saved no step yet
+    unfinished: float  # the share of the job's steps that belongs to those that have some left
+
+
+class State(msgspec.Struct, dict=True):
     """Everything that follows from the log so far. Checkpoints store its fields by name."""
 
     position: int  # how many entries have been read
@@ -126,6 +134,8 @@ class State(msgspec.Struct):
         if entry is None:
             return []
         facts = self._decide(entry)
+        if not isinstance(entry, GroupCommit | Round):
+            self._forget_the_tally()
         if facts and not self.steps_left and not self.is_trained:
             facts += self._mark(final=True, epochs=self._last_epoch() if self.keeps_best else 0)
         elif facts and self.keeps_best and not (self.stopped or self.is_trained):
@@ -204,12 +214,14 @@ class State(msgspec.Struct):
         if save.version < self.pruned:
             account.note_need(self.pruned)  # so that its next try is not overtaken as well
             return self._refuse(Refuse(save.step, "pruned"))
-        unfinished = self._unfinished()
+        unfinished = self._tally.unfinished
         account.move_on()
         account.batches.add(save.step.batch)
         account.note_need(save.version)
         progress = self.saved / (self.saved + self.steps_left)
         saved = Saved(save, self.saved, self._weigh(save, account), progress, unfinished)
+        if account.batches.saved == 1 or not account.batches.left:
+            self._forget_the_tally()
         self.saved += 1
         self.steps_left -= 1
         self.unapplied.append(saved)
@@ -277,18 +289,22 @@ class State(msgspec.Struct):
 
     def _weigh(self, save: Save, account: Account) -> float:
         """The step's weight in the trunk, by `rounds.py`. It also moves its site's usual norm."""
-        unheard = (name for name, of in self.accounts.items() if of.usual_norm is None)
-        silent = sum(name not in self.retired for name in unheard)
         by_gradient, account.usual_norm = weigh_by_norm(
-            save.gradient_norm, account.usual_norm, self.usual_norms, silent
+            save.gradient_norm, account.usual_norm, self.usual_norms, self._tally.silent
         )
         by_staleness = step_weight(self.saved - save.version_steps, self.staleness_steps)
         return by_staleness * by_gradient
 
-    def _unfinished(self) -> float:
-        """The share of the job's steps that belongs to hospitals which have some left."""
-        sites = self.batches_by_hospital().values()
-        return sum(each.total for each in sites if each.left) / sum(each.total for each in sites)
+    @functools.cached_property
+    def _tally(self) -> _Tally:
+        """Is kept, or a step would cost every server more with each hospital. It is no field."""
+        sites = [of for name, of in self.accounts.items() if name not in self.retired]
+        unfinished = sum(of.batches.total for of in sites if of.batches.left)
+        total = sum(of.batches.total for of in sites)
+        return _Tally(sum(of.usual_norm is None for of in sites), unfinished / total)
+
+    def _forget_the_tally(self) -> None:
+        vars(self).pop("_tally", None)
 
     def is_next(self, step: StepId) -> bool:
         """It is its hospital's oldest undecided step, the only one that can be decided now."""
