@@ -4,7 +4,7 @@
 
 The processes, sockets, disks and etcd are real, but the network is the simulator's, made of hashes.
 Hospitals are of the main job's uneven sizes and begin their steps to a timetable, so that designs
-are compared at one rate. Several share a process.
+are compared at one rate. If there are more than 40, several share a process.
 """
 
 import argparse
@@ -26,7 +26,7 @@ import psutil
 from splitledger.cluster.links import Links
 from splitledger.cluster.machine import HOST, allow_many_sockets
 from splitledger.cluster.preparation import write_node_files
-from splitledger.concurrency import Waits, now_s
+from splitledger.concurrency import Waits, WakefulLoop, now_s
 from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import USUAL_BATCH_SIZE, Job
@@ -51,7 +51,7 @@ from tests.signing import AUTHORITY, secret_of, voucher_of
 from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
 
 TERMS = Begin("job", "hashes", authority=AUTHORITY)
-HOSPITALS_A_PROCESS = 10
+MOST_HOSPITAL_PROCESSES = 40
 WARM_UP_S = 5
 STAMP = struct.Struct("d")
 
@@ -150,7 +150,7 @@ def alliance(job: Job, folder: RunFolder, rate: float) -> Iterator[dict[str, lis
             links.callback(process.kill)
             return process.pid
 
-        hosts = -(-len(job.hospitals) // HOSPITALS_A_PROCESS)
+        hosts = min(len(job.hospitals), MOST_HOSPITAL_PROCESSES)
         yield {
             "ledger": [start(name) for name in job.members],
             "trunk": [start(name) for name in job.servers],
@@ -183,7 +183,8 @@ def measure(folder: RunFolder, pids: dict[str, list[int]], seconds: float) -> di
     return {
         "steps_per_s": round(len(latencies_s) / (ended_s - began_s)),
         "decided_ms": {"p50": round(1000 * cuts_s[49]), "p99": round(1000 * cuts_s[98])},
-        "busiest_server_cores": round(max(cpu_s["trunk"]) / seconds, 2),
+        "busiest_cores": {role: round(max(each) / seconds, 2) for role, each in cpu_s.items()},
+        "median_server_cores": round(statistics.median(cpu_s["trunk"]) / seconds, 2),
         "most_rss_mib": {role: round(max(rss for _, rss in each)) for role, each in after.items()},
         "cpu_ms_a_step": {role: round(each, 1) for role, each in cpu_ms.items()},
         "in_all": round(sum(cpu_ms.values()), 1),
@@ -202,7 +203,8 @@ def main() -> None:
     options = parser.parse_args()
     allow_many_sockets()
     if options.nodes:
-        asyncio.run(run_nodes(RunFolder(options.dir), options.nodes, options.rate))
+        with asyncio.Runner(loop_factory=WakefulLoop) as runner:
+            runner.run(run_nodes(RunFolder(options.dir), options.nodes, options.rate))
         return
     shares = [(index / max(1, options.hospitals - 1)) ** 1.7 for index in range(options.hospitals)]
     studies = tuple(USUAL_BATCH_SIZE * round(625 + 5000 * share) for share in shares)
