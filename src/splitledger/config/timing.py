@@ -44,6 +44,7 @@ USUAL_LEASE_S = 10  # a measured lease is no shorter, and every site may keep me
 FIRST_LEASE_S = 300  # until a hospital has timed a step
 LONGEST_LEASE_S = 3600  # unless the job sets a longer one
 LONGEST_SPACING_S = 2.0  # for which a small site is held back between steps, unless steps are slow
+LATE_S = 1.5  # a site that has started no step for so long goes first, unless it is very small
 GUESSED_STEP_S = 0.33  # how long a step holds its credit, until a coordinator has timed one
 LONGEST_ASK_S = 30.0  # a step that has had no credit by then asks again
 MEMORY_WAIT_S = 5.0  # a pass waits this long for memory, or a lease if that is longer

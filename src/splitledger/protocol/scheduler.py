@@ -9,6 +9,8 @@ coordinator runs `schedule`, which hands them out by four rules:
    No site runs more than `in_flight`, over all servers and all its incarnations.
 2. **In proportion to work left.** Each site has a *spacing* between its starts, inversely as its
    steps left, and the site that has waited the most spacings goes first. So all finish together.
+   When credits are short, every site waits several spacings. So that this leaves no long gap, a
+   site is *late* after 1.5 s, or more if its size calls for that, and then goes before all others.
 3. **No faster than the largest site could go.** A site waits out its spacing even if credits are
    free, or small sites would finish early, with bottoms that fit a trunk long since replaced. The
    spacing follows from how long steps usually take, and not from how far any one site has come.
@@ -42,7 +44,7 @@ import statistics
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
-from splitledger.config.timing import ANSWER_S, GUESSED_STEP_S, LONGEST_SPACING_S
+from splitledger.config.timing import ANSWER_S, GUESSED_STEP_S, LATE_S, LONGEST_SPACING_S
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.lags import Lags
 from splitledger.protocol.messages import Report, Request, Slowness
@@ -52,6 +54,7 @@ OVERDUE_TIMES = 3  # as long as steps usually take
 FULL = 1.5  # a server runs up to this many steps for each of its credits, before any is sent away
 HEADROOM = 0.9  # of the usual cycle, so that an estimate that is a little high costs no speed
 LONGEST_SPACING_CYCLES = 12  # about `LONGEST_SPACING_S` at the main job's speed
+LATE_TIMES = 1.2  # a site's mean time between steps, over the whole job
 EASY = 0.1  # of a lease: going forward or backward in no more than this is no threat to it
 UNBURDENED_SERVERS = 16  # among so many, the coordinator has no time left for passes
 FEWEST_RUNNING = 8  # that a job allows, however little staleness it bears
@@ -134,13 +137,17 @@ def _due(now: Situation, slow: set[str], now_s: float) -> list[Waiting]:
     active = {*first, *(step.hospital for step in now.running)}
     largest_left = _left_at_the_largest([now.batches[name] for name in active - slow or active])
     longest_s = max(LONGEST_SPACING_S, LONGEST_SPACING_CYCLES * now.cycle_s)
-    spacings: dict[Waiting, float] = {}
+    steps = sum(now.batches[name].total for name in active)
+    job_s = LATE_TIMES * steps * now.step_s / max(1, len(now.running))  # at the present rate
+    spacings: dict[Waiting, tuple[bool, float]] = {}
     for hospital, step in first.items():
         left = max(1, now.batches[hospital].left)
         spacing_s = min(longest_s, HEADROOM * now.cycle_s * largest_left / left)
         waited_s = now_s - now.started_s.get(hospital, -math.inf)
         if (waited_s >= spacing_s or left >= largest_left) and running[hospital] < now.in_flight:
-            spacings[step] = waited_s / spacing_s / now.turns.get(hospital, 1)
+            turns = now.turns.get(hospital, 1)
+            is_late = waited_s / turns >= max(LATE_S, job_s / now.batches[hospital].total)
+            spacings[step] = is_late, waited_s / spacing_s / turns
     return sorted(spacings, key=spacings.__getitem__, reverse=True)
 
 
