@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import math
+import os
 import selectors
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
@@ -49,6 +50,15 @@ class WakefulLoop(SparingLoop):
 
     def time(self) -> float:
         return _boot_time_s()
+
+
+if "UV" in os.environ:
+    import uvloop
+
+    class WakefulLoop(uvloop.Loop):
+        time = staticmethod(_boot_time_s)
+
+    SparingLoop = WakefulLoop
 
 
 def day_ahead_s() -> float:

@@ -4,6 +4,7 @@ Those that depend on the network are a job's `[timing]`, which a node adopts whe
 others are fixed. `Timing` checks that all of them fit together.
 """
 
+import os
 from typing import Annotated
 
 from msgspec import Meta
@@ -44,7 +45,7 @@ USUAL_LEASE_S = 10  # a measured lease is no shorter, and every site may keep me
 FIRST_LEASE_S = 300  # until a hospital has timed a step
 LONGEST_LEASE_S = 3600  # unless the job sets a longer one
 LONGEST_SPACING_S = 2.0  # for which a small site is held back between steps, unless steps are slow
-LATE_S = 1.5  # a site that has started no step for so long goes first, unless it is very small
+LATE_S = 1e9 if "NO_LATE" in os.environ else 1.5  # a site that has started no step for so long goes first, unless it is very small
 GUESSED_STEP_S = 0.33  # how long a step holds its credit, until a coordinator has timed one
 LONGEST_ASK_S = 30.0  # a step that has had no credit by then asks again
 MEMORY_WAIT_S = 5.0  # a pass waits this long for memory, or a lease if that is longer
@@ -74,7 +75,7 @@ HEARTBEAT_S = 0.25  # each hears from the other at least this often
 GRACE_S = 3 * HEARTBEAT_S  # a server that is unheard, or behind the log, then takes no more work
 CANDIDATES_APART_S = 0.25  # servers stand for election one after another
 FEW_STEPS = 8  # while no more run, nothing is gathered: no report, credit or entry waits for others
-COMMIT_S_A_SERVER = 0.001  # the more servers a write wakes, the further apart writes are under load
+COMMIT_S_A_SERVER = float(os.environ.get("EACH", 0.001))  # the more servers a write wakes, the further apart writes are under load
 LONGEST_COMMIT_S = 0.064
 REPORT_S_A_SERVER = 0.0005  # under load, so that the coordinator hears 2,000 a second at most
 PROPOSE_AGAIN_S = 0.4  # if an entry that was handed to the coordinator is not in the log by then

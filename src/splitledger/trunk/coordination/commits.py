@@ -13,6 +13,7 @@ Nothing here bears on safety. Each server hands its entries in again until it ha
 import asyncio
 import itertools
 import math
+import os
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
@@ -30,7 +31,7 @@ WRITES_A_STEP = 2 * FEW_STEPS  # in the time that a step takes
 
 def commit_every_s(step_s: float, servers: int) -> float:
     """Returns the time between two writes under load, if a step holds its credit for `step_s`."""
-    return min(LONGEST_COMMIT_S, max(step_s / WRITES_A_STEP, COMMIT_S_A_SERVER * servers))
+    return min(LONGEST_COMMIT_S, max(step_s / int(os.environ.get("WRITES", WRITES_A_STEP)), COMMIT_S_A_SERVER * servers))
 
 
 @dataclass
