@@ -37,6 +37,9 @@ _TUNING = {
     # Never. etcd would then discard its write-ahead log, and catch a member up by sending it a copy
     # of its database, which has no checksums. process.py renews the cluster instead.
     "snapshot-count": 1 << 60,
+    # No write is answered while etcd syncs its database, which by default it does ten times a
+    # second. Nothing rests on that file (disk.py). The write-ahead log is synced for every write.
+    "backend-batch-interval": "2s",
     "quota-backend-bytes": -1,  # trimming bounds the database. An alarm would stop refusals too.
     "max-request-bytes": 1 << 30,  # a bootstrap carries all that is not trimmed
     "logger": "zap",
