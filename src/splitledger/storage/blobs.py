@@ -280,7 +280,12 @@ class BlobFiles:
             size_bytes = os.fstat(file.fileno()).st_size
             data = allocate(len(range(size_bytes)[part]))
             file.seek(part.start)
-            if file.readinto(data) < len(data):
+            k = len(data)//4096*4096 if blob.kind=="gradient" else 0
+            try:
+                fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT); k = file.raw.readinto(data[:k])
+            except OSError: k = 0
+            fcntl.fcntl(file, fcntl.F_SETFL, 0)
+            if k + file.raw.readinto(data[k:]) < len(data):
                 raise OSError(f"{path} has become shorter")
         so_far.update(data)
         return data, size_bytes
@@ -292,7 +297,7 @@ class BlobFiles:
             if is_last and draft.so_far.digest(DIGEST_BYTES) != blob.digest:
                 raise OSError(f"{blob.kind} {blob.label} does not match its digest")
             draft.file = file = draft.file or _new_draft(path)
-            _append(file, memoryview(chunk), is_cached=draft.is_read_soon)
+            _append(file, memoryview(chunk), is_cached=False)
             if not is_last:
                 return
             os.fsync(file.fileno())
