@@ -13,7 +13,7 @@ import pytest
 
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import Blob, digest
-from splitledger.storage.blobs import BlobFiles, BlobStore, blob_folder, blob_path
+from splitledger.storage.blobs import BlobFiles, BlobStore, Draft, blob_folder, blob_path
 from splitledger.storage.files import make_folder, write_durably
 from splitledger.storage.records import RecordReader, records_path, set_aside
 from tests.clusters import without_descriptors
@@ -128,7 +128,7 @@ async def test_a_blob_outlasts_a_read_that_fails(bench: RealBench) -> None:
     blobs = bench.blobs()
     await blobs.write(BLOB, DATA)
     for error in OSError(errno.EMFILE, "no descriptors"), OSError(errno.EIO, "I/O"), MemoryError:
-        with mock.patch("pathlib.Path.read_bytes", side_effect=error):
+        with mock.patch("pathlib.Path.open", side_effect=error):
             assert (await blobs.read(BLOB), blobs.holds(BLOB)) == (None, False)
         assert (await blobs.read(BLOB), blobs.holds(BLOB)) == (DATA, True)
 
@@ -167,7 +167,7 @@ async def test_a_write_that_fails_harms_no_replica(bench: RealBench) -> None:
 async def test_no_write_lands_after_closing(bench: RealBench) -> None:
     files = BlobFiles(bench.folder)
     with mock.patch("os.fsync", lambda _: time.sleep(0.05)):
-        writing = asyncio.create_task(files.write(BLOB, DATA))
+        writing = asyncio.create_task(files.write(Draft(BLOB), DATA, is_last=True))
         await asyncio.sleep(0)
         files.close()
         assert bench.blobs().held() == [BLOB]
@@ -207,7 +207,9 @@ async def test_a_start_syncs_what_it_finds_and_takes_only_blobs_for_blobs(bench:
 async def test_a_blob_that_is_dropped_while_it_is_read_stays_dropped(_: RealBench) -> None:
     for data in DATA, b"garbled":
         medium = mock.Mock(found=lambda: [BLOB], remove=mock.AsyncMock())
-        medium.read = lambda _, data=data: asyncio.sleep(0.01, (data, digest(data)))
+        medium.read = lambda _, __, ___, so_far, data=data: asyncio.sleep(
+            0.01, (so_far.update(data) and data, len(data))
+        )
         blobs = BlobStore(medium)
         await asyncio.gather(blobs.read(BLOB), blobs.drop([BLOB]))
         assert (blobs.held(), blobs.doubts(BLOB), await blobs.read(BLOB)) == ([], False, None)
@@ -263,7 +265,7 @@ def test_blobs_are_closed_only_once_a_write_under_way_has_ended(tmp_path, monkey
     async def write_and_close() -> None:
         files = BlobFiles(tmp_path)
         monkeypatch.setattr(os, "fsync", lambda _: time.sleep(0.05))
-        writing = asyncio.create_task(files.write(BLOB, DATA))
+        writing = asyncio.create_task(files.write(Draft(BLOB), DATA, is_last=True))
         await asyncio.sleep(0)
         files.close()
         assert blob_path(tmp_path, BLOB).read_bytes() == DATA

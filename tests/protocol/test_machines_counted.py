@@ -7,7 +7,6 @@ from splitledger.errors import FatalError
 from splitledger.protocol.entries import Add, Begin, Drain, Enlist, Retire
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.state import State
-from splitledger.trunk.replicas.placement import first_of_shard
 from tests.protocol.scripts import kinds, land
 
 
@@ -75,60 +74,3 @@ def test_a_server_may_move_to_a_new_host_but_not_in_with_another() -> None:
     for hosts in "aaac", "aadd", "dbac":
         with pytest.raises(FatalError, match="has trunk-2 on the machine b"):
             roster.require_apart("trunk-2", on(hosts))
-
-
-@pytest.mark.parametrize("coordinator", ["trunk-0", "trunk-6", "trunk-15"])
-def test_shards_begin_on_different_machines_and_not_at_the_coordinator(coordinator: str) -> None:
-    roster = begun("aaaabbbbccccdddd").roster
-    machines, ring = roster.machines, roster.ring
-    chosen = {each: first_of_shard(each, ring, coordinator, machines) for each in ring}
-    assert coordinator not in chosen.values()
-    assert machines.count_zones(chosen.values()) == 4
-    assert all(
-        one == other or machines.count_zones([one, other]) == 2 for one, other in chosen.items()
-    )
-    assert {[*chosen.values()].count(each) for each in chosen.values()} == {4}
-
-
-@pytest.mark.parametrize(("servers", "firsts"), [(2, 1), (5, 1), (6, 2), (9, 3), (15, 3)])
-def test_few_servers_add_gradients_up_and_each_begins_with_itself(servers, firsts) -> None:
-    ring = [f"trunk-{number}" for number in range(servers)]
-    chosen = {first_of_shard(each, ring, "trunk-0", Machines()) for each in ring}
-    assert chosen == set(ring[-firsts:])
-    assert all(first_of_shard(each, ring, "trunk-0", Machines()) == each for each in chosen)
-
-
-def test_servers_share_a_machine_if_their_addresses_have_one_host() -> None:
-    machines = Machines.at({server: f"{host}:7443" for server, host in on("abac").items()})
-    assert machines.shared() == [["trunk-0", "trunk-2"]]
-
-
-@pytest.mark.parametrize(
-    ("hosts", "are_enough", "survive_a_loss", "a_third_adds"),
-    [
-        ("ab", True, True, False),
-        ("abb", False, True, True),
-        ("abc", False, True, True),
-        ("aa", True, True, False),
-        ("aaa", False, True, True),
-        ("aab", False, False, True),
-    ],
-)
-def test_what_copies_on_the_first_two_servers_count_for(
-    hosts: str, are_enough: bool, survive_a_loss: bool, a_third_adds: bool
-) -> None:
-    machines, servers, holders = Machines(on(hosts)), list(on(hosts)), ["trunk-0", "trunk-1"]
-    assert machines.are_enough(holders, 3, servers) == are_enough
-    assert machines.survive_a_loss(holders, servers) == survive_a_loss
-    assert any(machines.would_add(each, holders, 3) for each in servers[2:]) == a_third_adds
-
-
-def test_a_trial_may_retire_its_last_server() -> None:
-    assert kinds(begun("a", fewest_machines=1), Retire("trunk-0")) == ["Retired"]
-
-
-def test_only_the_hosts_that_the_log_has_for_the_runs_servers_count() -> None:
-    state = State.initial(Job(studies=(64,), trunk_servers=2), "run")
-    land(state, Begin("job", "numerics", hosts={"trunk-0": "a", "trunk-2": "a"}))
-    assert not state.roster.machines.shared()
-    state.roster.require_apart("trunk-1", on("aa"))

@@ -13,10 +13,13 @@ import functools
 import os
 from collections.abc import Callable, Hashable, Sequence
 
+from blake3 import blake3
+
 from splitledger.concurrency import Waits
-from splitledger.protocol.models import Buffer
+from splitledger.protocol.models import Allocate, Buffer
 from splitledger.protocol.ports import DamagedError, Row
 from splitledger.protocol.steps import Blob, digest
+from splitledger.storage.blobs import Draft
 from tests.simulation.world import Process, World, wake
 
 
@@ -218,6 +221,7 @@ class FakeBlobFiles(_Store):
     ) -> None:
         super().__init__(process, disk, disk.blobs)
         self._on_drop = on_drop
+        self._drafts: dict[Draft, bytes] = {}
 
     def found(self) -> list[Blob]:
         return [blob for blob, data in self._shelf.visible.items() if data != Harm.MISSING]
@@ -225,7 +229,9 @@ class FakeBlobFiles(_Store):
     async def absent(self, blobs: Sequence[Blob]) -> list[Blob]:
         return [each for each in blobs if self._shelf.visible.get(each) in (None, Harm.MISSING)]
 
-    async def read(self, blob: Blob) -> tuple[bytes, bytes]:
+    async def read(
+        self, blob: Blob, part: slice, allocate: Allocate, so_far: blake3
+    ) -> tuple[Buffer, int]:
         await asyncio.sleep(self._disk.delay_s() / 4)
         self._disk.may_fail("blobs", 0.8)
         data = self._shelf.visible.get(blob, Harm.MISSING)
@@ -234,14 +240,24 @@ class FakeBlobFiles(_Store):
         if data is Harm.GARBLED:
             self._disk.world.seen["damaged blob read"] += 1
             data = b"garbled"
-        return data, digest(data)
+        so_far.update(data[part])
+        (room := allocate(len(data[part])))[:] = data[part]
+        return room, len(data)
 
-    async def write(self, blob: Blob, data: Buffer) -> None:
-        if self._disk.failing or digest(data) != blob.digest:
+    async def write(self, draft: Draft, chunk: Buffer, is_last: bool) -> None:
+        if not is_last:
+            await asyncio.sleep(self._disk.delay_s() / 4)
+        blob, content = draft.blob, self._drafts.pop(draft, b"") + chunk
+        if self._disk.failing or (is_last and digest(content) != blob.digest):
             await asyncio.sleep(0.001)
             raise OSError(f"cannot write {blob.kind} {blob.label}")
-        content = bytes(data)
-        await self._commit(lambda: {blob: content})
+        if is_last:
+            await self._commit(lambda: {blob: content})
+        else:
+            self._drafts[draft] = content
+
+    def discard(self, draft: Draft) -> None:
+        self._drafts.pop(draft, None)
 
     async def remove(self, blobs: Sequence[Blob]) -> None:
         for blob in blobs if self._process.alive else ():
@@ -264,8 +280,8 @@ class FakeParts(_Store):
         data = self._shelf.visible.get(snapshot)
         return {Harm.GARBLED: b"garbled", Harm.MISSING: None}.get(data, data)
 
-    async def write(self, snapshot: int, data: bytes) -> None:
-        await self._insist(lambda: {snapshot: data})
+    async def write(self, snapshot: int, data: Buffer) -> None:
+        await self._insist(lambda: {snapshot: bytes(data)})
 
 
 class FakeMirror(_Store):

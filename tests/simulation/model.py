@@ -192,7 +192,9 @@ class TrunkHashes:
     def infer(self, served: bytes, activations: Buffer, statistics: bytes = b"") -> bytes:
         return self.forward(served + statistics, activations).features
 
-    def add(self, total: bytes | None, gradients: list[tuple[float, bytes]]) -> bytes:
+    def add(
+        self, total: bytes | None, gradients: list[tuple[float, bytes]], _: object = None
+    ) -> bytes:
         for weight, gradient in gradients:
             total = mix(total, weight, gradient)
         assert total is not None

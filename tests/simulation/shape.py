@@ -32,12 +32,9 @@ _CONSTANTS: dict[tuple[str, ...], list[float]] = {
         3,
         16,
     ],
-    ("trunk.aggregation.sums._SUBTOTALS_AT_ONCE", "trunk.aggregation.sums._GRADIENTS_AT_ONCE"): [
-        1,
-        4,
-    ],
+    ("trunk.aggregation.sums._MOST_BUFFERS",): [2, 10],  # for one or four terms at once
     ("protocol.scheduler.FULL",): [1.0, 1.5],
-    ("trunk.aggregation.sums._BATCH_BYTES",): [1, 24 << 20],
+    ("trunk.aggregation.sums._MEMORY_BYTES",): [1, 24 << 20],
     ("trunk.aggregation.versions.FAN_OUT",): [1, 4],
     ("trunk.aggregation.states._SMALL_STATES_KEPT",): [1, 4],
     ("trunk.membership.peers.ABSENT_S",): [3.0, 6.0],

@@ -15,9 +15,11 @@ from unittest import mock
 
 from splitledger.concurrency import Signal, Waits
 from splitledger.config.job import Job
+from splitledger.protocol.chunks import CHUNK_BYTES, after_first_chunk
 from splitledger.protocol.entries import Begin, Entry, Join, encode
 from splitledger.protocol.generations import FIRST_GENERATION, Generation
 from splitledger.protocol.messages import (
+    Content,
     Fetch,
     FetchLog,
     Health,
@@ -90,12 +92,24 @@ class Other:
         self.asked: list[Store | Fetch | FetchLog] = []
 
     async def send(self, message: Store | Fetch | FetchLog, payload: bytes = b"") -> None:
-        self.asked.append(message)
-        await asyncio.sleep(self.delay_s)
+        if not isinstance(message, Content):
+            self.asked.append(message)
+            await asyncio.sleep(self.delay_s)
+            self._opening, self._stored = message, b""
         if self.is_down:
             raise LinkError("it is down")
-        if isinstance(message, Store):
-            self.blobs[message.blob] = payload
+        self._stored += payload
+        if isinstance(opening := self._opening, Store):
+            if after_first_chunk(len(self._stored)) == opening.more_bytes:
+                self.blobs[opening.blob] = self._stored
+        elif isinstance(opening, Inventory):
+            self._unread = encode([*self.blobs])
+        elif isinstance(opening, Fetch):
+            self._unread = self.blobs.get(opening.blob, b"")
+
+    @property
+    def unread_bytes(self) -> int:
+        return min(CHUNK_BYTES, len(self._unread))
 
     async def receive(self, expected: type) -> Log | None:
         if expected is Log:
@@ -103,12 +117,13 @@ class Other:
             return Log(page, chain_hash_of(self.log) if page else b"", self.generation)
         if expected is Status:
             return mock.Mock(durable=0, position=0, generation=FIRST_GENERATION, pruned=self.pruned)
-        return None
+        return Content(after_first_chunk(len(self._unread))) if expected is Content else None
 
-    async def receive_payload(self) -> bytes:
-        if isinstance(self.asked[-1], Inventory):
-            return encode([*self.blobs])
-        return self.blobs.get(self.asked[-1].blob, b"")
+    async def receive_payload(self, size: int = 0, into: memoryview | None = None) -> bytes:
+        payload, self._unread = self._unread[:CHUNK_BYTES], self._unread[CHUNK_BYTES:]
+        if into:
+            into[:] = payload
+        return payload
 
 
 class Lone:

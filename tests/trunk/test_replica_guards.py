@@ -213,7 +213,10 @@ async def test_a_sum_is_handed_over_to_and_first_sought_at_its_own_place_in_the_
 
 @alone
 async def test_a_replica_is_acknowledged_only_by_a_disk_that_has_it_and_stays(server: Lone) -> None:
-    channel = mock.AsyncMock(receive_payload=mock.AsyncMock(return_value=DATA))
+    async def receive_payload(size: int, into: memoryview) -> None:
+        into[:] = DATA
+
+    channel = mock.AsyncMock(receive_payload=receive_payload, unread_bytes=len(DATA))
     await server.replicas.answer(channel, Store(SUM))
     with pytest.raises(DeclinedError, match="not-durable"):
         await server.replicas.answer(channel, Store(replace(SUM, digest=DIGEST)))

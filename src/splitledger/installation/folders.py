@@ -16,6 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from splitledger.audit.disks import read_hospital_state
+from splitledger.buffers import aligned_buffer
 from splitledger.config.files import as_toml, read_toml
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
@@ -28,7 +29,8 @@ from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials, write_private
 from splitledger.identity.revocations import SignedGeneration
 from splitledger.installation.copy import Copy
-from splitledger.protocol.messages import Content, Fetch
+from splitledger.protocol.chunks import announced_bytes, receive_chunks
+from splitledger.protocol.messages import Fetch
 from splitledger.protocol.notices import Inheritance, Plan
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.queue import Queued
@@ -338,10 +340,10 @@ async def fetch_trunk(config: NodeConfig, start: Inheritance) -> bytes | None:
     credentials = Credentials(Path(config.credentials))
     with contextlib.closing(TlsNetwork(credentials, config.servers, proxy=config.proxy)) as network:
         for server in filter(config.name.__ne__, network.servers):
-            with contextlib.suppress(LinkError):
+            with contextlib.suppress(LinkError, MemoryError):  # a liar may announce any size
                 async with network.dial(server) as channel:
                     await channel.send(Fetch(start.trunk))
-                    await channel.receive(Content)
-                    if digest(part := await channel.receive_payload()) == start.trunk.digest:
+                    room = aligned_buffer(await announced_bytes(channel))
+                    if digest(part := await receive_chunks(channel, room)) == start.trunk.digest:
                         return bytes(part)
     return None

@@ -327,6 +327,10 @@ class PreVoted(Tagged, frozen=True):
     agrees: bool
 
 
+# What follows a message's own payload, in further frames: see `chunks.py`.
+_MoreBytes = Annotated[int, msgspec.Meta(ge=0, le=1 << 35)]
+
+
 class Store(Tagged, frozen=True):
     """+ Asks a server to store a blob. It answers `Done` once the blob is durable."""
 
@@ -334,6 +338,8 @@ class Store(Tagged, frozen=True):
     # Of a new gradient: the serial number of the hospital's certificate. The sender may have missed
     # its revocation, but then a server on any other machine has it.
     serial: bytes = b""
+    more_bytes: _MoreBytes = 0
+    is_read_soon: bool = False  # as this server is to add the gradient up
 
 
 class Fetch(Tagged, frozen=True):
@@ -359,10 +365,13 @@ class AddUp(Tagged, frozen=True):
     """Asks for the weighted sum of these steps' gradients. The answer is `Content`."""
 
     steps: Annotated[list[Saved], msgspec.Meta(min_length=1)]
+    is_early: bool = False  # the caller will say `Done` when it has memory for the answer
 
 
 class Content(Tagged, frozen=True):
     """+ Carries only its payload."""
+
+    more_bytes: _MoreBytes = 0
 
 
 class FetchVersion(Tagged, frozen=True):

@@ -18,7 +18,7 @@ from typing import Literal, NamedTuple, Protocol, TypeVar, TypeVarTuple
 import msgspec
 
 from splitledger.protocol.messages import Message, RaftRole
-from splitledger.protocol.models import Buffer, NonFiniteError, Scores
+from splitledger.protocol.models import Allocate, Buffer, NonFiniteError, Scores
 from splitledger.protocol.steps import Blob, Reason
 
 M = TypeVar("M", bound=Message)
@@ -176,6 +176,10 @@ class Records(Protocol):
         """Durable on return, and all or nothing. It waits out a full or failing disk."""
 
 
+Fill = Callable[[slice, memoryview], Awaitable[None]]  # puts that chunk of a blob into the memory
+Take = Callable[[Buffer, int], Awaitable[None]]  # is given a chunk, and the whole blob's size
+
+
 class Blobs(Protocol):
     """Stores large values, checked against the digest in each name. Writes may raise `OSError`."""
 
@@ -191,11 +195,22 @@ class Blobs(Protocol):
     async def look_again(self) -> None:
         """Doubts those whose files somebody has deleted. It reads no others."""
 
-    async def read(self, blob: Blob) -> bytes | None:
+    async def read(self, blob: Blob, allocate: Allocate = ...) -> Buffer | None:
         """None if it is missing, damaged, or cannot be read just now."""
 
-    async def write(self, blob: Blob, data: Buffer) -> None:
-        """Durable on return."""
+    async def scan(self, blob: Blob, take: Take | None = None, peer: str = "") -> bool:
+        """Reads it chunk by chunk, for a `peer` or for this server, and says whether it is whole.
+
+        The last chunk of one that is not whole is withheld.
+        """
+
+    async def write(self, blob: Blob, data: Buffer, is_read_soon: bool = False) -> None:
+        """Durable on return. Once it is cancelled, it no longer holds on to `data`."""
+
+    async def receive(
+        self, blob: Blob, size_bytes: int, fill: Fill, peer: str, is_read_soon: bool = False
+    ) -> None:
+        """Does what `write` does, with chunks that come from `peer` as there is memory for them."""
 
     async def drop(self, blobs: Sequence[Blob]) -> None: ...
 

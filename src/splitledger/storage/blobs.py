@@ -3,29 +3,46 @@
 `BlobStore` decides what a server holds, and `BlobFiles` only makes the system calls for it. No read
 ever deletes a file. One that cannot be read, or does not match its digest, is *in doubt*: it counts
 as no replica, and stays where it is until it reads well, a good one replaces it or it is dropped.
+
+A blob comes and goes in chunks, which take turns for memory (`_Turns`). So replicas hold no more
+than `chunks_bytes` at a server, however large they are and however many are on their way.
 """
 
 import asyncio
+import collections
 import contextlib
+import errno
+import fcntl
 import logging
+import mmap
+import os
 from collections.abc import Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from io import FileIO
 from pathlib import Path
 from typing import Protocol
 
 import msgspec
+from blake3 import blake3
 
-from splitledger.protocol.models import Buffer
-from splitledger.protocol.steps import Blob, digest
-from splitledger.storage.files import (
-    files_in,
-    make_folder,
-    read_from_disk,
-    sync_folder,
-    write_durably,
-)
+from splitledger.buffers import Recycler, aligned_buffer
+from splitledger.concurrency import Signal
+from splitledger.protocol import chunks
+from splitledger.protocol.models import Allocate, Buffer
+from splitledger.protocol.ports import Fill, Take
+from splitledger.protocol.steps import DIGEST_BYTES, Blob
+from splitledger.storage.files import drop_from_cache, files_in, make_folder, sync_folder
+from splitledger.threads import Threads
 
 log = logging.getLogger(__name__)
+
+_THREADS = _SPARE_CHUNKS = 8
+_CHUNKS_KEPT = 32  # any more are freed after use
+
+
+def chunks_bytes(largest_blob_bytes: int, servers: int) -> int:
+    """Returns the most memory that a server's replicas hold on their way to and from its disk."""
+    return (_SPARE_CHUNKS + servers) * min(chunks.CHUNK_BYTES, largest_blob_bytes)
 
 
 def blob_folder(state: Path) -> Path:
@@ -50,6 +67,16 @@ def blob_at(path: Path) -> Blob | None:
     return blob if path.suffix == ".safetensors" and blob.is_well_named else None
 
 
+@dataclass(eq=False)
+class Draft:
+    """A blob that is being written."""
+
+    blob: Blob
+    is_read_soon: bool = False  # so it should stay in the page cache
+    so_far: blake3 = field(default_factory=blake3)
+    file: FileIO | None = None
+
+
 class Medium(Protocol):
     """Where blobs lie. It concludes nothing: what fails raises `OSError`."""
 
@@ -59,14 +86,41 @@ class Medium(Protocol):
     async def absent(self, blobs: Sequence[Blob]) -> Sequence[Blob]:
         """Those of them that are not there now."""
 
-    async def read(self, blob: Blob) -> tuple[bytes, bytes]:
-        """What is there, and its digest, which takes too long to make on the event loop."""
+    async def read(
+        self, blob: Blob, part: slice, allocate: Allocate, so_far: blake3
+    ) -> tuple[Buffer, int]:
+        """Returns a part of what is there and the size of it all, and hashes that part."""
 
-    async def write(self, blob: Blob, data: Buffer) -> None:
-        """Durable on return, and harms no replica that is there. `data` must match the digest."""
+    async def write(self, draft: Draft, chunk: Buffer, is_last: bool) -> None:
+        """Adds a chunk. After the last, the blob matches its digest and is durable.
+
+        It harms no replica that is there.
+        """
+
+    def discard(self, draft: Draft) -> None:
+        """Begins to remove what is left of a draft that nobody is writing to."""
 
     async def remove(self, blobs: Sequence[Blob]) -> None:
         """As far as it can. What is left is found again at the next start."""
+
+
+class _Turns:
+    """Lets each peer hold one chunk, and all together a few more. So none can hold up another."""
+
+    def __init__(self) -> None:
+        self._held: collections.Counter[str] = collections.Counter()
+        self._spare, self._ended = _SPARE_CHUNKS, Signal()
+
+    async def begin(self, peer: str) -> None:
+        await self._ended.until(lambda: self._spare or not self._held[peer])
+        self._spare -= self._held[peer] > 0
+        self._held[peer] += 1
+
+    def end(self, peer: str) -> None:
+        self._held[peer] -= 1
+        self._spare += self._held[peer] > 0
+        assert 0 <= self._spare <= _SPARE_CHUNKS
+        self._ended.notify()
 
 
 class BlobStore:
@@ -74,7 +128,7 @@ class BlobStore:
 
     def __init__(self, medium: Medium) -> None:
         self._medium = medium
-        self._writing: dict[Blob, asyncio.Task[None]] = {}
+        self._turns, self._memory = _Turns(), Recycler(chunks.CHUNK_BYTES, _CHUNKS_KEPT)
         self._is_whole = dict.fromkeys(medium.found(), True)
 
     def held(self) -> Sequence[Blob]:
@@ -90,17 +144,79 @@ class BlobStore:
         held = list(filter(self.holds, self._is_whole))
         with contextlib.suppress(OSError):  # which says nothing of any file
             for blob in await self._medium.absent(held):
-                await self.read(blob)  # as it may have been written again since
+                await self.scan(blob)  # as it may have been written again since
 
-    async def read(self, blob: Blob) -> bytes | None:
+    async def read(self, blob: Blob, allocate: Allocate = aligned_buffer) -> Buffer | None:
+        found = await self._read(blob, slice(0, None), allocate, blake3())
+        return found[0] if found else None
+
+    async def scan(self, blob: Blob, take: Take | None = None, peer: str = "") -> bool:
+        so_far, start, size_bytes = blake3(), 0, 1
+        while start < size_bytes:
+            chunk = slice(start, start + chunks.CHUNK_BYTES)
+            await self._turns.begin(peer)
+            try:
+                if not (found := await self._read(blob, chunk, self._memory.allocate, so_far)):
+                    return False
+                if take:
+                    await take(*found)
+                start, size_bytes = chunk.stop, found[1]
+                del found
+            finally:
+                self._turns.end(peer)
+        return True
+
+    async def write(self, blob: Blob, data: Buffer, is_read_soon: bool = False) -> None:
+        async def fill(chunk: slice, room: memoryview) -> None:
+            room[:] = memoryview(data)[chunk]  # or a stalled disk would keep all of it alive
+
+        await self.receive(blob, len(data), fill, "", is_read_soon)
+
+    async def receive(
+        self, blob: Blob, size_bytes: int, fill: Fill, peer: str, is_read_soon: bool = False
+    ) -> None:
+        def end_turn(written: asyncio.Task[None]) -> None:
+            self._turns.end(peer)
+            if not written.cancelled():
+                written.exception()  # marks it as seen, in case the caller has left
+
+        draft, writing = Draft(blob, is_read_soon), None
+        try:
+            for chunk in chunks.chunks_of(size_bytes):
+                await self._turns.begin(peer)
+                try:
+                    await fill(chunk, room := self._memory.allocate(chunk.stop - chunk.start))
+                except BaseException:
+                    self._turns.end(peer)
+                    raise
+                writing = asyncio.create_task(self._write(draft, room, chunk.stop == size_bytes))
+                writing.add_done_callback(end_turn)
+                del room
+                await asyncio.shield(writing)
+        except BaseException:
+            if writing:
+                writing.add_done_callback(lambda _: self._medium.discard(draft))
+            raise
+
+    async def drop(self, blobs: Sequence[Blob]) -> None:
+        for blob in blobs:
+            self._is_whole.pop(blob, None)
+        await self._medium.remove(blobs)
+
+    async def _read(
+        self, blob: Blob, part: slice, allocate: Allocate, so_far: blake3
+    ) -> tuple[Buffer, int] | None:
+        """Reads a part, and judges the blob if that fails or is its last."""
         if blob not in self._is_whole:
             return None
         try:
-            data, content = await self._medium.read(blob)
-            if content == blob.digest:
+            data, size_bytes = await self._medium.read(blob, part, allocate, so_far)
+            if part.start + len(data) < size_bytes:
+                return data, size_bytes
+            if so_far.digest(DIGEST_BYTES) == blob.digest:
                 if self.doubts(blob):
                     self._is_whole[blob] = True
-                return data
+                return data, size_bytes
             trouble = "is damaged"
         except (OSError, MemoryError) as error:
             trouble = f"cannot be read at the moment: {error!r}"
@@ -109,30 +225,18 @@ class BlobStore:
             self._is_whole[blob] = False
         return None
 
-    async def write(self, blob: Blob, data: Buffer) -> None:
-        if blob not in self._writing:  # two writers would share one draft
-            self._writing[blob] = asyncio.create_task(self._medium.write(blob, data))
-            self._writing[blob].add_done_callback(lambda _: self._written(blob))
-        await asyncio.shield(self._writing[blob])
-
-    async def drop(self, blobs: Sequence[Blob]) -> None:
-        for blob in blobs:
-            self._is_whole.pop(blob, None)
-        await self._medium.remove(blobs)
-
-    def _written(self, blob: Blob) -> None:
-        writing = self._writing.pop(blob)
-        if not writing.cancelled() and writing.exception() is None:
-            self._is_whole[blob] = True
+    async def _write(self, draft: Draft, chunk: Buffer, is_last: bool) -> None:
+        await self._medium.write(draft, chunk, is_last)
+        if is_last:
+            self._is_whole[draft.blob] = True
 
 
 class BlobFiles:
     """Implements `Medium`."""
 
     def __init__(self, state: Path) -> None:
-        self._state = state
         self._folder = make_folder(blob_folder(state))
-        self._threads = ThreadPoolExecutor(8, "blobs")
+        self._threads = Threads(_THREADS, "blobs")
         sync_folder(self._folder)  # a process that was killed may have left names unsynced
         for draft in files_in(self._folder, "*.draft"):
             draft.unlink()
@@ -141,39 +245,97 @@ class BlobFiles:
         return list(filter(None, map(blob_at, self._folder.iterdir())))
 
     async def absent(self, blobs: Sequence[Blob]) -> Sequence[Blob]:
-        return await asyncio.wrap_future(self._threads.submit(self._absent, blobs))
+        return await self._threads.start(self._absent, blobs)
 
-    async def read(self, blob: Blob) -> tuple[bytes, bytes]:
-        return await asyncio.wrap_future(self._threads.submit(self._read, blob))
+    async def read(
+        self, blob: Blob, part: slice, allocate: Allocate, so_far: blake3
+    ) -> tuple[Buffer, int]:
+        return await self._threads.start(self._read, blob, part, allocate, so_far)
 
-    async def write(self, blob: Blob, data: Buffer) -> None:
-        await asyncio.wrap_future(self._threads.submit(self._write, blob, data))
+    async def write(self, draft: Draft, chunk: Buffer, is_last: bool) -> None:
+        await self._threads.start(self._write, draft, chunk, is_last)
+
+    def discard(self, draft: Draft) -> None:
+        with contextlib.suppress(RuntimeError):  # without a thread, the next start removes it
+            self._threads.start(_discard, draft)
 
     async def remove(self, blobs: Sequence[Blob]) -> None:
-        await asyncio.wrap_future(self._threads.submit(self._remove, blobs))
+        await self._threads.start(self._remove, blobs)
 
     def close(self) -> None:
         """Waits for the work under way, which must not touch a successor's files."""
-        self._threads.shutdown()
+        self._threads.close()
 
     def _absent(self, blobs: Sequence[Blob]) -> list[Blob]:
         names = {path.name for path in self._folder.iterdir()}
         return [blob for blob in blobs if _name_of(blob) not in names]
 
-    def _read(self, blob: Blob) -> tuple[bytes, bytes]:
-        path = blob_path(self._state, blob)
-        is_new = blob.kind == "gradient"  # and on a step's path
-        data = path.read_bytes() if is_new else read_from_disk(path)
-        return data, digest(data)
+    def _read(
+        self, blob: Blob, part: slice, allocate: Allocate, so_far: blake3
+    ) -> tuple[Buffer, int]:
+        path = self._folder / _name_of(blob)
+        if blob.kind != "gradient" and not part.start:  # a gradient is new, and on a step's path
+            drop_from_cache(path)
+        with path.open("rb") as file:
+            size_bytes = os.fstat(file.fileno()).st_size
+            data = allocate(len(range(size_bytes)[part]))
+            file.seek(part.start)
+            if file.readinto(data) < len(data):
+                raise OSError(f"{path} has become shorter")
+        so_far.update(data)
+        return data, size_bytes
 
-    def _write(self, blob: Blob, data: Buffer) -> None:
-        if digest(data) != blob.digest:
-            raise OSError(f"{blob.kind} {blob.label} does not match its digest")
-        write_durably(blob_path(self._state, blob), data)
+    def _write(self, draft: Draft, chunk: Buffer, is_last: bool) -> None:
+        blob, path = draft.blob, self._folder / _name_of(draft.blob)
+        try:
+            draft.so_far.update(chunk)
+            if is_last and draft.so_far.digest(DIGEST_BYTES) != blob.digest:
+                raise OSError(f"{blob.kind} {blob.label} does not match its digest")
+            draft.file = file = draft.file or _new_draft(path)
+            _append(file, memoryview(chunk), is_cached=draft.is_read_soon)
+            if not is_last:
+                return
+            os.fsync(file.fileno())
+            file.close()
+            Path(file.name).replace(path)
+            draft.file = None
+        except OSError:
+            _discard(draft)  # after a failed fsync, its cached pages say nothing about the disk
+            raise
+        sync_folder(self._folder)
 
     def _remove(self, blobs: Sequence[Blob]) -> None:
         for blob in blobs:
             try:
-                blob_path(self._state, blob).unlink(missing_ok=True)
+                (self._folder / _name_of(blob)).unlink(missing_ok=True)
             except OSError as error:
                 log.warning("could not delete a blob: %s", error)
+
+
+def _new_draft(path: Path) -> FileIO:
+    try:
+        return FileIO(path.with_suffix(".draft"), "x")
+    except FileExistsError:  # another sender of the same blob may have stopped halfway
+        return FileIO(path.with_suffix(f".{os.urandom(4).hex()}.draft"), "x")
+
+
+def _append(file: FileIO, data: memoryview, is_cached: bool) -> None:
+    """Writes whole pages past the page cache if it may, for a quarter of the processor time."""
+    direct_bytes = 0 if is_cached else len(data) - len(data) % mmap.PAGESIZE
+    if direct_bytes:
+        try:
+            fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
+            data = data[file.write(data[:direct_bytes]) :]
+        except OSError as error:
+            if error.errno != errno.EINVAL:  # by which a file system says that it cannot
+                raise
+        fcntl.fcntl(file, fcntl.F_SETFL, 0)
+    while data:
+        data = data[file.write(data) :]
+
+
+def _discard(draft: Draft) -> None:
+    file, draft.file = draft.file, None
+    if file:
+        with contextlib.suppress(OSError), file:  # the next start removes what is left
+            Path(file.name).unlink()

@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from splitledger.buffers import Recycler
 from splitledger.concurrency import Waits, every, now_s, race
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
@@ -30,7 +31,7 @@ from splitledger.protocol.budget import Budget
 from splitledger.protocol.entries import Begin
 from splitledger.protocol.generations import FIRST_GENERATION, Generation
 from splitledger.protocol.messages import Message
-from splitledger.protocol.models import Buffer
+from splitledger.protocol.models import Allocate, Buffer
 from splitledger.protocol.ports import (
     Blobs,
     Channel,
@@ -74,6 +75,7 @@ class ServerPorts:
     zones: Zones = NO_ZONES  # of its node file
     sightings: Sightings = field(default_factory=Sightings)
     stripe_bytes: int = 0  # that a connection takes while it moves a stripe of a payload
+    aside: Allocate | None = None  # makes memory on its disk, for large blobs that it fetches
 
 
 @dataclass(frozen=True)
@@ -106,7 +108,9 @@ class Keeper:
         self._reader = reader = LogReader(
             terms, archive, peers, ports.ledger, network, waits, ports.generation
         )
-        self._replicas = replicas = Replicas(peers, blobs, network, waits)
+        self._replicas = replicas = Replicas(
+            peers, blobs, network, waits, Recycler(aside=ports.aside)
+        )
         self._snapshots = Snapshots(archive, reader, replicas, self._compute_state, ports.parts)
         self._repair = Repair(
             archive, peers, replicas, blobs, ports.parts, waits, self._snapshots.scrub

@@ -39,6 +39,7 @@ from splitledger.trunk.forks import ForkedTrunk, beside_a_pass, beside_the_round
 from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
 from splitledger.trunk.log.salvage import start_again_for, take_back_if_due
 from splitledger.trunk.server import TrunkServer
+from splitledger.trunk.shared_memory import allocate_aside
 
 log = logging.getLogger(__name__)
 
@@ -165,6 +166,7 @@ async def _live(
                 zones=config.zones,
                 sightings=network.sightings,
                 stripe_bytes=CHUNK_BYTES,
+                aside=functools.partial(allocate_aside, config.state),
             )
             server = make(ports)
             archive = server.archive

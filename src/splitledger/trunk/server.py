@@ -95,7 +95,7 @@ class TrunkServer(Keeper):
         )
         weights_bytes = versions.weights_bytes
         self._sums = sums = Sums(
-            model, weights_bytes, peers, replicas, blobs, network, workers, waits
+            model, weights_bytes, peers, replicas, blobs, network, workers, waits, ports.aside
         )
         self._rounds = Rounds(
             job.round_steps, archive, reader, peers, replicas, versions, states, sums

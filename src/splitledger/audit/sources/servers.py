@@ -11,11 +11,13 @@ import psutil
 
 from splitledger.audit.findings import BrokenError, Findings
 from splitledger.audit.log import Log, decide
+from splitledger.buffers import aligned_buffer
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
 from splitledger.hospital.home import PrunedError
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol import messages
+from splitledger.protocol.chunks import receive_chunks
 from splitledger.protocol.messages import Content, Fetch, FetchLog, Inspect, Inventory, Status
 from splitledger.protocol.ports import LinkError, M
 from splitledger.protocol.retries import doubt_about_survey
@@ -157,4 +159,8 @@ class TrunkServers(contextlib.ExitStack):
     ) -> tuple[M, bytes]:
         async with self._network.dial(server) as channel:
             await channel.send(question)
-            return await channel.receive(answer), bytes(await channel.receive_payload())
+            said, parts = await channel.receive(answer), [await channel.receive_payload()]
+            if isinstance(said, Content) and said.more_bytes:
+                await channel.receive(Content)
+                parts.append(await receive_chunks(channel, aligned_buffer(said.more_bytes)))
+            return said, b"".join(parts)

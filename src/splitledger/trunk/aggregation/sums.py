@@ -1,11 +1,15 @@
 """Adds up a round's gradients on the servers that already hold those gradients.
 
-The shards of many servers begin with the same server (`first_of_shard`). The coordinator asks each
-such server for the subtotal of its steps, and adds the subtotals up. So no gradient moves again
-once it is durable, and the coordinator takes in only a few blobs, however many steps a round has.
+The shards of a team begin with its summer (`teams.py`). The coordinator asks each summer for the
+subtotal of its steps, and adds the subtotals up. So no gradient moves again once it is durable, and
+the coordinator takes in one blob for each team, however many steps a round has.
 
 The log says which steps make a subtotal and in what order they are added (`protocol/rounds.py`).
 If one of those servers fails, the coordinator fetches other replicas and comes to the same bits.
+
+All summers work at once, but the coordinator takes in only a few subtotals at a time. Gradients and
+subtotals lie in three buffers, or in as many as fit `_MEMORY_BYTES`. If faults call for more, those
+are set aside on the disk, so no sum ever waits for another's memory.
 """
 
 import asyncio
@@ -13,21 +17,21 @@ import contextlib
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
-from splitledger.concurrency import Waits, every, race
+from splitledger.buffers import Recycler
+from splitledger.concurrency import Waits, every, race, stop
 from splitledger.config.timing import RETRY_S
+from splitledger.protocol import chunks
 from splitledger.protocol.entries import Saved
-from splitledger.protocol.messages import AddUp, Content
-from splitledger.protocol.models import Buffer, TrunkModel
+from splitledger.protocol.messages import AddUp, Content, Done
+from splitledger.protocol.models import Allocate, Buffer, TrunkModel
 from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network, Workers
 from splitledger.protocol.rounds import by_first_of_shard
+from splitledger.trunk import shared_memory
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.placement import Replicas, patience_s
 
-_SUBTOTALS_AT_ONCE = 12
-# Every batch waits twice for a busy event loop, so a small trunk's steps are read all at once.
-_BATCH_BYTES = 24 << 20
-_GRADIENTS_AT_ONCE = 2  # at least
-_BATCHES_AT_ONCE = 2  # at least
+_MEMORY_BYTES = 24 << 20  # each batch waits twice for a busy event loop, so small trunks have more
+_FEWEST_BUFFERS, _MOST_BUFFERS = 3, 48
 
 
 @dataclass
@@ -40,37 +44,57 @@ class Sums:
     _network: Network
     _workers: Workers
     _waits: Waits
+    _aside: Allocate | None = None
 
     def __post_init__(self) -> None:
-        # So that a large trunk's sums stay within their share of the memory (`ROUND_COPIES`).
-        fitting = _BATCH_BYTES // self._gradient_bytes
-        self._at_once = max(_GRADIENTS_AT_ONCE, fitting)
-        batches = max(_BATCHES_AT_ONCE, 2 * fitting)
+        buffers = min(_MOST_BUFFERS, max(_FEWEST_BUFFERS, _MEMORY_BYTES // self._gradient_bytes))
+        self._memory = Recycler(self._gradient_bytes, buffers, self._aside)
+        batches = 2 if buffers >= 2 * _FEWEST_BUFFERS else 1
+        self._at_once = buffers // batches - 1  # beside the subtotal that they join
         # Fetching may wait for a server that is away, and must not hold up the answers.
         self._reading, self._fetching = asyncio.Semaphore(batches), asyncio.Semaphore(batches)
 
     async def total(self, steps: list[Saved]) -> Buffer:
+        """Returns a round's sum, in memory that the fork for rounds can read without a copy."""
         total, shares = None, by_first_of_shard(steps)
-        at_once = min(_SUBTOTALS_AT_ONCE, self._at_once)
-        for start in range(0, len(shares), at_once):
-            subtotals = await every(map(self._subtotal, shares[start : start + at_once]))
-            terms = [(1.0, subtotal) for subtotal in subtotals]
-            total = await self._workers.run(self._model.add, total, terms)
+        turns = [asyncio.Event() for _ in shares[:: self._at_once]]
+        coming = [
+            asyncio.create_task(self._subtotal(share, turns[place // self._at_once]))
+            for place, share in enumerate(shares)
+        ]
+        try:
+            for turn in turns:
+                turn.set()
+                terms = [(1.0, subtotal) for subtotal in await every(coming[: self._at_once])]
+                total = await self._workers.run(
+                    self._model.add, total, terms, shared_memory.allocate
+                )
+                del terms, coming[: self._at_once]
+        finally:
+            await stop(*coming)
         assert total is not None
         return total
 
     async def answer(self, channel: Channel, request: AddUp) -> None:
         async with self._reading:
             subtotal = await self._add_up(request.steps, self._read)
-        await channel.send(Content(), subtotal)
+        if request.is_early:
+            await channel.receive(Done)
+        said = Content(chunks.after_first_chunk(len(subtotal)))
+        await chunks.send_chunks(channel, said, subtotal)
 
-    async def _subtotal(self, steps: list[Saved]) -> Buffer:
-        """A slow server is raced, not given up on: fetching its steps is slower."""
+    async def _subtotal(self, steps: list[Saved], turn: asyncio.Event) -> Buffer:
+        """Returns a subtotal, for which it takes no memory here before its `turn`.
+
+        A slow server is raced, not given up on: fetching its steps is slower.
+        """
         first, has_failed = steps[0].save.shard[0], asyncio.Event()
         if first == self._peers.name or not self._peers.is_live(first):
+            await turn.wait()
             return await self._fetch_and_add_up(steps)
 
         async def fetch_instead() -> Buffer:
+            await turn.wait()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(patience_s(len(steps) * self._gradient_bytes // 2)):
                     await has_failed.wait()
@@ -79,9 +103,12 @@ class Sums:
         async def ask() -> Buffer:
             with contextlib.suppress(LinkError):
                 async with self._network.dial(first) as channel:
-                    await channel.send(AddUp(steps))
-                    await channel.receive(Content)
-                    return await channel.receive_payload()
+                    await channel.send(request := AddUp(steps, is_early=not turn.is_set()))
+                    if request.is_early:
+                        await turn.wait()
+                        await channel.send(Done())
+                    room = await self._memory.obtain(await chunks.announced_bytes(channel))
+                    return await chunks.receive_chunks(channel, room)
             has_failed.set()
             return await asyncio.Future()  # never: the race is left to `fetch_instead`
 
@@ -97,7 +124,7 @@ class Sums:
         async def add(total: Buffer | None, some: list[Saved]) -> Buffer:
             gradients = await every(map(gradient_of, some))
             terms = [(saved.weight, each) for saved, each in zip(some, gradients, strict=True)]
-            return await self._workers.run(self._model.add, total, terms)
+            return await self._workers.run(self._model.add, total, terms, self._memory.allocate)
 
         total = None
         for start in range(0, len(steps), self._at_once):
@@ -106,13 +133,13 @@ class Sums:
         return total
 
     async def _read(self, saved: Saved) -> Buffer:
-        if gradient := await self._blobs.read(saved.save.blob):
+        if gradient := await self._blobs.read(saved.save.blob, self._memory.allocate):
             return gradient
         raise DeclinedError("not-found")
 
     async def _fetch(self, saved: Saved) -> Buffer:
-        shard = saved.save.shard
+        blob, shard = saved.save.blob, saved.save.shard
         with self._waits.on(f"a server that holds a step's gradient ({', '.join(shard)})"):
-            while not (gradient := await self._replicas.fetch(saved.save.blob, shard[::-1])):
+            while not (gradient := await self._replicas.fetch(blob, shard[::-1], self._memory)):
                 await asyncio.sleep(RETRY_S)
         return gradient

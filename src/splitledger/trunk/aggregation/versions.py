@@ -17,9 +17,11 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from typing import NamedTuple, TypeVar
 
+from splitledger.buffers import aligned_buffer
 from splitledger.concurrency import Signal, Waits, now_s, race
 from splitledger.config.timing import REMAKE_S, REPAIR_S
 from splitledger.protocol.budget import SMALL_BYTES
+from splitledger.protocol.chunks import receive_chunks, send_chunks
 from splitledger.protocol.messages import Done, FetchVersion, Version
 from splitledger.protocol.models import Buffer, TrunkModel
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network, Workers
@@ -117,9 +119,9 @@ class Versions:
 
     async def answer(self, channel: Channel, message: Version | FetchVersion) -> None:
         if isinstance(message, FetchVersion):
-            await channel.send(Version(self.newest.version), self.newest.weights)
+            await send_chunks(channel, Version(self.newest.version), self.newest.weights)
         else:
-            weights = await channel.receive_payload(self.weights_bytes)
+            weights = await receive_chunks(channel, aligned_buffer(self.weights_bytes))
             self._pass_on(message, weights)  # unchecked, as every server checks them for itself
             await self._take(message.version, weights)
             await channel.send(Done())
@@ -131,7 +133,7 @@ class Versions:
         async def send(child: str, said: Version, weights: Buffer) -> None:
             try:
                 async with self._network.dial(child) as channel:
-                    await channel.send(said, weights)
+                    await send_chunks(channel, said, weights)
                     await channel.receive(Done)
             except LinkError as error:
                 self._peers.suspect(child, f"it has not accepted a version of the trunk ({error})")
@@ -196,7 +198,7 @@ class Versions:
                     async with self._network.dial(source) as channel:
                         await channel.send(FetchVersion())
                         said = await channel.receive(Version)
-                        weights = await channel.receive_payload(self.weights_bytes)
+                        weights = await receive_chunks(channel, aligned_buffer(self.weights_bytes))
                     await self._take(said.version, weights)
                     await self._log.until(lambda: self._state.version >= said.version)
                     self._offered.notify()

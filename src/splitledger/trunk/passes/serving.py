@@ -60,6 +60,7 @@ from splitledger.trunk.passes.shares import Shares
 from splitledger.trunk.passes.statistics import Statistics
 from splitledger.trunk.passes.stripes import Stripes
 from splitledger.trunk.replicas.placement import Replicas
+from splitledger.trunk.replicas.teams import ROUNDS_A_TURN
 
 log = logging.getLogger(__name__)
 
@@ -208,7 +209,7 @@ class Passes:
         said = ActivationGradient(served.version, blob.digest)
         _, shard = await both(
             granted.send_last(said, activation_gradient),
-            self._keep_while_in_touch(blob, gradient, granted.channel.peer_serial),
+            self._keep_while_in_touch(blob, gradient, granted.channel.peer_serial, served.version),
         )
         return _Kept(served.version, served.steps, blob, trunk_pass.gradient_norm, shard)
 
@@ -357,7 +358,7 @@ class Passes:
             raise DeclinedError("not-ready")
 
     async def _keep_while_in_touch(
-        self, blob: Blob, gradient: Buffer, serial: bytes
+        self, blob: Blob, gradient: Buffer, serial: bytes, version: int
     ) -> tuple[str, ...]:
         """A server that is cut off would otherwise offer a replica to every other in turn."""
 
@@ -366,7 +367,8 @@ class Passes:
                 await asyncio.sleep(KEEPALIVE_S)
                 self._require_in_touch()
 
-        return await race(self._replicas.keep_gradient(blob, gradient, serial), watch())
+        turn = version // ROUNDS_A_TURN
+        return await race(self._replicas.keep_gradient(blob, gradient, serial, turn), watch())
 
     def _require_in_touch(self) -> None:
         """Declines if this server is cut off, so that the hospital tries another server."""

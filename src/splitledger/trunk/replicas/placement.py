@@ -7,25 +7,27 @@ that still survives the loss of a zone, and `repair.py` makes the third replica 
 
 import asyncio
 import contextlib
-import math
+import functools
 from asyncio import FIRST_COMPLETED
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from dataclasses import dataclass, field
 
 import msgspec
 
+from splitledger.buffers import Recycler
 from splitledger.concurrency import Waits, stop
 from splitledger.config.timing import RETRY_S, SLOW_S
+from splitledger.protocol import chunks
 from splitledger.protocol.entries import encode
-from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Content, Done, Fetch, Inventory, Store
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network
 from splitledger.protocol.steps import Blob
 from splitledger.trunk.hashing import digest_by_chunks
 from splitledger.trunk.membership.peers import Peers
+from splitledger.trunk.replicas.teams import REPLICAS as REPLICAS
+from splitledger.trunk.replicas.teams import summer_of, team_of
 
-REPLICAS = 3
 FEWEST_REPLICAS = 2
 _SLOW_BYTES = 8 << 20  # a server that cannot move and store this much in `SLOW_S` is slow
 
@@ -40,43 +42,34 @@ def holder_of(blob: Blob) -> str:
     return f"a trunk server that holds the {blob.kind} of round {blob.label}"
 
 
-def first_of_shard(server: str, ready: list[str], coordinator: str, machines: Machines) -> str:
-    """Where `server` sends its gradients first, and so where they are added up (`sums.py`).
-
-    Of N ready servers, the last √N do that, apart from the coordinator. So what each of them takes
-    in for a step, and what the coordinator takes in for a round, both grow only with √N.
-
-    One in the server's own zone is passed over, or the server's own disk would count for nothing
-    and the gradient would be sent once more.
-    """
-    if server not in ready or len(ready) == 1:
-        return server
-    count = max(1, min(math.isqrt(len(ready)), len(ready) // 3))
-    last = [each for each in reversed(ready) if each != coordinator][:count]
-    turn = ready[::-1].index(server) % count
-    in_turn = last[turn:] + last[:turn]
-    return min(
-        in_turn, key=lambda each: each != server and machines.count_zones([each, server]) < 2
-    )
-
-
 @dataclass
 class Replicas:
     _peers: Peers
     _blobs: Blobs
     _network: Network
     _waits: Waits
+    _memory: Recycler = field(default_factory=Recycler)  # for whole blobs
     _largest_bytes: int = 0  # of the blobs that it has fetched, as a name does not tell the size
 
     def __post_init__(self) -> None:
         self.placing: list[Blob] = []  # one may be on a disk that is then lost, and on no other yet
+        self._team: tuple[object, list[str]] = None, []  # with all that it follows from
+        self._gradients_kept = 0
 
-    async def keep_gradient(self, blob: Blob, data: Buffer, serial: bytes = b"") -> tuple[str, ...]:
-        """Returns its shard: as a rule `first_of_shard`, this server and the next in the ring."""
-        peers = self._peers
-        first = first_of_shard(peers.name, peers.ready, peers.coordinator, peers.machines)
-        keepers = sorted(peers.keepers(peers.name), key=lambda server: server != first)
-        return await self._keep(blob, data, keepers, (), serial)
+    async def keep_gradient(
+        self, blob: Blob, data: Buffer, serial: bytes = b"", turn: int = 0
+    ) -> tuple[str, ...]:
+        """Returns its shard: as a rule this server's team, beginning with the summer of `turn`."""
+        peers, machines = self._peers, self._peers.machines
+        if self._team[0] != (known := (peers.ready, peers.coordinator, machines.zones)):
+            self._team = known, team_of(peers.name, peers.ready, peers.coordinator, machines)
+        team, keepers = self._team[1], peers.keepers(peers.name)
+        summer = summer_of(team, peers.coordinator, turn)
+        others = [server for server in keepers if server not in team]
+        start = self._gradients_kept % max(1, len(others))
+        self._gradients_kept += 1
+        ring = sorted((each for each in keepers if each in team), key=lambda each: each != summer)
+        return await self._keep(blob, data, ring + others[start:] + others[:start], (), serial)
 
     async def keep_for_good(self, blob: Blob, data: Buffer) -> None:
         """Stores a version's sum or state where `repair.py` will look for it."""
@@ -91,7 +84,9 @@ class Replicas:
         """Returns once a blob of this server, which is draining, is on servers that stay."""
         peers = self._peers
         while self._blobs.holds(blob) or self._blobs.doubts(blob):
-            if data := await self._blobs.read(blob) or await self.fetch(blob):
+            if data := await self._blobs.read(blob, self._memory.allocate) or await self.fetch(
+                blob
+            ):
                 keepers = peers.keepers(peers.name if blob.kind == "gradient" else int(blob.label))
                 present = [server for server in keepers if not peers.is_absent(server)]
                 with contextlib.suppress(DeclinedError):
@@ -108,19 +103,21 @@ class Replicas:
             await self._keep(blob, data, keepers, [each for each in holders if each in keepers])
         return bool(data)
 
-    async def fetch(self, blob: Blob, shard: Iterable[str] = ()) -> Buffer | None:
+    async def fetch(
+        self, blob: Blob, shard: Iterable[str] = (), memory: Recycler | None = None
+    ) -> Buffer | None:
         """None if no server that can be reached has it whole.
 
         A server whose disk hangs is not silent. So when an answer is late, the next is asked too.
         """
-        peers = self._peers
+        peers, memory = self._peers, memory or self._memory
         likely = shard if blob.kind == "gradient" else peers.ring(int(blob.label))
         unasked = filter(peers.is_live, peers.best_first([peers.name, *likely, *peers.ring(0)]))
         reads: set[asyncio.Task[Buffer | None]] = set()
         try:
             while (server := next(unasked, None)) or reads:
                 if server:
-                    reads.add(asyncio.create_task(self._fetch_from(server, blob)))
+                    reads.add(asyncio.create_task(self._fetch_from(server, blob, memory)))
                 wait_s = patience_s(self._largest_bytes) / 4 if server else None
                 done, _ = await asyncio.wait(reads, timeout=wait_s, return_when=FIRST_COMPLETED)
                 if data := next(filter(None, (read.result() for read in done)), None):
@@ -157,11 +154,32 @@ class Replicas:
             listed = [blob for blob in whole if message.with_gradients or blob.kind != "gradient"]
             await channel.send(Content(), encode(listed))
         elif isinstance(message, Fetch):
-            await channel.send(Content(), await self._blobs.read(message.blob) or b"")
-        elif await self._store_here(message.blob, await channel.receive_payload()):
+            await self._send(channel, message.blob)
+        elif await self._store_here(functools.partial(self._receive, channel, message)):
             await channel.send(Done())
         else:
             raise DeclinedError("not-durable")
+
+    async def _send(self, channel: Channel, blob: Blob) -> None:
+        has_begun = False
+
+        async def send(chunk: Buffer, size_bytes: int) -> None:
+            nonlocal has_begun
+            said = Content(0 if has_begun else chunks.after_first_chunk(size_bytes))
+            has_begun = True
+            await channel.send(said, chunk)
+
+        if not await self._blobs.scan(blob, send, channel.peer):
+            if has_begun:
+                raise DeclinedError("not-found")
+            await channel.send(Content(), b"")
+
+    async def _receive(self, channel: Channel, request: Store) -> None:
+        size_bytes = channel.unread_bytes + request.more_bytes
+        fill = functools.partial(chunks.receive_chunk, channel)
+        await self._blobs.receive(
+            request.blob, size_bytes, fill, channel.peer, request.is_read_soon
+        )
 
     async def _keep(
         self,
@@ -177,7 +195,8 @@ class Replicas:
         An overdue write still counts if it ends, but is waited for only if it is needed.
         """
         peers, machines = self._peers, self._peers.machines
-        tried, holders, request = list(already), list(already), Store(blob, serial)
+        tried, holders = list(already), list(already)
+        more_bytes = chunks.after_first_chunk(len(data))
         writes: dict[asyncio.Task[bool], str] = {}
         overdue: set[str] = set()
         self.placing.append(blob)
@@ -186,6 +205,8 @@ class Replicas:
                 on_time = [server for server in writes.values() if server not in overdue]
                 if server := self._next_to_try(ring, tried, holders + on_time, overdue):
                     tried.append(server)
+                    is_summer = blob.kind == "gradient" and server == ring[0]
+                    request = Store(blob, serial, more_bytes, is_summer)
                     writes[asyncio.create_task(self._store_on(server, request, data))] = server
                     continue
                 is_safe = machines.are_enough(holders, FEWEST_REPLICAS, ring)
@@ -243,35 +264,38 @@ class Replicas:
         is_proven = any(each in holders for each in beside)
         return any(map(peers.is_suspected, [server] if is_proven else [server, *beside]))
 
-    async def _fetch_from(self, server: str, blob: Blob) -> Buffer | None:
+    async def _fetch_from(self, server: str, blob: Blob, memory: Recycler) -> Buffer | None:
         if server == self._peers.name:
-            return await self._blobs.read(blob)
+            return await self._blobs.read(blob, memory.allocate)
         try:
             async with self._network.dial(server) as channel:
                 await channel.send(Fetch(blob))
-                await channel.receive(Content)
-                payload = await channel.receive_payload()
+                if not (size_bytes := await chunks.announced_bytes(channel)):
+                    return None
+                payload = await chunks.receive_chunks(channel, await memory.obtain(size_bytes))
         except LinkError:
             return None
         return payload if await digest_by_chunks(payload) == blob.digest else None
 
     async def _store_on(self, server: str, request: Store, data: Buffer) -> bool:
         if server == self._peers.name:
-            return await self._store_here(request.blob, data)
+            return await self._store_here(
+                lambda: self._blobs.write(request.blob, data, request.is_read_soon)
+            )
         try:
             async with self._network.dial(server) as channel:
-                await channel.send(request, data)
+                await chunks.send_chunks(channel, request, data)
                 await channel.receive(Done)
         except LinkError as error:
             self._peers.suspect(server, f"it has not stored a replica ({error})")
             return False
         return True
 
-    async def _store_here(self, blob: Blob, data: Buffer) -> bool:
+    async def _store_here(self, write: Callable[[], Awaitable[None]]) -> bool:
         if self._peers.is_spared:
             return False
         try:
-            await self._blobs.write(blob, data)
+            await write()
         except OSError:
             return False
         # A draining server's replica does not count: it may have come too late to be handed over.

@@ -241,6 +241,6 @@ class Repair:
     async def scrub(self) -> None:
         await self._archive.scrub()
         for blob in self._blobs.held():
-            await self._blobs.read(blob)  # if that fails it is in doubt, and so lacking
+            await self._blobs.scan(blob)  # if that fails it is in doubt, and so lacking
         await self._scrub_parts()
         self.is_scrubbed = True
