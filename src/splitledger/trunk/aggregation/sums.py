@@ -77,7 +77,7 @@ class Sums:
 
     async def answer(self, channel: Channel, request: AddUp) -> None:
         async with self._reading:
-            subtotal = await self._add_up(request.steps, self._read)
+            subtotal = await self._add_up(request.steps, self._read, self._at_once)
         if request.is_early:
             await channel.receive(Done)
         said = Content(chunks.after_first_chunk(len(subtotal)))
@@ -116,10 +116,11 @@ class Sums:
 
     async def _fetch_and_add_up(self, steps: list[Saved]) -> Buffer:
         async with self._fetching:
-            return await self._add_up(steps, self._fetch)
+            # One buffer is left for the subtotal that another server sends meanwhile.
+            return await self._add_up(steps, self._fetch, max(1, self._at_once - 1))
 
     async def _add_up(
-        self, steps: list[Saved], gradient_of: Callable[[Saved], Awaitable[Buffer]]
+        self, steps: list[Saved], gradient_of: Callable[[Saved], Awaitable[Buffer]], at_once: int
     ) -> Buffer:
         async def add(total: Buffer | None, some: list[Saved]) -> Buffer:
             gradients = await every(map(gradient_of, some))
@@ -127,8 +128,8 @@ class Sums:
             return await self._workers.run(self._model.add, total, terms, self._memory.allocate)
 
         total = None
-        for start in range(0, len(steps), self._at_once):
-            total = await add(total, steps[start : start + self._at_once])
+        for start in range(0, len(steps), at_once):
+            total = await add(total, steps[start : start + at_once])
         assert total is not None
         return total
 
