@@ -26,7 +26,8 @@ _THREADS = {
     "OMP_THREAD_LIMIT": "1024",
     "GOMP_SPINCOUNT": "10000",  # a thread that waits for another soon gives its core up
 }
-_PORTABLE = {"ONEDNN_MAX_CPU_ISA": "AVX2", "ATEN_CPU_CAPABILITY": "avx2", "MKL_CBWR": "COMPATIBLE"}
+# oneDNN takes the widest vectors that there are. The fingerprint then admits one kind of processor.
+_PORTABLE = {"ONEDNN_MAX_CPU_ISA": "ALL", "ATEN_CPU_CAPABILITY": "avx2", "MKL_CBWR": "COMPATIBLE"}
 _NATIVE = {"MKL_CBWR": "AUTO"}  # its best kernels, but the same ones at every call
 
 

@@ -21,7 +21,6 @@ from torch import Tensor, nn
 
 from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN, CutFormat, NetworkChoice
-from splitledger.config.versions import FIRST
 from splitledger.errors import BadInputError, is_passing
 from splitledger.learning import draws
 from splitledger.learning.chains.layers import kernel
@@ -305,7 +304,7 @@ def network_of(job: Job, findings: int | None = None) -> BuiltNetwork:
     """Raises `BadInputError` if the network cannot be built, or its parts do not fit together."""
     findings = findings or len(job.data.findings)
     choice = msgspec.msgpack.encode(job.network)
-    uses_chains = job.versions.arithmetic != FIRST.arithmetic
+    uses_chains = False
     network = _built(choice, job.seed, findings or _MADE_UP_FINDINGS, uses_chains)
     if not findings and not (isinstance(network.task, Findings) and len(network.input_shape) == 3):
         raise fault(
