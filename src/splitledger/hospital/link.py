@@ -47,6 +47,7 @@ _REMEMBERED = 256  # payloads. So many, since too high a pace costs less than to
 _LATELY = 64  # payloads
 _WARMING = 8  # payloads, within which new lanes get up to speed
 _PROBE_EVERY = 4  # payloads
+_RESTING = 16  # payloads without a probe after a slow one, which has probably lost a packet
 _QUEUED_BYTES = 3 << 20  # in both directions together, at worst
 _LEAST_S = 1e-4
 # Of a payload's time, so much passes in starting and ending its stripes. If that counted, no probe
@@ -68,7 +69,7 @@ class _Direction:
     def __init__(self) -> None:
         self._rates = collections.deque[float](maxlen=_REMEMBERED)  # in bytes a second
         self._boldness = len(PROBES) - 1
-        self._planned = self._noted = 0  # payloads
+        self._planned = self._noted = self._rests_until = 0  # payloads
         self.bytes_s = math.inf  # the pace of a payload that is no probe
 
     def note(self, size_bytes: int, took_s: float, pace: Pace) -> bool:
@@ -90,7 +91,9 @@ class _Direction:
         # Not the very best, which may be an error in timing.
         self.bytes_s = PACE * sorted(self._rates)[-1 - len(self._rates) // 32]
         lately = sorted(list(self._rates)[-_LATELY:])
-        return bytes_s < SLOW * lately[len(lately) * 3 // 4]
+        if is_slow := bytes_s < SLOW * lately[len(lately) * 3 // 4]:
+            self._rests_until = self._planned + _RESTING
+        return is_slow
 
     @property
     def last_bytes_s(self) -> float:
@@ -104,7 +107,8 @@ class _Direction:
     def paced(self, bytes_s: float, haste: float, may_probe: bool = True) -> Pace:
         """Returns the next payload's limit: `bytes_s` with this share more, or with a probe's."""
         self._planned += 1
-        is_due = self._boldness > 0 or not self._planned % _PROBE_EVERY
+        is_its_turn = self._planned > self._rests_until and not self._planned % _PROBE_EVERY
+        is_due = self._boldness > 0 or is_its_turn
         probe = PROBES[self._boldness] if may_probe and is_due else 0.0
         bytes_s *= 1 + max(probe, haste)
         return Pace(math.ceil(bytes_s), probe) if bytes_s < MOST_NUMBER else _UNPACED
