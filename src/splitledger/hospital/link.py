@@ -42,6 +42,8 @@ HITCHES = 1.1  # times the best case is how long a step takes a site that runs f
 LONGEST_TURN = 1.1  # times a download. The next step's backward pass may overlap what is left.
 LEASE_SHARE = 0.75  # that steps are planned to use. The rest is for a link that falters.
 STRIPE_WINDOW_BYTES = 1 << 18  # that a stripe is to keep on its way. Any kernel allows far more.
+# A link may only seem thin because it loses packets, which keeps windows so many times smaller.
+LOSSY = 8
 LEAST_STRIPE_BYTES = 1 << 19
 _REMEMBERED = 256  # payloads. So many, since too high a pace costs less than too low a one.
 _LATELY = 64  # payloads
@@ -190,7 +192,8 @@ class Link:
         """
         if (bytes_s := max(map(self._likely_bytes_s, (self._up, self._down)))) == math.inf:
             return 0
-        windows = math.ceil(bytes_s * self.ask_s / STRIPE_WINDOW_BYTES)
+        window_bytes = STRIPE_WINDOW_BYTES / (LOSSY if self._is_thin else 1)
+        windows = math.ceil(bytes_s * self.ask_s / window_bytes)
         stripes = min(
             1 << max(0, windows - 1).bit_length(),  # few changes, as each new lane is slow at first
             self._size_bytes // LEAST_STRIPE_BYTES,
