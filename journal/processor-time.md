@@ -3,7 +3,7 @@
 **The problem.** On one machine, a step of the main job cost about seven times the hardware's floor. We wanted twice the speed of 90df1a5 with
 AVX-512, and 1.5 times without.
 
-**Without AVX-512 we reached 1.39 times, which is a miss.** With AVX-512, the whole job has not been timed on a quiet machine. The changes are
+**We reached 1.41 times with AVX-512 and 1.39 times without, so both targets are missed.** The changes are
 [the chains](chains.md), [a newer OpenSSL](openssl.md), [the control plane](control-plane.md), [hand-overs](hand-overs.md) and [gradients](gradients.md).
 
 We ran `python -m benchmarks splitledger --steps 8000` on 90df1a5 and caf6e7a in turn, three times each, on 32 cores of a virtual Zen 3.
@@ -28,5 +28,17 @@ The host was busy during the first pair. No step was refused, `verify` passed ea
 TLS and TCP are now the largest part, at 71 ms, as the newer OpenSSL gains little on this processor. They became 5 ms dearer at the servers,
 and we do not know why. Staleness rose too, and we have not measured the AUROC.
 
-`python -m benchmarks.control --rate 2000` made 592, 602 and 646 steps a second, against 518, 566 and 588 on a4b4f3f. That gain is within
+On 32 quiet cores of a Zen 5, which has AVX-512, we ran 5,000 steps in the same way. `verify` passed each time, and we did not replay.
+
+| | 90df1a5 | 7946d4f |
+|---|---|---|
+| steady steps a second | 147, 138, 126 | 202, 189, 195 |
+| steps a second over the whole job | 134, 126, 116 | 164, 158, 157 |
+| longest gap at a hospital, s | 4.5, 2.2, 3.0 | 1.4, 1.2, 1.4 |
+| CPU ms a step | 190, 198, 208 | 128, 134, 133 |
+
+In the second run, the passes took 38 ms, TLS and TCP 36, the event loops 38, and replicas 8. The same passes take 20 ms in a process that runs
+alone, so the next thing to measure is how much they wait for memory.
+
+On the Zen 3, `python -m benchmarks.control --rate 2000` made 592, 602 and 646 steps a second, against 518, 566 and 588 on a4b4f3f. That gain is within
 the noise, and the target is 1,500. With 400 hospitals and 64 servers at 300 steps a second, the busiest process took 0.48, 0.50 and 0.51 cores.
