@@ -63,6 +63,10 @@ sums. These are the copies now, with Muon, at the coordinator or the standby:
 | sums and replicas | 3 | One sum is applied while one is added up. |
 | old states, versions for scoring, the first state, a checkpoint on its way | 0 | They lie in nameless files. |
 
+Three runs of 530c979 with ViT-B/16 had 32 pixels, batches of 4, three servers and rounds of three steps, on 32 quiet cores of a Zen 3.
+They were not replayed. The median round took 4.0, 4.3 and 4.1 s, so the target of 4 s is just missed. There was no election. The largest
+server took 4.4, 3.7 and 4.3 GiB with its passes and PyTorch, which is 12 to 14 times the weights. A hospital took 0.9 GiB.
+
 **In place.** A round that is not finite, or whose fork dies, spoils the state. It is then made again from the checkpoint. A job that
 skips every round would double that work with each round, so after one failure the rounds copy until the next checkpoint.
 Whoever wants the latest state copies it without a lock, and throws the copy away if a round has begun meanwhile. A small state is
@@ -110,4 +114,4 @@ and ViT without a new format. A tensor of an odd size misaligns those before it,
 - A step's gradient is still sent twice, written three times and hashed five times ([its costs](gradients.md)).
 - All owners are on the coordinator.
 - A version that a server receives lies on its heap before it is copied to shared memory, and the budget does not count the chunks of replicas.
-- We have counted the 12 copies, but have not measured a whole server against them.
+- We have not measured a server's memory at a checkpoint, or while it makes old versions.

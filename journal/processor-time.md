@@ -26,7 +26,8 @@ The host was busy during the first pair. No step was refused, `verify` passed ea
 | replicas' threads | 12, 11, 10 | 9, 9, 8 |
 
 TLS and TCP are now the largest part, at 71 ms, as the newer OpenSSL gains little on this processor. They became 5 ms dearer at the servers,
-and we do not know why. Staleness rose too, and we have not measured the AUROC.
+and we do not know why. Staleness rose too, but the model learns no worse. A tenth of the main job with four faults reached an AUROC of 0.849,
+0.844 and 0.841 on 530c979, and passed `verify` and `replay` each time. Earlier runs of 90df1a5 reached 0.836 to 0.837.
 
 On 32 quiet cores of a Zen 5, which has AVX-512, we ran 5,000 steps in the same way. `verify` passed each time, and we did not replay.
 
