@@ -6,6 +6,9 @@ the next generation at the end of the longest log that a server holds.
 
 A node belongs to one generation from its start to its end, and starts again when it hears of a
 later one. Nodes of different generations share neither a cluster nor a log.
+
+Under `serve` the ledger holds several logs. Each is then cut off where its own longest copy ends,
+and has a generation of its own, whose `ends` are positions in that log.
 """
 
 import msgspec
@@ -19,6 +22,8 @@ AWAITED_LOG = "another trunk server to copy the log from"  # which is a loss if 
 class Generation(msgspec.Struct, frozen=True):
     ends: tuple[int, ...] = ()  # the position at which each earlier generation's log was cut off
     is_ending: bool = False
+    # Of each generation that ended under `serve`: where each job's log was cut off, by its label.
+    cuts: dict[int, dict[str, int]] = {}
 
     @property
     def number(self) -> int:
@@ -33,6 +38,11 @@ class Generation(msgspec.Struct, frozen=True):
     def rank(self) -> tuple[int, bool]:
         """Higher is later."""
         return self.number, self.is_ending
+
+    def of_job(self, label: str, earlier_ends: tuple[int, ...] = ()) -> "Generation":
+        """Returns the generation of one job's log. Only the first job can run without `serve`."""
+        cuts = (self.cuts.get(number, {"": end}) for number, end in enumerate(self.ends))
+        return Generation((*earlier_ends, *(each[label] for each in cuts if label in each)))
 
     def keeps(self, earlier: "Generation", position: int) -> bool:
         """Whether a log that was read so far in an earlier generation is a prefix of this one's."""

@@ -433,6 +433,8 @@ class CheckIn(Tagged, frozen=True):
 
 class Addresses(Tagged, frozen=True):
     added: dict[str, Address]  # of the servers that were added to the run
+    # From a server's `serve`: the generation of each open job's log, by the job's label.
+    open: Annotated[dict[str, Number], msgspec.Meta(max_length=1000)] = {}
 
 
 # From anyone to a trunk server. Its transport answers these: see `identity/revocations.py`.
@@ -485,24 +487,29 @@ Nonce = Annotated[bytes, msgspec.Meta(max_length=8)]
 
 
 class AskQueue(Tagged, frozen=True):
-    """Asks for new notices. It repeats the first two fields of this server's last `QueueNews`."""
+    """Asks for the queue's entries after those that the caller has."""
 
-    process: Nonce
-    heard: Number
-    may_wait: bool  # for a notice to come, if there is none to tell
+    count: Number
+    chain: Digest  # the chain hash of those
+    may_wait: bool = False  # for an entry to come, if there is none to tell
+    reads_on: bool = False  # the server first reads the ledger to its end
 
 
 class QueueNews(Tagged, frozen=True):
-    """+ Carries the notices since `AskQueue.heard`, or all notices if the server has restarted."""
+    """+ Carries a list of `Record`."""
 
-    process: Nonce
-    heard: Number
-    saved: dict[RunId, Number]  # steps, of the jobs whose logs this server has counted
+    after: Number  # `AskQueue.count`, or 0 if the caller has entries that the queue lacks
     size_bytes: Annotated[int, msgspec.Meta(ge=0, le=1 << 28)]
-    waiting: Waiting  # its `serve`
-    revoked: tuple[Number, Number] = (0, 0)  # certificates, on its core and its edge list
     has_more: bool = False  # than fit in one answer
+    is_current: bool = False  # it has read the ledger to its end since it was asked
+    saved: dict[RunId, Number] = {}  # steps, of the jobs whose logs this server has counted
+    waiting: Waiting = ""  # its `serve`
+    revoked: tuple[Number, Number] = (0, 0)  # certificates, on its core and its edge list
     is_left_open: bool = False  # the first job has finished, but `start` does not close it
+    # These are for the other servers. The positions are 0 if its queue differs from the caller's.
+    generation: Number = 0  # of the ledger
+    read_to: Number = 0  # the position in the ledger up to which the queue has no other entry
+    stored_to: Number = 0  # and up to which its disk says so
 
 
 class FetchCode(Tagged, frozen=True):
@@ -515,19 +522,6 @@ class StoreCode(Tagged, frozen=True):
     """Precedes a job's files, in pieces of `Content`. `Done` says that they are durable."""
 
     run: RunId
-
-
-class CompareBackup(Tagged, frozen=True):
-    """From a ledger member, about its backup of a stopped job. Each side then sends its rank."""
-
-    run: RunId
-
-
-class BackupRank(Tagged, frozen=True):
-    """The side with the higher rank sends its backup as `Content`, and is answered with `Done`."""
-
-    rank: Annotated[tuple[int, ...], msgspec.Meta(max_length=5)]
-    size_bytes: Annotated[int, msgspec.Meta(ge=0, le=1 << 28)]
 
 
 # From an operator to a trunk server.
@@ -697,8 +691,6 @@ Message = (
     | QueueNews
     | FetchCode
     | StoreCode
-    | CompareBackup
-    | BackupRank
     | Inspect
     | Inventory
     | Status

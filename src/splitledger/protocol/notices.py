@@ -1,9 +1,7 @@
 """The signed notices that make up an alliance's queue, and who may sign each kind.
 
-The queue of jobs is a set of signed *notices*, of which every node keeps a copy. Two notices with
-the same `key` are about the same thing, and the one of higher `rank` replaces the other. So copies
-can be merged in any order, a copy that is old or empty does no harm, and nothing needs a vote.
-`belief.py` says what becomes of a revoked certificate's notices, and `queue.py` reads the set.
+The queue is a log of signed *notices*. The ledger puts them in order, and `alliance.py` reads them.
+Any server's key can write to the ledger, so a notice counts only by its own signature.
 
 An *attempt* is the number of a job's latest offer. To try a failed job again is to offer it again.
 """
@@ -25,6 +23,7 @@ from splitledger.config.node import Address, role_of
 from splitledger.config.zones import Zones
 from splitledger.protocol.entries import Tagged, encode
 from splitledger.protocol.steps import Blob, Digest, Number
+from splitledger.protocol.turns import Turn
 
 # Commands take a run ID in place of a name, so no name may look like one.
 JOB_NAME = r"^(?![0-9a-f]{8,12}\Z)[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z"
@@ -37,7 +36,7 @@ Words = Annotated[str, msgspec.Meta(max_length=MOST_WORDS)]
 FullDigest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 Certificate = Annotated[bytes, msgspec.Meta(max_length=1024)]
 Proof = Annotated[bytes, msgspec.Meta(max_length=139)]
-Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]  # far above any ceiling in `belief.py`
+Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
 
 _NOTICING, _WARRANTING = b"splitledger: notice ", b"splitledger: warrant "
 _SIGNING = ec.ECDSA(hashes.SHA256(), deterministic_signing=True)
@@ -103,7 +102,7 @@ class LeftOut(Tagged, frozen=True):
 class Cancelled(Tagged, frozen=True):
     run: RunId
     attempt: Count
-    was_waiting: bool = False  # as the operator saw it. If so, no `Began` of that attempt counts.
+    was_waiting: bool = False  # unused, but release 0.2.0 has signed it
 
 
 # These two cannot be taken back, so no stolen key may say them. The edge authority signs a warrant.
@@ -115,7 +114,7 @@ class Removed(Tagged, frozen=True):
     run: RunId
     attempt: Count
     warrant: Proof = b""
-    is_final: bool = False  # as a server says it again, once all servers have it
+    is_final: bool = False  # unused, but release 0.2.0 has signed it
 
 
 class Dismissed(Tagged, frozen=True):
@@ -125,8 +124,8 @@ class Dismissed(Tagged, frozen=True):
     server: ServerName
     has_left: bool  # until then it still answers, so that the others can copy what it holds
     warrant: Proof = b""
-    turn: Count = 0  # after every other about that server, while it has not left
-    stays: bool = False  # after all, as the command that told it to leave has been refused
+    turn: Count = 0  # `Alliance.dismissals`, so that it counts only if no other has come between
+    stays: bool = False  # after all. Only release 0.2.0 has said that.
 
 
 Warranted = Removed | Dismissed
@@ -182,6 +181,14 @@ class ZonesNamed(Tagged, frozen=True):
     zones: Zones
 
 
+class Revoke(Tagged, frozen=True):
+    """Nothing counts that these lists' certificates sign from here on. `run` is the first job's."""
+
+    run: RunId
+    core: bytes
+    edge: bytes
+
+
 class Grown(Tagged, frozen=True):
     """Servers have been added to a job's log, and are to start their processes for it."""
 
@@ -189,10 +196,12 @@ class Grown(Tagged, frozen=True):
     servers: Annotated[int, msgspec.Meta(ge=0, le=1000)]  # that were ever in it
 
 
-class Began(Tagged, frozen=True):
+class Open(Tagged, frozen=True):
+    """Begins a job's next turn in the ledger."""
+
     run: RunId
     attempt: Count
-    place: Count  # after every job that the server knew to have begun
+    turn: Count
 
 
 class ServerReport(Tagged, frozen=True):
@@ -202,31 +211,46 @@ class ServerReport(Tagged, frozen=True):
     error: Words  # with which the job's process keeps ending, if it does
 
 
-class Reached(Tagged, frozen=True):
-    """How far a job's log has come. The nodes go by this while the job has no ledger."""
-
-    run: RunId
-    generation: Number = 0
-    position: Number = 0
-    saved: Number = 0
-    signed_generation: bytes = b""  # by the operator
-
-
-class Ended(Tagged, frozen=True):
-    run: RunId
-    attempt: Count
-    failure: Words  # empty if the job has finished
-    hospitals: tuple[str, ...]
-    final_position: Number = 0  # with a final snapshot: two zones have the log so far
-    known: tuple[str, ...] = ()  # every site in its log, retired or not, if the server has read it
-
-
-class Denied(Tagged, frozen=True):
-    """Revoked keys have said that the job is finished, but its log is not. So it goes on."""
+class Close(Tagged, frozen=True):
+    """Ends a job's turn, and its attempt too unless it only `gives_way`."""
 
     run: RunId
     turn: Count
-    ends: tuple[Digest, ...]  # of each such `Ended`
+    failure: Words = ""  # empty if the job has finished
+    hospitals: tuple[str, ...] = ()
+    has_final_snapshot: bool = False
+    known: tuple[str, ...] = ()  # every site in its log, retired or not, if the server has read it
+    saved: Number = 0  # steps, as far as the server has read
+    gives_way: bool = False
+
+
+class Kept(Tagged, frozen=True):
+    """Servers in two zones have a closed job's whole log, so the ledger need not keep it."""
+
+    run: RunId
+    turn: Count
+    end: Number
+
+
+class Adopted(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """How a job stood that had begun under release 0.2.0. It is closed from then on."""
+
+    run: RunId
+    attempt: Count  # that began last
+    place: int  # in the order in which the jobs began
+    ended: Close | None  # its latest attempt
+    end: Number  # of its log, unless it has a `tail`
+    saved: Number = 0
+    ends: tuple[Number, ...] = ()  # of the generations of its own ledger
+    tail: Turn | None = None
+
+
+class Imported(Tagged, frozen=True):
+    """The queue's first notice, with all that release 0.2.0 had queued. `run` is the first job's."""
+
+    run: RunId
+    notices: tuple[bytes, ...] = ()
+    jobs: tuple[Adopted, ...] = ()
 
 
 Statement = (
@@ -240,18 +264,19 @@ Statement = (
     | Serving
     | Enrolled
     | ZonesNamed
+    | Revoke
     | Grown
-    | Began
+    | Open
     | ServerReport
-    | Reached
-    | Ended
-    | Denied
+    | Close
+    | Kept
+    | Imported
 )
 
 _MAY_SAY: dict[str, tuple[type[Statement], ...]] = {
     "operator": (Offer, LeftOut, Cancelled, Removed, Dismissed),
     "hospital": (Answer, SiteReport, Serving),
-    "trunk": (Enrolled, ZonesNamed, Grown, Began, ServerReport, Reached, Ended, Denied),
+    "trunk": (Enrolled, ZonesNamed, Revoke, Grown, Open, ServerReport, Close, Kept, Imported),
 }
 
 
@@ -273,13 +298,30 @@ def signed(statement: Statement, certificate: bytes, key: ec.EllipticCurvePrivat
     return Notice(statement, certificate, key.sign(_NOTICING + encode(statement), _SIGNING))
 
 
+def decode_notice(content: bytes) -> Notice | None:
+    """Returns None for anything unreadable, which then counts for nothing at every reader."""
+    try:
+        return msgspec.msgpack.decode(content, type=Notice)
+    except (msgspec.DecodeError, ValueError, RecursionError):
+        return None
+
+
+def ends_turn(statement: Statement, run: str, turn: int) -> bool:
+    """Says whether that turn ends here. The signature is of no account.
+
+    A job's process decides this by itself, and must agree with every reader of the queue.
+    """
+    if isinstance(statement, Imported):
+        return turn == 0 and any(each.run == run for each in statement.jobs)
+    return isinstance(statement, Close) and (statement.run, statement.turn) == (run, turn)
+
+
 def warranted(statement: Warranted, authority: ec.EllipticCurvePrivateKey) -> Warranted:
     return replace(statement, warrant=authority.sign(_to_warrant(statement), _SIGNING))
 
 
 def _to_warrant(statement: Warranted) -> bytes:
-    ordered = replace(statement, is_final=False) if isinstance(statement, Removed) else statement
-    return _WARRANTING + encode(replace(ordered, warrant=b""))
+    return _WARRANTING + encode(replace(statement, warrant=b""))
 
 
 def author_of(notice: Notice | SiteNotice, authorities: tuple[bytes, bytes] | None) -> str | None:
@@ -296,8 +338,6 @@ def author_of(notice: Notice | SiteNotice, authorities: tuple[bytes, bytes] | No
             edge.verify(statement.warrant, _to_warrant(statement), _CHECKING)
     except (ValueError, InvalidSignature):
         return None
-    if isinstance(statement, Removed) and statement.is_final:
-        return author if role_of(author) == "trunk" else None
     return author if isinstance(statement, _MAY_SAY.get(role_of(author), ())) else None
 
 
@@ -324,47 +364,3 @@ def holder_of(content: bytes, authorities: tuple[bytes, bytes] | None = None) ->
     if not isinstance(key, ec.EllipticCurvePublicKey):
         raise ValueError("not an elliptic-curve key")
     return Holder(holder, key, serial)
-
-
-Key = tuple[str, str, str]  # the run, the kind of statement, and whom it is about
-
-
-def key_of(statement: Statement, author: str) -> Key:
-    is_own = isinstance(statement, Answer | SiteReport | Serving | ServerReport | Enrolled)
-    about = author if is_own else ""
-    about = author if isinstance(statement, Removed) and statement.is_final else about
-    about = statement.server if isinstance(statement, Dismissed) else about
-    about = statement.site if isinstance(statement, LeftOut) else about
-    kind = statement.says if isinstance(statement, Answer) else type(statement).__name__
-    return statement.run, kind, about
-
-
-def rank_of(statement: Statement) -> tuple[tuple[int, ...], bytes]:
-    """The statement's bytes break a tie in the same way at every node."""
-    rank: tuple[int, ...]
-    match statement:
-        case Offer() | Removed():
-            rank = (statement.attempt,)
-        case Cancelled():
-            rank = statement.attempt, statement.was_waiting
-        case SiteReport() | ServerReport():
-            rank = statement.attempt, statement.turn
-        case Began():
-            rank = statement.attempt, statement.place  # a server that is behind gives a lower one
-        case Ended():
-            rank = not statement.failure, statement.final_position, statement.attempt
-        case Reached():
-            rank = statement.generation, statement.position
-        case Denied():
-            rank = (statement.turn,)
-        case Serving():
-            rank = statement.turn, statement.has_joined
-        case Dismissed():
-            rank = statement.has_left, statement.turn
-        case ZonesNamed():
-            rank = (statement.zones.named_s,)
-        case Grown():
-            rank = (statement.servers,)
-        case Answer() | LeftOut() | Enrolled():
-            rank = ()
-    return rank, encode(statement)

@@ -1,0 +1,395 @@
+"""Reads the queue: how each job stands, which jobs are open, and which servers there are.
+
+It is a pure function of the notices in the ledger's order, so every node that has read equally far
+agrees. Any notice may be stale, or there twice. One that counts becomes a `Record`, and the records
+are the queue's log. No rule here may depend on a node's own files, which differ.
+
+What a certificate has signed before its `Revoke` counts, and nothing after that. An operator undoes
+a thief's earlier notices with `cancel` and `retry`. What cannot be undone needs a warrant.
+"""
+
+import collections
+import contextlib
+from collections.abc import Callable, Iterable
+from functools import partial
+
+import msgspec
+from cryptography import x509
+from msgspec.structs import replace
+
+from splitledger.config.job import Job
+from splitledger.config.names import is_hospital
+from splitledger.config.zones import NO_ZONES, latest
+from splitledger.protocol import notices
+from splitledger.protocol.entries import encode
+from splitledger.protocol.notices import (
+    Adopted,
+    Answer,
+    Cancelled,
+    Close,
+    Dismissed,
+    Enrolled,
+    Grown,
+    Holder,
+    Imported,
+    Kept,
+    LeftOut,
+    Notice,
+    Offer,
+    Open,
+    Plan,
+    Removed,
+    Revoke,
+    ServerReport,
+    Serving,
+    SiteReport,
+    Statement,
+    ZonesNamed,
+    decode_notice,
+    ends_turn,
+)
+from splitledger.protocol.queue import FIRST, JobState, Queued
+from splitledger.protocol.steps import Number, first_chain_hash, next_chain_hash
+from splitledger.protocol.turns import FIRST_TURN, Turn
+
+# Each of these bounds what one certificate can make every node keep.
+MOST_OFFERS = 200  # not counting the jobs that have been removed
+MOST_LEFT_OUT = 1000  # of the first job, whose hospitals no node knows for sure
+MOST_NOTICES = 20_000
+MOST_BYTES = 1 << 28
+MOST_NOTICE_BYTES = 1 << 19
+
+
+class Record(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """An entry of the queue's log: a notice, or else the end of a generation of the ledger."""
+
+    position: Number  # in the ledger
+    notice: bytes = b""
+    cuts: dict[str, Number] = {}  # as in `Generation`
+
+
+class Alliance:
+    def __init__(self, first_run: str, first_job: Job, authorities: tuple[bytes, bytes]) -> None:
+        """`authorities` are the certificates of the core's and of the edge's."""
+        self.anew: Callable[[], Alliance] = partial(Alliance, first_run, first_job, authorities)
+        self._run, self._authorities = first_run, authorities
+        self.records: list[Record] = []
+        self.chains = [first_chain_hash(first_run)]  # the chain hash after so many records
+        self.generation = 0  # of the ledger
+        self.is_founded = False  # by its `Imported`, before which no other notice counts
+        # Each kit has the first job's file, code and servers, so its plan brings none of them.
+        plan = Plan(first_run, FIRST, job_file="", code="", files={}, servers={})
+        first = Queued(first_run, first_job, plan, opened_attempt=0, turns=[FIRST_TURN])
+        self.by_run = {first_run: first}
+        self.jobs = [first]  # in the order of their latest offers
+        self.servings: dict[tuple[str, int], Serving] = {}  # by site and serial number
+        self.enrolled: dict[str, str] = {}
+        self.zones, self._zoned_by = NO_ZONES, ""
+        self.gone, self.leaving, self.dismissals = set[str](), set[str](), 0
+        self.revoked: set[int] = set()  # serial numbers
+        self._names: dict[int, str] = {}  # of those that have signed, by serial number
+        self._notices, self._bytes = collections.Counter[int](), collections.Counter[int]()
+
+    # What the queue says.
+
+    @property
+    def open(self) -> list[Queued]:
+        return [job for job in self.jobs if job.is_open]
+
+    @property
+    def running(self) -> Queued | None:
+        return next(iter(self.open), None)
+
+    @property
+    def closed(self) -> list[Queued]:
+        """The jobs that have begun, and are neither open nor removed."""
+        return [job for job in self.jobs if job.has_begun and not (job.is_open or job.is_removed)]
+
+    @property
+    def in_line(self) -> list[Queued]:
+        """The jobs that wait only for their turn. One that waits for an answer holds up no other.
+
+        A job that has given up its turn goes behind those that have waited since.
+        """
+        waiting = (each for each in self.jobs if each.is_waiting and not each.is_over)
+        answered = (each for each in waiting if not each.unanswered)
+        return sorted(answered, key=lambda each: each.place if each.has_had_a_turn else -1)
+
+    @property
+    def ready(self) -> list[Queued]:
+        """The jobs that could be opened now."""
+        return [] if self.open else self.in_line
+
+    @property
+    def planned(self) -> dict[str, str]:
+        """The servers' addresses, as the offers of certificates in force have them."""
+        plans = (job.plan for job in self.jobs if job.offered_by not in self.revoked)
+        return {name: at for plan in plans for name, at in plan.servers.items()}
+
+    @property
+    def next_attempt(self) -> int:
+        return 1 + self.jobs[-1].attempt
+
+    def heirs_of(self, job: Queued) -> list[Queued]:
+        """Returns the jobs that start from it. A server with a new disk needs it for those."""
+        kept = (each for each in self.jobs if not each.is_removed)
+        return [e for e in kept if e.plan.start and e.plan.start.run == job.run]
+
+    def state_of(self, job: Queued) -> JobState:
+        if job.is_over or job.is_left_open:
+            return "failed" if job.failure else "finished"
+        return "running" if job.is_open else "waiting"
+
+    def named(self, name: str) -> list[Queued]:
+        """Under release 0.2.0, two jobs could get one name. A run ID tells those apart."""
+        if name in self.by_run:
+            return [self.by_run[name]]
+        return [each for each in self.jobs if each.name == name]
+
+    def has_room_for(self, run: str, serial: int) -> bool:
+        """Says whether that certificate may offer the job. Only a new job is ever turned away."""
+        own = [job for job in self.jobs if job.offered_by == serial and not job.is_removed]
+        return run in self.by_run or len(own) < MOST_OFFERS
+
+    def is_spent(self, serial: int) -> bool:
+        """Says whether that certificate has signed all that one may, and must be renewed."""
+        return self._notices[serial] >= MOST_NOTICES or self._bytes[serial] >= MOST_BYTES
+
+    # How it is read.
+
+    def read(self, record: Record) -> bool:
+        """Returns whether the record counts. If not, nothing has changed."""
+        if not record.notice:
+            self._recover(record)
+        elif not ((notice := decode_notice(record.notice)) and self._read(notice, record)):
+            return False
+        self.records.append(record)
+        self.chains.append(chain_after(self.chains[-1], [record]))
+        return True
+
+    def would_count(self, notice: Notice) -> bool:
+        statement, signer = notice.statement, self._signer_of(notice)
+        if not signer or signer.serial in self.revoked or self.is_spent(signer.serial):
+            return False
+        if isinstance(statement, Imported):
+            return statement.run == self._run and not self.is_founded
+        is_short = len(encode(notice)) <= MOST_NOTICE_BYTES
+        is_sound = self.is_founded and is_short and self._is_sound(statement, signer)
+        return is_sound and self._is_due(statement, signer)
+
+    def _read(self, notice: Notice, record: Record) -> bool:
+        statement, counts = notice.statement, self.would_count(notice)
+        ending = [job for job in self.open if ends_turn(statement, job.run, job.turn)]
+        for job in ending:  # which only wait again, unless the notice counts
+            job.end = job.turns[-1].in_log(record.position - 1)
+            job.turns[-1] = replace(job.turns[-1], end=job.end)
+        if counts:
+            signer = notices.holder_of(notice.certificate)
+            self._notices[signer.serial] += 1
+            self._bytes[signer.serial] += len(record.notice)
+            self._apply(statement, signer, record.position)
+        return counts or bool(ending)
+
+    def _signer_of(self, notice: Notice) -> Holder | None:
+        is_signed = notices.author_of(notice, self._authorities)
+        return notices.holder_of(notice.certificate) if is_signed else None
+
+    def _is_sound(self, statement: Statement, signer: Holder) -> bool:
+        """Says whether the statement makes sense, however its job stands."""
+        job = self.by_run.get(statement.run)
+        if isinstance(statement, Offer):
+            return job.offer(statement.attempt) == statement if job else self._is_a_job(statement)
+        if job is None:
+            return False
+        if isinstance(statement, LeftOut | Answer | SiteReport):
+            site = statement.site if isinstance(statement, LeftOut) else signer.name
+            # A node's file may be older than a hospital's admission to the first job.
+            return is_hospital(site) if job.is_first else site in job.job.hospitals
+        is_general = isinstance(statement, Dismissed | Serving | Enrolled | ZonesNamed | Revoke)
+        return job.is_first or not is_general
+
+    def _is_a_job(self, offer: Offer) -> bool:
+        if plan := offer.plan:
+            with contextlib.suppress(
+                msgspec.DecodeError, ValueError, RecursionError, OverflowError
+            ):
+                encode(plan.job.network)  # as its digest will, though TOML's integers have no limit
+                is_plain = plan.job == plan.job.grown(())
+                return is_plain and (plan.alliance, plan.run) == (self._run, offer.run)
+        return False
+
+    def _is_due(self, statement: Statement, signer: Holder) -> bool:
+        """Says whether a sound statement is news, and comes at a time when it may."""
+        if isinstance(statement, Offer):
+            return self._may_offer(statement, signer.serial)
+        job, name = self.by_run[statement.run], signer.name
+        if getattr(statement, "attempt", job.attempt) != job.attempt:
+            return False
+        match statement:
+            case LeftOut(site=site):
+                has_room = len(job.left_out) < MOST_LEFT_OUT or site in job.job.founding
+                return site not in job.left_out and has_room and not job.has_final_snapshot
+            case Cancelled():
+                return not (job.is_cancelled or job.is_over)
+            case Removed():
+                return job.is_over and not (job.is_removed or self.heirs_of(job))
+            case Dismissed(server=server):
+                return statement.turn == self.dismissals and server not in self.gone
+            case Answer():
+                return (name, statement) not in job.answers
+            case SiteReport() | ServerReport():
+                last = job.sites.get(name) or job.servers.get(name)
+                return not job.is_over and (last is None or statement.turn > last.turn)
+            case Serving():
+                other = self.servings.get((name, signer.serial))
+                return not other or _rank_of(statement) > _rank_of(other)
+            case Enrolled(address=address):
+                return self.enrolled.get(name) != address
+            case ZonesNamed(zones=zones):
+                return zones.named_s > self.zones.named_s
+            case Revoke():
+                return not self._serials_in(statement) <= self.revoked
+            case Grown(servers=count):
+                return count > job.grown_to
+            case Open():
+                return statement.turn == job.turn + 1 and any(job is each for each in self.ready)
+            case Close():
+                return job.is_open and statement.turn == job.turn
+            case Kept(turn=turn, end=end):
+                return bool(job.turns) and (turn, end) == (job.turn, job.turns[-1].end)
+        return False
+
+    def _may_offer(self, offer: Offer, serial: int) -> bool:
+        if not 0 < offer.attempt <= self.next_attempt:
+            return False
+        if job := self.by_run.get(offer.run):
+            # Even one that has finished, as that may be a thief's word. Its log then decides.
+            is_needed = job.has_final_snapshot and self.heirs_of(job)
+            return job.is_over and offer.attempt > job.attempt and not (job.is_removed or is_needed)
+        assert offer.plan
+        if start := offer.plan.start:
+            earlier = self.by_run.get(start.run)
+            if not (earlier and earlier.has_final_snapshot) or earlier.is_removed:
+                return False
+        return not self.named(offer.plan.name) and self.has_room_for(offer.run, serial)
+
+    def _apply(self, statement: Statement, signer: Holder, position: int) -> None:
+        name = self._names[signer.serial] = signer.name
+        if isinstance(statement, Offer):
+            return self._offer(statement, signer.serial)
+        job = self.by_run[statement.run]
+        match statement:
+            case LeftOut():
+                job.left_out.add(statement.site)
+            case Cancelled():
+                job.is_cancelled = True
+            case Removed():
+                job.is_removed, job.turns = True, []
+                for heir in self.heirs_of(job):
+                    heir.lacks_its_start = True
+            case Dismissed(server=server):
+                self.dismissals = max(self.dismissals, statement.turn + 1)
+                self.gone |= {server} if statement.has_left else set()
+                self.leaving = (self.leaving | {server}) - self.gone
+                self.leaving -= {server} if statement.stays else set()
+            case Answer():
+                job.answers.append((name, statement))
+                (job.approved if statement.says == "approved" else job.declined).add(name)
+            case SiteReport():
+                job.sites[name] = statement
+            case ServerReport():
+                job.servers[name] = statement
+            case Serving():
+                self.servings[name, signer.serial] = statement
+            case Enrolled():
+                self.enrolled[name] = statement.address
+            case ZonesNamed():
+                self.zones, self._zoned_by = latest(self.zones, statement.zones), name
+            case Revoke():
+                self._revoke(self._serials_in(statement) - self.revoked)
+            case Grown():
+                job.grown_to = max(job.grown_to, statement.servers)
+            case Open():
+                job.opened_attempt, job.turn = job.attempt, statement.turn
+                job.place = 1 + max(each.place for each in self.jobs)
+                job.turns.append(Turn(position, job.end))
+            case Close():
+                job.saved = max(job.saved, statement.saved)
+                job.ended = None if statement.gives_way else statement
+            case Kept():
+                job.turns = []
+            case Imported():
+                self._import(statement, position)
+
+    def _offer(self, offer: Offer, serial: int) -> None:
+        if not (job := self.by_run.get(offer.run)):
+            assert offer.plan
+            job = self.by_run[offer.run] = Queued(offer.run, offer.plan.job, offer.plan)
+        job.attempt, job.offered_by = offer.attempt, serial
+        job.ended, job.is_cancelled, job.sites, job.servers = None, False, {}, {}
+        self.jobs = sorted(self.by_run.values(), key=lambda each: each.attempt)
+
+    def _serials_in(self, revoke: Revoke) -> set[int]:
+        serials = set()
+        for content, authority in zip((revoke.core, revoke.edge), self._authorities, strict=True):
+            with contextlib.suppress(ValueError, x509.InvalidVersion):  # then it revokes nothing
+                signed = x509.load_der_x509_crl(content)
+                if signed.is_signature_valid(notices.holder_of(authority).key):
+                    serials |= {each.serial_number for each in signed}
+        return serials
+
+    def _revoke(self, serials: set[int]) -> None:
+        """Also forgets what their holders say again by themselves, in case a thief has said it."""
+        self.revoked |= serials
+        for name in (self._names[serial] for serial in serials & self._names.keys()):
+            self.zones = NO_ZONES if name == self._zoned_by else self.zones
+            for job in self.jobs:
+                job.sites.pop(name, None)
+                job.servers.pop(name, None)
+
+    def _import(self, imported: Imported, position: int) -> None:
+        """Each notice in it needs its own signature, as any other does."""
+        self.is_founded = True
+        signed = [
+            (each, self._signer_of(each)) for each in map(decode_notice, imported.notices) if each
+        ]
+        said = [(notice.statement, signer) for notice, signer in signed if signer]
+        said.sort(key=lambda each: (not isinstance(each[0], Offer), _rank_of(each[0])))
+        for statement, signer in said:
+            is_old = not isinstance(statement, Open | Close | Kept | Imported)
+            if is_old and self._is_sound(statement, signer):
+                job = self.by_run.get(statement.run)
+                is_of_an_attempt = isinstance(statement, Cancelled | SiteReport | ServerReport)
+                if not (job and is_of_an_attempt and _rank_of(statement)[0] != job.attempt):
+                    self._apply(statement, signer, position)
+        for adopted in imported.jobs:
+            if job := self.by_run.get(adopted.run):
+                _adopt(job, adopted)
+
+    def _recover(self, record: Record) -> None:
+        """The new ledger has none of the old one's entries, so each open turn begins anew."""
+        self.generation += 1
+        for job in (each for each in self.jobs if each.turns or each.label in record.cuts):
+            job.end, job.saved = record.cuts.get(job.label, job.end), 0
+            job.turns = [Turn(record.position, job.end)] if job.is_open else []
+
+
+def chain_after(chain: bytes, records: Iterable[Record]) -> bytes:
+    for record in records:
+        chain = next_chain_hash(chain, encode(record))
+    return chain
+
+
+def _rank_of(statement: Statement) -> tuple[int, ...]:
+    """Orders the statements of one kind that one signer has made about one thing."""
+    return tuple(getattr(statement, field, 0) for field in ("attempt", "turn", "has_joined"))
+
+
+def _adopt(job: Queued, adopted: Adopted) -> None:
+    job.opened_attempt, job.place = adopted.attempt, adopted.place
+    job.ended, job.saved = adopted.ended, adopted.saved
+    job.earlier_ends = () if job.is_first else adopted.ends
+    if (tail := adopted.tail) and tail.end is not None and not job.is_removed:
+        job.end, job.turns = tail.end, [tail]
+    elif not job.turns or job.has_final_snapshot or job.end < adopted.end:
+        job.end, job.turns = adopted.end, []  # or else the rest of the first job's log is here

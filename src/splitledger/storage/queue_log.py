@@ -1,0 +1,104 @@
+"""A node's copy of the queue's log, with a file for each record.
+
+`serve` and the commands share the folder, and may write the same record at once. Each file has the
+chain hash up to its record. So the copy ends before the first file that is missing, is damaged or
+is of another log, and the rest is fetched again.
+"""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+
+from splitledger.concurrency import Signal
+from splitledger.protocol.alliance import Alliance, Record, chain_after
+from splitledger.protocol.entries import encode
+from splitledger.storage.files import make_folder, read_line, with_checksum, write_durably
+
+
+class QueueLog:
+    def __init__(self, folder: Path, empty: Alliance) -> None:
+        """Reads what is on the disk, and writes nothing."""
+        self.queue, self.changed = empty, Signal()
+        self._records_folder = folder
+        self._saved = 0  # so many records are on the disk
+        self._read_records()
+
+    @property
+    def count(self) -> int:
+        return len(self.queue.records)
+
+    @property
+    def chain(self) -> bytes:
+        return self.queue.chains[-1]
+
+    def read_again(self) -> None:
+        """Takes up the records that another process has put in the folder."""
+        self._read_records()
+
+    def _read_records(self) -> None:
+        before = self.count
+        while (record := self._next_on_disk()) and self.queue.read(record):
+            self._saved += self._saved == self.count - 1
+        if self.count > before:
+            self.changed.notify()
+
+    def take(self, after: int, records: Iterable[Record]) -> None:
+        """Goes by these at once. They follow the first `after` records, and replace any others."""
+        assert after <= self.count
+        new = [*records]
+        known = self.queue.records[after : after + len(new)]
+        if known != new[: len(known)] or (after == 0 and len(new) < self.count):
+            new, known = [*self.queue.records[:after], *new], []
+            self.queue, self._saved = self.queue.anew(), min(self._saved, after)
+            with contextlib.suppress(OSError):  # or the records that it drops would be read again
+                self._path(len(new) + 1).unlink()
+        all(map(self.queue.read, new[len(known) :]))  # as far as they count
+        self.changed.notify()
+
+    async def save(self) -> None:
+        """Returns once the disk has every record that this copy had when it was called."""
+        queue, count = self.queue, self.count
+        if self._saved and not self._path(self._saved).exists():  # the folder has been emptied
+            self._saved = 0
+        if self._saved < count:
+            await asyncio.to_thread(self._write_records, queue, self._saved, count)
+            if self.queue is queue:
+                self._saved = max(self._saved, count)
+
+    def _write_records(self, queue: Alliance, after: int, count: int) -> None:
+        make_folder(self._records_folder)
+        for number, record in zip(itertools.count(after + 1), queue.records[after:count]):
+            content = encode((queue.chains[number], record))
+            write_durably(self._path(number), content, is_shared=True)
+
+    def _next_on_disk(self) -> Record | None:
+        with contextlib.suppress(FileNotFoundError, ValueError, msgspec.DecodeError):
+            content = self._path(self.count + 1).read_bytes()
+            chain, record = msgspec.msgpack.decode(content, type=tuple[bytes, Record])
+            return record if chain == chain_after(self.chain, [record]) else None
+        return None
+
+    def _path(self, number: int) -> Path:
+        return self._records_folder / f"{number:08}.record"
+
+
+class Bookmark(msgspec.Struct, frozen=True):
+    """How far a server's `serve` has read the ledger. Its jobs' processes look at this too."""
+
+    position: int = 0
+    count: int = 0  # of the queue's records up to there
+    chain: bytes = b""
+    generation: int = 0
+    open: dict[str, int] = {}  # the number of each turn that had not ended there, by run
+
+    @classmethod
+    def read(cls, folder: Path) -> "Bookmark":
+        line = read_line(folder / "bookmark")
+        return msgspec.json.decode(line, type=cls) if line else cls()
+
+    def write(self, folder: Path) -> None:
+        write_durably(make_folder(folder) / "bookmark", with_checksum(msgspec.json.encode(self)))
