@@ -7,7 +7,7 @@ ledger, and whose certificates are no good for a server.
     core.pem, edge.pem          public, and in every kit
     core-key.pem, edge-key.pem  needed only to sign
     core.crl, edge.crl          the certificates that each has revoked
-    generation, generation-RUN  the ledger's, once `recover` has begun a new one, for each job
+    generation                  the ledger's, once `recover` has begun a new one
     issued/NAME.N.pem           every certificate ever signed, so that it can be revoked
 """
 
@@ -47,9 +47,8 @@ _BACKDATED = datetime.timedelta(days=30)  # a clock that is behind must not lock
 
 
 class Authorities:
-    def __init__(self, folder: Path, job: str = "") -> None:
-        """`job` is whose ledger's generation is meant: see `Credentials.job`."""
-        self._folder, self._job = folder, job
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
         # Held by whoever reads a file here and then writes, as commands may run side by side.
         self.changing = filelock.FileLock(folder / "changing")
 
@@ -144,17 +143,17 @@ class Authorities:
 
     @property
     def generation_file(self) -> Path:
-        return self._folder / f"generation-{self._job}".rstrip("-")
+        return self._folder / "generation"
 
     def declare(self, generation: Generation) -> Revoked:
         """Returns the news for the nodes. A beginning is noted first, so no number recurs."""
-        signed = sign_generation(generation, self._job, read_key(self._folder / "core-key.pem"))
+        signed = sign_generation(generation, read_key(self._folder / "core-key.pem"))
         if not generation.is_ending:
             write_private(self._signed_generation().path, signed)
         return replace(self.revoked(), generation=signed)
 
     def _signed_generation(self) -> SignedGeneration:
-        return SignedGeneration(self._folder / "core.pem", self.generation_file, self._job)
+        return SignedGeneration(self._folder / "core.pem", self.generation_file)
 
     def holders(self) -> list[str]:
         names = {path.name.split(".")[0] for path in (self._folder / "issued").glob("*.pem")}

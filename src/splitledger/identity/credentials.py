@@ -131,7 +131,7 @@ class Credentials:
     @property
     def generation(self) -> Path:
         """The ledger's, once the operator has recovered it."""
-        return self.folder / "generation"
+        return self.enrolment / "generation"
 
     @property
     def secret_file(self) -> Path:

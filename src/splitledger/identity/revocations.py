@@ -9,8 +9,7 @@ The lists lie with the credentials, so a node that has lost its disk does not fo
 
 Under `serve` a node is several processes, which share those files and read them again and again.
 
-The ledger's generation revokes every earlier ledger of its job. It is signed, spread and kept in
-the same way.
+The ledger's generation revokes every earlier ledger. It is signed, spread and kept in the same way.
 """
 
 import asyncio
@@ -94,7 +93,8 @@ def lists_of(credentials: Credentials) -> tuple[RevokedList, RevokedList]:
 class SignedGeneration:
     """The latest generation of the ledger that the core authority has signed."""
 
-    def __init__(self, authority: Path, path: Path, job: str) -> None:
+    def __init__(self, authority: Path, path: Path, job: str = "") -> None:
+        """`job` is for the ledger that a later job had to itself under release 0.2.0."""
         self._authority, self._job = Certificate.read(authority), job
         self.path = path
         self.content = b""
@@ -117,17 +117,17 @@ class SignedGeneration:
         return is_news
 
 
-def sign_generation(generation: Generation, job: str, key: ec.EllipticCurvePrivateKey) -> bytes:
+def sign_generation(generation: Generation, key: ec.EllipticCurvePrivateKey) -> bytes:
     signed = msgspec.msgpack.encode(generation)
-    return msgspec.msgpack.encode((signed, key.sign(job.encode() + signed, _ECDSA)))
+    return msgspec.msgpack.encode((signed, key.sign(signed, _ECDSA)))
 
 
 class Revocations:
     """Both authorities' lists. `on_news` is called whenever one has grown."""
 
-    def __init__(self, credentials: Credentials, job: str, on_news: Callable[[], None]) -> None:
+    def __init__(self, credentials: Credentials, on_news: Callable[[], None]) -> None:
         self.core, self.edge = lists_of(credentials)
-        self._signed = SignedGeneration(credentials.core_authority, credentials.generation, job)
+        self._signed = SignedGeneration(credentials.core_authority, credentials.generation)
         self._on_news = on_news
         self._saved = Signal()
         self._saving = asyncio.Lock()

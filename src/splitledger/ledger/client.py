@@ -15,7 +15,7 @@ import asyncio
 import contextlib
 import functools
 import ssl
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable
 from typing import NamedTuple
 
 import aiohttp
@@ -55,17 +55,14 @@ Write = Callable[[Gateway], Awaitable[Header]]
 
 
 class EtcdLedger:
-    """Implements `Ledger`. It uses only an etcd cluster of the given `generation` and `job`."""
+    """Implements `Ledger`. It uses only an etcd cluster of the given `generation`."""
 
-    def __init__(
-        self, addresses: list[str], tls: ssl.SSLContext, generation: int = 0, job: str = ""
-    ) -> None:
+    def __init__(self, addresses: list[str], tls: ssl.SSLContext, generation: int = 0) -> None:
         self._addresses = list(addresses)  # in the order in which we try them
         self._tls = tls
-        self._generation, self._job = generation, job
-        # A server that a recovery went without may still write, and so may one of an earlier job.
-        # Entries without this are void.
-        self._mark = f"{job}generation {generation}:".encode() if generation or job else b""
+        self._generation = generation
+        # A server that a recovery went without may still write. Entries without this are void.
+        self._mark = f"generation {generation}:".encode() if generation else b""
         self._spoilt: dict[str, str] = {}  # how members have seemed so, since the last entry
         self._bootstraps: dict[int, Bootstrap] = {}  # by cluster ID
         self._highest = 0  # the furthest position that a write has shown to exist
@@ -76,7 +73,11 @@ class EtcdLedger:
         value = layout.add_checksum(self._mark + proposal)
         return (await self._write(lambda member: member.append(value))).position
 
-    async def follow(self, after: int) -> AsyncIterator[list[bytes]]:
+    async def end(self) -> int:
+        """Returns the last position that was committed before this call, or a later one."""
+        return (await self._write(Gateway.probe)).position
+
+    async def follow(self, after: int) -> AsyncGenerator[list[bytes], None]:
         """Yields consecutive entries from `after` + 1, until it raises."""
         source = await self._write(Gateway.probe)
         if source.position < after:
@@ -173,8 +174,8 @@ class EtcdLedger:
         if header.revision < layout.BOOTSTRAP_REVISION:
             return "the ledger is being bootstrapped"
         bootstrap = self._bootstraps[header.cluster_id]
-        if bootstrap.job != self._job:
-            return f"{member.address}: its cluster is of another job"
+        if bootstrap.job:
+            return f"{member.address}: its cluster is of release 0.2.0"
         if bootstrap.generation != self._generation:
             return f"{member.address}: its cluster is of another generation"
         return _Written(

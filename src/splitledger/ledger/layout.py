@@ -30,7 +30,7 @@ class Bootstrap(msgspec.Struct, frozen=True):
     epoch: int  # higher than that of any earlier cluster of the generation that had a leader
     trimmed: int  # entries up to here were left behind
     position: int  # entries up to here were carried over
-    job: str = ""  # whose ledger it is: see `Credentials.job`
+    job: str = ""  # Release 0.2.0 gave each later job a ledger of its own, which nobody may join.
 
     def position_at(self, revision: int) -> int:
         return self.position + revision - BOOTSTRAP_REVISION

@@ -16,13 +16,15 @@ now hold, it goes on only if the operator has accepted that loss.
 
 A log that is old or empty cannot say which servers have been added since. So every server that has
 an address must be heard, unless a log shows that it has left, or the operator goes without it.
+
+Under `serve` the ledger holds the queue and the logs of some jobs. The steps are then taken with
+each server's `serve`, and in the second, every one of those logs is measured and cut by itself.
 """
 
 import asyncio
 import contextlib
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -30,10 +32,9 @@ from splitledger.concurrency import now_s
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import MEMBERS
 from splitledger.config.timing import LOSS_NOTICED_S, ORDER_PATIENCE_S, RETRY_S
-from splitledger.errors import BadInputError, ClosedError, FatalError
+from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.authorities import Authorities
-from splitledger.identity.credentials import Credentials
-from splitledger.operations.operator import JOB_HAS_ENDED, Operator
+from splitledger.operations.operator import Operator
 from splitledger.protocol.generations import (
     AWAITED_LOG,
     AWAITED_RECOVERY,
@@ -41,6 +42,7 @@ from splitledger.protocol.generations import (
     Generation,
 )
 from splitledger.protocol.messages import Revoked, Status
+from splitledger.protocol.release import QUEUE
 from splitledger.protocol.roster import Roster
 from splitledger.storage.files import exclusive
 
@@ -54,15 +56,23 @@ async def recover_ledger(
 
     The operator has accepted the loss of the log after the position `loss_after`.
     """
-    config = folder.node(OPERATOR)
+    folder.node(OPERATOR)  # which says so if this is no run's folder
     if not folder.authorities.is_dir():
         raise BadInputError(
             f"{folder.root} has no certificate authorities. Name the folder that was given to "
             "`provision` as `--dir`."
         )
-    with exclusive(folder.authorities), contextlib.closing(Operator(config)) as operator:
-        authorities = Authorities(folder.authorities, Credentials(Path(config.credentials)).job)
-        return await _Recovery(operator, authorities, without, loss_after).run(start_s)
+    config = RunFolder(folder.authorities.parent).node(OPERATOR)  # a later job's folder lies in it
+    authorities = Authorities(folder.authorities)
+    with exclusive(folder.authorities), contextlib.ExitStack() as operators:
+
+        def operator_of(label: str) -> Operator:
+            return operators.enter_context(contextlib.closing(Operator(config, label)))
+
+        is_served = not folder.is_on_one_machine and await operator_of(QUEUE).finds_a_server()
+        operator = operator_of(QUEUE if is_served or authorities.generation.cuts else "")
+        kind = _ServedRecovery if is_served or authorities.generation.cuts else _Recovery
+        return await kind(operator, authorities, without, loss_after, operator_of).run(start_s)
 
 
 def _latest_roster(survey: Survey) -> Roster:
@@ -81,24 +91,13 @@ def _counted(survey: Survey) -> list[str]:
     return _latest_roster(survey).at("serving", "draining")
 
 
-def _require_open(statuses: Mapping[str, Status]) -> None:
-    closed = [server for server, status in statuses.items() if status.closed]
-    if len(closed) == len(statuses):
-        raise ClosedError(JOB_HAS_ENDED)
-    if closed:
-        raise FatalError(
-            f"This job is closed at {', '.join(closed)} and open at the other servers, so some "
-            "have yet to hear that it has ended or been retried. Nothing has changed. Check with "
-            "`splitledger jobs DIR`, and run the command again."
-        )
-
-
 @dataclass
 class _Recovery:
     _operator: Operator
     _authorities: Authorities
     _without: list[str]
     _loss_after: int | None
+    _operator_of: Callable[[str], Operator]  # a job, by its label
 
     async def run(self, start_s: float) -> Status | None:
         old = self._authorities.generation
@@ -121,8 +120,11 @@ class _Recovery:
             )
         if not await self._is_needed(old):
             return None
-        position = await self._end(replace(old, is_ending=True))
-        return await self._begin(Generation((*old.ends, position)))
+        return await self._replace(replace(old, is_ending=True))
+
+    async def _replace(self, ending: Generation) -> Status:
+        longest = await self.measure(ending, self._authorities.declare(ending))
+        return await self._begin(Generation((*ending.ends, longest.position)))
 
     async def _is_needed(self, present: Generation) -> bool:
         """Only what is said of the present generation counts, so every server is told of it."""
@@ -136,18 +138,16 @@ class _Recovery:
                 self._authorities.revoked(),
             )
             said = {name: words for of in statuses.values() for name, words in of.waiting.items()}
-            if any(sign in words for sign in signs for words in said.values()) or all(
-                AWAITED_LOG in said.get(server, "") for server in statuses
-            ):
+            is_lost = any(sign in words for sign in signs for words in said.values())
+            if is_lost or self._lack_a_log(statuses):
                 self._require_no_loss(statuses, present)
                 return True
             # A job's own servers may all have left, and only a ledger that works can add others.
             counted = statuses.keys() & _counted(statuses) or statuses
-            if all(statuses[server].ready for server in counted):
-                _require_open(statuses)  # as a closed job's server is ready without a ledger
-                # A server stays ready for some seconds without the ledger.
-                if all(await asyncio.gather(*map(self._operator.reaches_the_ledger, counted))):
-                    return False
+            # A server stays ready for some seconds without the ledger.
+            are_ready, asking = all(statuses[s].ready for s in counted), self._operator
+            if are_ready and all(await asyncio.gather(*map(asking.reaches_the_ledger, counted))):
+                return False
             if now_s() >= until_s:
                 waits = "".join(
                     f"\n{name} waits for {words}" for name, words in sorted(said.items())
@@ -157,6 +157,9 @@ class _Recovery:
                     f"members that are down, on new machines if necessary, and try again.{waits}"
                 )
             await asyncio.sleep(2 * RETRY_S)
+
+    def _lack_a_log(self, statuses: dict[str, Status]) -> bool:
+        return all(AWAITED_LOG in of.waiting.get(server, "") for server, of in statuses.items())
 
     def _require_no_loss(self, statuses: dict[str, Status], present: Generation) -> None:
         """A cut is final: a disk that turns up later cannot bring the rest of the log back."""
@@ -174,15 +177,18 @@ class _Recovery:
                 f"lose all later steps for good, add `--accept-loss-after {longest.position}`."
             )
 
-    async def _end(self, ending: Generation) -> int:
-        """Returns the length of the longest log."""
-        statuses = await self._until_all(
+    async def _until_stopped(self, ending: Generation, news: Revoked | None) -> dict[str, Status]:
+        return await self._until_all(
             lambda status: status.generation == ending and status.durable == status.position,
             ORDER_PATIENCE_S,
             "has not stopped reading the old ledger. Nothing is trained until `recover` has "
             "finished, so check that server and run the command again.",
-            self._authorities.declare(ending),
+            news,
         )
+
+    async def measure(self, ending: Generation, news: Revoked | None = None) -> Status:
+        """Returns the status of the server with the longest log, once none reads any further."""
+        statuses = await self._until_stopped(ending, news)
         self._require_no_loss(statuses, ending)
         longest = max(statuses, key=lambda server: statuses[server].position)
         for server, status in statuses.items():
@@ -190,7 +196,7 @@ class _Recovery:
                 await self._until_all(
                     lambda _: True, 0, "did not answer. Start it, and run the command again."
                 )
-        return statuses[longest].position
+        return statuses[longest]
 
     async def _compare(self, server: str, status: Status, longest: str) -> Status | None:
         """Raises unless this server's log is a prefix of the longest. None if that is silent."""
@@ -236,3 +242,45 @@ class _Recovery:
             if now_s() >= until_s:
                 raise FatalError(f"{', '.join(late or operator.network.servers)} {otherwise}")
             await asyncio.sleep(2 * RETRY_S)
+
+
+class _ServedRecovery(_Recovery):
+    """Its operator talks to each server's `serve`, whose log is the queue."""
+
+    def _lack_a_log(self, statuses: dict[str, Status]) -> bool:
+        """A job may run on only some of the servers."""
+        labels = {label for status in statuses.values() for label in status.logs}
+        teams = [{s: of for s, of in statuses.items() if label in of.logs} for label in labels]
+        return any(map(super()._lack_a_log, [statuses, *teams]))
+
+    def _require_no_loss(self, statuses: dict[str, Status], present: Generation) -> None:
+        """`_replace` does this later, as it is the jobs' losses that the operator must hear of."""
+
+    async def _replace(self, ending: Generation) -> Status:
+        statuses = await self._until_stopped(ending, self._authorities.declare(ending))
+        end = max(status.position for status in statuses.values())
+        statuses = await self._until_all(
+            lambda status: status.durable == status.position == end,
+            ORDER_PATIENCE_S,
+            "has not caught up with the other servers' queue. Run the command again.",
+        )
+        logs = {label: its for status in statuses.values() for label, its in status.logs.items()}
+        longest = {label: await self._measure(label, its, statuses) for label, its in logs.items()}
+        if self._loss_after is None and end < max(each.once_stored for each in statuses.values()):
+            raise FatalError(
+                "The trunk servers have lost the latest part of the queue of jobs, so the ledger "
+                "has not been replaced. If a disk or a backup has a later `jobs` folder, start a "
+                "server on it and run the command again. To lose the later jobs and answers for "
+                "good, add `--accept-loss-after 0`."
+            )
+        cuts = {ending.number: {label: status.position for label, status in longest.items()}}
+        begun = await self._begin(Generation((*ending.ends, end), cuts=ending.cuts | cuts))
+        return max(longest.values(), key=lambda status: status.saved, default=begun)
+
+    async def _measure(self, label: str, ending: Generation, serves: dict[str, Status]) -> Status:
+        operator = self._operator_of(label)
+        operator.network.learn(self._operator.network.addresses)
+        holders = [server for server, status in serves.items() if label in status.logs]
+        others = [server for server in operator.network.servers if server not in holders]
+        of_job = _Recovery(operator, self._authorities, others, self._loss_after, self._operator_of)
+        return await of_job.measure(ending)

@@ -13,10 +13,14 @@ and has a generation of its own, whose `ends` are positions in that log.
 
 import msgspec
 
+from splitledger.protocol.steps import MOST_NUMBER
+
 # What a node says that it waits for. `recover` acts on nothing else.
 AWAITED_RECOVERY = "the operator to run `splitledger recover`"
 AWAITED_RECOVERY_WITHOUT = "{0}, or the operator to run `splitledger recover --without {0}`"
 AWAITED_LOG = "another trunk server to copy the log from"  # which is a loss if all say it
+
+_UNCUT = MOST_NUMBER  # the end of a log of which the ledger had nothing when it was replaced
 
 
 class Generation(msgspec.Struct, frozen=True):
@@ -32,17 +36,22 @@ class Generation(msgspec.Struct, frozen=True):
     @property
     def start(self) -> int:
         """The position after which this generation's own entries begin."""
-        return self.ends[-1] if self.ends else 0
+        return next((end for end in reversed(self.ends) if end != _UNCUT), 0)
 
     @property
     def rank(self) -> tuple[int, bool]:
         """Higher is later."""
         return self.number, self.is_ending
 
+    def cuts_at(self, number: int) -> dict[str, int]:
+        """Without `serve`, the ledger is the first job's log and nothing else."""
+        return self.cuts.get(number, {"": self.ends[number]})
+
     def of_job(self, label: str, earlier_ends: tuple[int, ...] = ()) -> "Generation":
-        """Returns the generation of one job's log. Only the first job can run without `serve`."""
-        cuts = (self.cuts.get(number, {"": end}) for number, end in enumerate(self.ends))
-        return Generation((*earlier_ends, *(each[label] for each in cuts if label in each)))
+        """Returns the generation of one job's log."""
+        numbers = (number for number in range(self.number) if number in self.cuts or not label)
+        ends = (self.cuts_at(number).get(label, _UNCUT) for number in numbers)
+        return Generation((*earlier_ends, *ends), self.is_ending)
 
     def keeps(self, earlier: "Generation", position: int) -> bool:
         """Whether a log that was read so far in an earlier generation is a prefix of this one's."""

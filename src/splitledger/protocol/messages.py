@@ -431,10 +431,13 @@ class CheckIn(Tagged, frozen=True):
     zoned_s: Number = 0  # when the zones in its node file were named
 
 
+JobLabel = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{0,12}\Z")]
+
+
 class Addresses(Tagged, frozen=True):
     added: dict[str, Address]  # of the servers that were added to the run
     # From a server's `serve`: the generation of each open job's log, by the job's label.
-    open: Annotated[dict[str, Number], msgspec.Meta(max_length=1000)] = {}
+    open: Annotated[dict[JobLabel, Number], msgspec.Meta(max_length=100)] = {}
 
 
 # From anyone to a trunk server. Its transport answers these: see `identity/revocations.py`.
@@ -593,6 +596,7 @@ class Status(Tagged, frozen=True):
     cancelled: bool = False  # which is why it has `stopped`
     coordinator: str = ""
     releases: dict[str, Sighting] = {}  # of this server, and of the nodes that have called it
+    logs: dict[str, Generation] = {}  # of a `serve`: the jobs that it has in the ledger, by label
 
     def unmirrored(self, number: int) -> list[str]:
         """Returns the hospitals that could not rebuild a lost disk after pruning to a snapshot."""

@@ -5,7 +5,7 @@ is the event loop's. So the code that runs on sockets, disks and etcd also runs 
 """
 
 from collections.abc import (
-    AsyncIterator,
+    AsyncGenerator,
     Awaitable,
     Callable,
     Iterator,
@@ -155,7 +155,7 @@ class Ledger(Protocol):
     async def append(self, proposal: bytes) -> int:
         """Returns its position, or raises `LedgerUnavailableError`."""
 
-    def follow(self, after: int) -> AsyncIterator[list[bytes]]:
+    def follow(self, after: int) -> AsyncGenerator[list[bytes], None]:
         """Yields consecutive entries until it raises one of the errors above."""
 
     async def trim(self, through: int) -> None: ...

@@ -90,15 +90,20 @@ class Bookmark(msgspec.Struct, frozen=True):
     """How far a server's `serve` has read the ledger. Its jobs' processes look at this too."""
 
     position: int = 0
-    count: int = 0  # of the queue's records up to there
-    chain: bytes = b""
+    chain: bytes = b""  # of the queue's records up to there
     generation: int = 0
     open: dict[str, int] = {}  # the number of each turn that had not ended there, by run
 
-    @classmethod
-    def read(cls, folder: Path) -> "Bookmark":
-        line = read_line(folder / "bookmark")
-        return msgspec.json.decode(line, type=cls) if line else cls()
 
-    def write(self, folder: Path) -> None:
-        write_durably(make_folder(folder) / "bookmark", with_checksum(msgspec.json.encode(self)))
+class BookmarkFile:
+    def __init__(self, folder: Path) -> None:
+        self._path = folder / "bookmark"
+
+    def read(self) -> Bookmark:
+        line = read_line(self._path)
+        return msgspec.json.decode(line, type=Bookmark) if line else Bookmark()
+
+    async def write(self, bookmark: Bookmark) -> None:
+        make_folder(self._path.parent)
+        content = with_checksum(msgspec.json.encode(bookmark))
+        await asyncio.to_thread(write_durably, self._path, content, is_shared=True)

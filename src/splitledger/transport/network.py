@@ -89,6 +89,7 @@ class TlsNetwork:
         proxy: str | None = None,
         job: str | None = None,
         takes_orders: bool = False,
+        trust: Trust | None = None,
     ) -> None:
         job = credentials.job if job is None else job
         self._credentials, self._label = credentials, label_of(job)
@@ -97,7 +98,7 @@ class TlsNetwork:
         self._listen = listen
         self._routes = Routes(proxy)
         self._limits = ConnectionLimits()
-        self.trust = Trust(credentials, job)
+        self.trust = trust or Trust(credentials)
         self.sightings = Sightings()
         self._is_of_the_core = role_of(self.trust.own.name) != "hospital"
         # The connections that are kept for reuse, by peer and purpose, and since when each is idle.

@@ -23,8 +23,8 @@ _REVOKED = f"the operator has revoked this node's certificate. Ask the operator 
 
 
 class Trust:
-    def __init__(self, credentials: Credentials, job: str) -> None:
-        self.revocations = Revocations(credentials, job, on_news=self._sever_the_revoked)
+    def __init__(self, credentials: Credentials) -> None:
+        self.revocations = Revocations(credentials, on_news=self._sever_the_revoked)
         self._path = credentials.certificate
         self._own = Certificate.read(self._path)
         self._peers = weakref.WeakKeyDictionary[TlsChannel, Certificate]()

@@ -13,7 +13,6 @@ import random
 from collections.abc import Awaitable, Callable
 
 from splitledger.concurrency import Waits, now_s, race
-from splitledger.config.node import role_of
 from splitledger.config.timing import (
     CORE_REVOCATIONS_EVERY_S,
     EXPIRY_WARNING_EVERY_S,
@@ -37,15 +36,7 @@ async def keep_up(network: TlsNetwork, waits: Waits, through: Asking | None = No
     """A hospital asks `through` its boundary."""
     every_s = HOSPITAL_REVOCATIONS_EVERY_S if through else CORE_REVOCATIONS_EVERY_S
     asking = _keep_asking(network, through or network.swap_lists, every_s)
-    telling = [_keep_telling_all(network)] if role_of(network.trust.own.name) == "ledger" else []
-    await race(asking, *telling, watch(network, waits))
-
-
-async def _keep_telling_all(network: TlsNetwork) -> None:
-    """A server takes an order that cannot be undone only while the members' lists are fresh."""
-    while True:
-        await network.swap_lists_with_all()
-        await asyncio.sleep(LOOK_S)
+    await race(asking, watch(network, waits))
 
 
 async def _keep_asking(network: TlsNetwork, ask: Asking, every_s: float) -> None:

@@ -1,7 +1,7 @@
 """The part of a trunk server that keeps the log and the replicas. It runs none of a job's code.
 
-`TrunkServer` adds everything that computes. A `Keeper` runs by itself only for a job that has given
-the ledger up, and whose network this machine can no longer build. Its saved steps are promised all
+`TrunkServer` adds everything that computes. A `Keeper` runs by itself only for a job that is
+closed, and whose network this machine can no longer build. Its saved steps are promised all
 the same, so its lost replicas must still be replaced.
 """
 
@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -52,6 +52,7 @@ from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.census import Census
 from splitledger.trunk.replicas.placement import Replicas
 from splitledger.trunk.replicas.repair import Repair
+from splitledger.trunk.share import Closing
 from splitledger.trunk.status import Inspection
 
 _WRITES = messages.Ask | messages.Propose | messages.Attach | messages.Store
@@ -76,18 +77,6 @@ class ServerPorts:
     sightings: Sightings = field(default_factory=Sightings)
     stripe_bytes: int = 0  # that a connection takes while it moves a stripe of a payload
     aside: Allocate | None = None  # makes memory on its disk, for large blobs that it fetches
-
-
-@dataclass(frozen=True)
-class Closing:
-    """What `serve` knows of a job that has given the ledger up."""
-
-    end: int  # of its log, if it has a final snapshot
-    reached: int  # the furthest position in its log that any server has told of
-    absent: Collection[str]  # servers, for whose replicas this one must make up
-    is_whole: bool  # this server has lately been found to hold all, and is only to answer others
-    servers: Mapping[str, str] = field(default_factory=dict)  # the addresses of all that remain
-    leaving: Collection[str] = ()  # servers that still answer, but whose replicas do not count
 
 
 class Keeper:
@@ -151,6 +140,8 @@ class Keeper:
             return is_written and self._repair.settled and self._snapshots.held == len([*filed])
 
         async def until_done() -> None:
+            if closing.is_in_the_ledger and not self.archive.generation.is_ending:
+                await self._reader.read_the_rest(closing.end)
             # To ask a server is to start it. If each then asked the others, none could ever end.
             await self._reader.run_closed(closing.end, closing.reached, not closing.is_whole)
             if not (closing.is_whole or self._state.finished):

@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from splitledger.concurrency import Waits, race
+from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig, host_of
 from splitledger.errors import BadInputError, DrainedError, FatalError
@@ -20,12 +21,15 @@ from splitledger.learning.network.approval import require_code
 from splitledger.ledger.client import EtcdLedger
 from splitledger.process import ThreadWorkers, live_in
 from splitledger.protocol.budget import holds_a_pass, left_by_rounds
+from splitledger.protocol.generations import Generation
 from splitledger.protocol.machines import FEWEST_ZONES, Machines
 from splitledger.protocol.models import ModelError, TrunkSizes
+from splitledger.protocol.turns import FIRST_TURN
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
 from splitledger.storage.log_end import LogEnd
 from splitledger.storage.ownership import own_records, server_of
+from splitledger.storage.queue_log import BookmarkFile
 from splitledger.storage.room import Gauge
 from splitledger.storage.stored_note import StoredNote
 from splitledger.transport.network import TlsNetwork
@@ -35,9 +39,11 @@ from splitledger.transport.upkeep import keep_up, watch
 from splitledger.trunk.calls import AwaitedWorkers
 from splitledger.trunk.capacity import FEWEST_PASSES, budget_mib_for, credits_for, own_budget_mib
 from splitledger.trunk.forks import ForkedTrunk, beside_a_pass, beside_the_rounds
-from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
+from splitledger.trunk.keeper import Keeper, ServerPorts
 from splitledger.trunk.log.salvage import start_again_for, take_back_if_due
+from splitledger.trunk.log.window import Window
 from splitledger.trunk.server import TrunkServer
+from splitledger.trunk.share import Closing, Share
 from splitledger.trunk.shared_memory import allocate_aside
 
 log = logging.getLogger(__name__)
@@ -83,8 +89,11 @@ def check_budget(job: Job, path: Path, sizes: TrunkSizes) -> None:
     )
 
 
-async def run_server(config: NodeConfig, closing: Closing | None = None) -> None:
-    """`closing` is given if the job has given the ledger up."""
+async def run_server(config: NodeConfig, share: Share | None = None) -> None:
+    """Without a `share` from `serve`, it runs the first job and has the ledger to itself."""
+    if share:
+        config = replace(config, listen=share.listen, zones=share.zones)
+    closing = share.closing if share else None
     job, credentials = load_job(Path(config.job)), Credentials(Path(config.credentials))
 
     async def compute(model: ForkedTrunk) -> None:
@@ -104,7 +113,7 @@ async def run_server(config: NodeConfig, closing: Closing | None = None) -> None
             return race(work, model.end_with_the_fork_server())
 
         rounds_bytes = beside_the_rounds(model.sizes)
-        await _live(config, job, make, run, not closing, rounds_bytes)
+        await _live(config, job, make, run, not closing, share, rounds_bytes)
 
     try:
         if config.policy:
@@ -114,11 +123,14 @@ async def run_server(config: NodeConfig, closing: Closing | None = None) -> None
             del start  # which the fork server has now
             await compute(model)
     except (BadInputError, FatalError, ModelError, MemoryError) as error:
-        if closing is None:
+        if closing is None and not (
+            share and share.generation.is_ending
+        ):  # `recover` needs its log
             raise
         log.warning("only keeps this job's log and replicas, as it cannot compute: %s", error)
         make = functools.partial(Keeper, config.name, config.run, job, None)
-        await _live(config, job, make, lambda it: it.run_closed(closing), is_open=False)
+        kept = closing or Closing(0, 0, (), is_whole=False)
+        await _live(config, job, make, lambda it: it.run_closed(kept), is_open=False, share=share)
 
 
 def _members_nearest_first(config: NodeConfig) -> list[str]:
@@ -129,15 +141,43 @@ def _members_nearest_first(config: NodeConfig) -> list[str]:
     return sorted(members, key=lambda address: host_of(address) != own)
 
 
+def _window(config: NodeConfig, job: Job, ledger: EtcdLedger, share: Share | None) -> Window:
+    label, is_old = Credentials(Path(config.credentials)).job, job.versions.rules == 1
+    if not share:
+        return Window(ledger, config.run, label, [FIRST_TURN], is_of_an_old_run=is_old)
+
+    def open_through() -> int:
+        mark = BookmarkFile(Path(share.queue)).read()
+        is_open = (mark.generation, mark.open.get(config.run)) == (share.ledger, share.last_turn)
+        return mark.position if is_open else 0
+
+    return Window(ledger, config.run, label, share.turns, share.last_turn, open_through, is_old)
+
+
+def _require_whole_ledger(config: NodeConfig, generation: Generation) -> None:
+    """Without `serve`, a server takes positions in the ledger for those of its log."""
+    mark = BookmarkFile(RunFolder(Path(config.job).parent).queue).read()
+    is_past = bool(mark.chain) and mark.open.get(config.run) != 0
+    if is_past or generation.cuts or Credentials(Path(config.credentials)).job:
+        raise BadInputError(
+            "This job has shared the ledger with the queue of jobs, so `splitledger trunk` cannot "
+            "run it. Use `splitledger start KIT` or `splitledger serve KIT`."
+        )
+
+
 async def _live(
     config: NodeConfig,
     job: Job,
     make: Callable[[ServerPorts], K],
     run: Callable[[K], Work],
     is_open: bool,
+    share: Share | None = None,
     rounds_bytes: int = 0,
 ) -> None:
-    """Makes a server for each generation of the ledger, and runs it."""
+    """Makes a server for each generation of the ledger, and runs it.
+
+    Under `serve` there is only one, as `serve` starts another process for the next.
+    """
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     members = _members_nearest_first(config)
     passes = AwaitedWorkers(job.numerics.passes_at_once(config.threads))
@@ -148,16 +188,19 @@ async def _live(
 
     async def serve_a_generation(network: TlsNetwork, waits: Waits) -> None:
         revocations = network.trust.revocations
-        generation, tls = revocations.generation, revocations.guard(credentials.client_context())
+        generation = share.generation if share else revocations.generation
+        tls = revocations.guard(credentials.client_context())
+        if not share:
+            _require_whole_ledger(config, generation)
         async with contextlib.AsyncExitStack() as stack:
             records = await stack.enter_async_context(own_records(state, owner, waits))
-            ledger = EtcdLedger(members, tls, generation.number, credentials.job)
+            ledger = EtcdLedger(members, tls, share.ledger if share else generation.number)
             stack.push_async_callback(ledger.close)
             files = stack.enter_context(contextlib.closing(BlobFiles(state)))
             blobs, parts = BlobStore(files), PartFiles(state, waits)
             ports = ServerPorts(
                 network,
-                ledger,
+                _window(config, job, ledger, share),
                 records,
                 blobs,
                 parts,
@@ -180,7 +223,7 @@ async def _live(
             note = StoredNote(credentials.folder, config.run, generation.number)
             archive.note_stored(note.position)
             network.trust.has_left = lambda name: name in server.archive.state.retired
-            later = revocations.until_later_than(*generation.rank)
+            later = [] if share else [revocations.until_later_than(*generation.rank)]
             await race(
                 run(server),
                 keep_up(network, waits) if is_open else watch(network, waits),
@@ -188,9 +231,9 @@ async def _live(
                 records.keep_rereading(),
                 note.keep_noting(lambda: archive.once_stored),
                 start_again_for(left_out, archive),
-                later,
+                *later,
             )
-            if revocations.generation == generation:  # the job is closed, and all of it is here
+            if share:  # the job is closed, and all of it is here
                 LogEnd(generation.number, archive.durable, archive.state.saved).write(state)
 
     async def serve(waits: Waits) -> None:
@@ -199,7 +242,7 @@ async def _live(
             while True:
                 before = network.trust.revocations.generation
                 await serve_a_generation(network, waits)
-                if network.trust.revocations.generation == before:
+                if share or network.trust.revocations.generation == before:
                     return
                 log.warning("restarts, because the operator is recovering the ledger")
 

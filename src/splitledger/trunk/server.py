@@ -46,7 +46,7 @@ from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.coordination.attendance import Attendance
 from splitledger.trunk.coordination.coordinator import Coordinator
 from splitledger.trunk.coordination.election import Election
-from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
+from splitledger.trunk.keeper import Keeper, ServerPorts
 from splitledger.trunk.log.feeds import Feeds
 from splitledger.trunk.membership.lifecycle import Lifecycle
 from splitledger.trunk.membership.reserve import Reserve
@@ -59,6 +59,7 @@ from splitledger.trunk.passes.shares import ENTRY_BYTES, Shares
 from splitledger.trunk.passes.statistics import Statistics
 from splitledger.trunk.passes.stripes import Stripes
 from splitledger.trunk.probes import Probes
+from splitledger.trunk.share import Closing
 
 log = logging.getLogger(__name__)
 

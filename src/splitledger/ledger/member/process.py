@@ -6,7 +6,8 @@ checks for only when one is made. And since etcd keeps all of Raft's log (etcd.p
 give theirs up when that has grown long, and bootstrap a new cluster that begins without it.
 
 A member takes no part in the run's log, and asks the trunk servers nothing about it. It hears from
-them only what the operator has signed: the revoked certificates, and the ledger's generation.
+them only what the operator has signed: the revoked certificates, and the ledger's generation. It
+keeps one ledger for all the alliance's jobs.
 """
 
 import asyncio
@@ -21,10 +22,9 @@ from typing import TypeVar
 import aiohttp
 from msgspec.structs import replace
 
-from splitledger.concurrency import Waits, now_s, race, stop
+from splitledger.concurrency import now_s, race, stop
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import (
-    CHECK_IN_EVERY_S,
     CHECK_OWN_LOG_EVERY_S,
     ETCDS_APART_S,
     LONGEST_MEMBER_PATIENCE_S,
@@ -38,6 +38,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
 from splitledger.ledger.member import etcd, member_ids
+from splitledger.ledger.member.calls import Calls
 from splitledger.ledger.member.disk import Disk
 from splitledger.ledger.member.member_ids import Admission
 from splitledger.ledger.member.recovery_endpoint import (
@@ -49,12 +50,8 @@ from splitledger.ledger.member.rules import QUORUM, Found
 from splitledger.ledger.member.slow_leader import keep_relieving
 from splitledger.ledger.member.startup import Startup
 from splitledger.process import ThreadWorkers, say_waiting, waiting_path
-from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, Addresses, CheckIn
-from splitledger.protocol.ports import LinkError
 from splitledger.storage.files import exclusive
-from splitledger.transport.network import TlsNetwork
 from splitledger.transport.trust import Trust
-from splitledger.transport.upkeep import keep_up
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -65,12 +62,12 @@ _SLOWEST_BYTES_PER_S = 1 << 20  # at which etcd takes the entries that a bootstr
 
 async def run_member(config: NodeConfig) -> None:
     credentials = Credentials(Path(config.credentials))
-    network = TlsNetwork(credentials, config.servers)
-    revocations = network.trust.revocations
+    calls = Calls(config)
+    revocations = calls.trust.revocations
     others_tls = revocations.guard(credentials.client_context())
     own_tls = credentials.client_context()
     own_tls.check_hostname = False  # we dial our own etcd where it listens, not as others know it
-    with exclusive(Path(config.state)), contextlib.closing(network):
+    with exclusive(Path(config.state)), contextlib.closing(calls):
         async with (
             open_session(others_tls, dials_afresh=True) as by_address,
             open_session(others_tls) as kept_open,
@@ -78,30 +75,17 @@ async def run_member(config: NodeConfig) -> None:
         ):
             while True:
                 member, number = (
-                    _Member(config, network.trust, by_address, kept_open, to_own),
+                    _Member(config, calls.trust, by_address, kept_open, to_own),
                     revocations.generation.number,
                 )
                 await race(
                     member.run(),
                     revocations.until_later_than(number, is_ending=True),
-                    keep_up(network, Waits()),
-                    _keep_in_touch(network, member, number),
+                    calls.run(number, member.describe_wait),
                 )
                 log.warning(
                     "starts with a new ledger, because the operator has recovered the ledger"
                 )
-
-
-async def _keep_in_touch(network: TlsNetwork, member: "_Member", generation: int) -> None:
-    """Tells one trunk server after another what the member waits for, as an operator reaches only
-    those. It learns of added servers, so that it hears of revocations when the first have left."""
-    for turn in itertools.count():
-        await asyncio.sleep(CHECK_IN_EVERY_S)
-        waiting = (member.waiting_on or "")[:MAX_WAITING_CHARACTERS]
-        with contextlib.suppress(LinkError):
-            async with network.dial(network.servers[turn % len(network.servers)]) as channel:
-                await channel.send(CheckIn(generation, waiting, member.zones.named_s))
-                network.learn((await channel.receive(Addresses)).added)
 
 
 class _Member:
@@ -134,8 +118,7 @@ class _Member:
         }
         self._timed[config.name] = self._own
         self._commits_s = collections.deque([0.0], maxlen=2)  # how long its last probes took
-        job = Credentials(Path(config.credentials)).job
-        self._endpoints = RecoveryEndpoints(config.members, generation.number, by_address, job)
+        self._endpoints = RecoveryEndpoints(config.members, generation.number, by_address)
         self._disk = Disk(config, generation.number)
         self._at_disk = ThreadWorkers(1, "disk")  # so no clearing overlaps the next etcd's start
         self._startup = Startup(
@@ -149,6 +132,9 @@ class _Member:
         self._has_voted = False  # its last etcd
         self._has_ever_voted = False  # any etcd of this process
         self._others_wait = False  # any of them, when it last looked
+
+    def describe_wait(self) -> str:
+        return self.waiting_on or ""
 
     async def run(self) -> None:
         while True:

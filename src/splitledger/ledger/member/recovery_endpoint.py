@@ -3,7 +3,7 @@
 A waiting member keeps a *recovery endpoint* on the port that its etcd would use for peers, so an
 answer from it shows that no etcd is running there. Each wait has a random *nonce*. An invitation
 is good only for the nonce that it names, so whoever accepts has run no etcd since it showed its
-disk. A member answers only those of its own job and generation.
+disk. A member answers only those of its own generation.
 
 Every question is put on a new connection, by the member's address. So the host of an invitation
 reaches only the machines that are its guests *now*, and each guest checks the host in the same way.
@@ -115,10 +115,9 @@ class RecoveryEndpoints:
     _members: Mapping[str, Member]
     _generation: int
     _session: aiohttp.ClientSession  # which dials afresh
-    job: str = ""
 
     def path_of(self, question: str) -> str:
-        return f"/recovery{self.job}/{self._generation}/{question}"
+        return f"/recovery/{self._generation}/{question}"
 
     async def leads_to(self, member: str, nonce: str) -> bool:
         """Whether that member's address leads to the machine that waits with this nonce."""

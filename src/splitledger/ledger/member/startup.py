@@ -21,8 +21,6 @@ import secrets
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from splitledger.concurrency import race
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import BOOTSTRAP_APART_S, MEMBER_RETRY_S, MEMBER_WRITE_S
@@ -78,7 +76,7 @@ class Startup:
                 try:
                     async with asyncio.timeout(4 * MEMBER_WRITE_S):
                         admission = await member_ids.be_admitted(name, members, member)
-                        if await self._commits_for_us(member):  # or we slept into the next job
+                        if await self._commits_for_us(member):  # or we slept through a `recover`
                             return admission
                 except (MemberError, TimeoutError) as error:
                     log.info("could not join through %s: %s", member.address, error)
@@ -100,7 +98,7 @@ class Startup:
 
     async def _commits_for_us(self, member: Gateway) -> bool:
         its = await member.bootstrap_of((await member.probe()).cluster_id)
-        return (its.job, its.generation) == (self._endpoints.job, self._generation.number)
+        return (its.job, its.generation) == ("", self._generation.number)
 
     async def _bootstrap(self, endpoint: RecoveryEndpoint) -> Invitation:
         """Asks the rules again and again until they allow a bootstrap, and enough accept it."""
@@ -125,7 +123,6 @@ class Startup:
                     waited_turns += 1
                     await asyncio.sleep(BOOTSTRAP_APART_S)
                 case BootstrapFrom(bootstrap, carried):
-                    bootstrap = replace(bootstrap, job=self._endpoints.job)
                     invitation = Invitation(name, nonces, secrets.token_hex(8), bootstrap, carried)
                     if await self._invite(invitation) and endpoint.accept(invitation):
                         return invitation

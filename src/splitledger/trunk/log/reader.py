@@ -9,7 +9,7 @@ The ledger keeps only the end of the log. A server that is further behind copies
 If the ledger has lost entries, or its generation is ending, the server stops reading and proposing.
 It stays up, because `splitledger recover` needs its log.
 
-Once a job is *closed* it has no ledger. Its servers then only answer from their logs.
+Once a job is *closed* its log has ended. Its servers read it to there, and then only answer.
 """
 
 import asyncio
@@ -17,6 +17,7 @@ import contextlib
 import functools
 import itertools
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, every, now_s, race
@@ -69,6 +70,17 @@ def _stop_if_retired(error: LinkError) -> None:
         raise FatalError(_RETIRED) from None
 
 
+def trimmable(archived_on: Callable[[int], int], position: int) -> int:
+    """Returns how much of a log the ledger can delete, given how much has so many copies.
+
+    Two will do once the third is far behind, as they do for a blob. A bootstrap must carry all
+    that is not trimmed, so a ledger that waited for the third would grow until none could.
+    """
+    archived = max(archived_on(3), archived_on(2) - KEPT_FOR_A_THIRD)
+    # No further than it has read, since a later entry may drain a server that it counts.
+    return min(archived, position) - TRIM_ENTRIES
+
+
 @dataclass
 class LogReader:
     _terms: Begin | None  # on which this server computes, if it does
@@ -101,6 +113,25 @@ class LogReader:
         with self._waits.on(f"{AWAITED_RECOVERY}, because {self._halted.result()}"):
             await asyncio.Event().wait()
 
+    async def read_the_rest(self, end: int) -> None:
+        """Returns once this server has a closed job's log, whose end is still in the ledger."""
+
+        async def until_read() -> None:
+            await self._archive.until(lambda: self._state.position >= end)
+
+        async def from_the_ledger() -> None:
+            await self._follow()
+            await self.run()  # which has halted, and only says so
+
+        async def from_peers() -> None:
+            await asyncio.sleep(ANSWER_S)
+            await self._copy_from_peers(
+                end, "the ledger, or a trunk server that has this job's log"
+            )
+
+        if self._state.position < end:
+            await race(until_read(), from_the_ledger(), from_peers())
+
     async def run_closed(self, end: int, reached: int = 0, asks_peers: bool = True) -> None:
         """Returns once this server has the log up to `end`, and all that any other server has.
 
@@ -125,6 +156,8 @@ class LogReader:
             """Scores may follow the final snapshot, and without `end` only `reached` shows it."""
             return self._state.finished and (end > 0 or self._state.position >= reached)
 
+        if self._generation.is_ending:  # so `recover` is measuring the log, which must stand still
+            await self.run()
         self._halt("the job is closed")
         self._closed_at = end
         await self._copy_from_peers(end, "a trunk server that has this finished job's log")
@@ -233,9 +266,11 @@ class LogReader:
     async def _follow(self) -> None:
         while not self._halted.done():
             try:
-                async for entries in self._ledger.follow(self._state.position):
+                after = self._state.position
+                async for entries in self._ledger.follow(after):
                     self._heard_s, self._spoilt = now_s(), ""
-                    await self._take(entries)
+                    await self._take(entries[self._state.position - after :])
+                    after += len(entries)
             except LedgerUnavailableError as error:
                 self._note_failure(error)
                 await asyncio.sleep(RETRY_SOON_S)
@@ -291,15 +326,16 @@ class LogReader:
         return await race(*asking, asyncio.sleep(timing().silence_s))
 
     async def _copy_page(self, peer: str) -> bool:
+        after, chain_hash = self._state.position, self._state.chain_hash
         async with self._network.dial(peer) as channel:
-            await channel.send(FetchLog(self._state.position))
+            await channel.send(FetchLog(after))
             page = await channel.receive(Log)
-        chain_hash = functools.reduce(next_chain_hash, page.entries, self._state.chain_hash)
+        chain_hash = functools.reduce(next_chain_hash, page.entries, chain_hash)
         if not page.entries and page.generation <= self._generation.number:
             return False
         if (page.generation, page.chain_hash) != (self._generation.number, chain_hash):
             raise LinkError(f"{peer} has a log of another generation, or another log")
-        await self._take(page.entries)
+        await self._take(page.entries[self._state.position - after :])  # the ledger may be quicker
         return True
 
     async def _stay_in_touch(self) -> None:
@@ -325,17 +361,11 @@ class LogReader:
             await self.propose(Zoned(self._peers.own_zones))
 
     async def keep_trimming(self) -> None:
-        """On the coordinator: deletes from the ledger what has three copies.
-
-        Two will do once the third is far behind, as they do for a blob. A bootstrap must carry all
-        that is not trimmed, so a ledger that waited for the third would grow until none could.
-        """
-        trimmed, archived_on = 0, self._peers.archived_on
+        """On the coordinator: deletes from the ledger what has three copies."""
+        trimmed = 0
         while True:
             await asyncio.sleep(TRIM_EVERY_S)
-            archived = max(archived_on(replicas=3), archived_on(replicas=2) - KEPT_FOR_A_THIRD)
-            # No further than it has read, since a later entry may drain a server that it counts.
-            through = min(archived, self._state.position) - TRIM_ENTRIES
+            through = trimmable(self._peers.archived_on, self._state.position)
             if self.ready and through >= trimmed + TRIM_ENTRIES:
                 with contextlib.suppress(LedgerUnavailableError):
                     await self._ledger.trim(through)

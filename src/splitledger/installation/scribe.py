@@ -1,0 +1,329 @@
+"""A trunk server's end of the queue: it reads the notices from the ledger, and proposes new ones.
+
+It also trims the ledger, which must keep all that any log still needs. A server that falls behind
+the trimmed part copies the queue's records from the others, as a job's process copies its log.
+"""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import Awaitable, Callable
+from typing import Protocol
+
+import msgspec
+
+from splitledger.concurrency import Signal, Waits, every, now_s, race
+from splitledger.config.timing import (
+    ABSENT_S,
+    GIVE_UP_S,
+    LOOK_S,
+    QUEUE_GOSSIP_S,
+    RETRY_S,
+    TRIM_EVERY_S,
+)
+from splitledger.installation.copy import Copy
+from splitledger.ledger.client import EtcdLedger
+from splitledger.protocol.alliance import Record
+from splitledger.protocol.entries import encode
+from splitledger.protocol.generations import AWAITED_LOG, AWAITED_RECOVERY, Generation
+from splitledger.protocol.messages import QueueNews
+from splitledger.protocol.notices import Imported, Notice, Statement
+from splitledger.protocol.ports import (
+    LedgerBehindError,
+    LedgerSpoiltError,
+    LedgerUnavailableError,
+    LinkError,
+    TrimmedError,
+)
+from splitledger.protocol.release import QUEUE
+from splitledger.protocol.steps import MOST_NUMBER
+from splitledger.protocol.turns import ARCHIVED, TAIL, TRIMMED, Turn, labelled, unlabelled
+from splitledger.storage.queue_log import Bookmark
+from splitledger.trunk.log import reader
+
+Hear = Callable[[str], Awaitable[tuple[QueueNews, int, list[Record]]]]
+
+
+class Bookmarks(Protocol):
+    def read(self) -> Bookmark: ...
+
+    async def write(self, bookmark: Bookmark) -> None: ...
+
+
+class Scribe:
+    def __init__(
+        self,
+        name: str,
+        copy: Copy,
+        bookmarks: Bookmarks,
+        hear: Hear,
+        sign: Callable[[Statement], Notice],
+        waits: Waits,
+    ) -> None:
+        """`hear` asks another server for the records that follow those of the copy."""
+        self._name, self._copy, self._bookmarks = name, copy, bookmarks
+        self._hear, self._sign, self._waits = hear, sign, waits
+        mark = bookmarks.read()
+        self._position = mark.position if mark.chain == copy.chain else 0
+        self.stored = Bookmark()
+        self.once_stored = 0  # by some server, though no disk may have the queue that far any more
+        self.generation = Generation()
+        self.is_in_touch = False  # it has lately read the ledger to its end
+        self._ledger: EtcdLedger | None = None  # unless it may no longer be read
+        self._has_failed = False  # its last attempt to read the ledger to its end
+        self._loss = ""  # why the ledger seems to be lost
+        self._read = Signal()
+        self._archived: dict[str, int] = {}  # by run: how much of its log needs the ledger no more
+        self._trimmed = 0
+        self._heard: dict[str, QueueNews] = {}  # last, from each other server
+        self._missed_since_s: dict[str, float] = {}
+        self._absent: set[str] = set()
+
+    @property
+    def position(self) -> int:
+        """How far it has read the ledger. A command in this kit may have fetched later records."""
+        return max([self._position, *(each.position for each in self._copy.queue.records[-1:])])
+
+    @property
+    def _others(self) -> list[str]:
+        return [server for server in self._copy.servers if server != self._name]
+
+    @property
+    def absent(self) -> tuple[str, ...]:
+        """The servers that have failed to answer for so long that they may be gone for good."""
+        return tuple(sorted(self._absent.intersection(self._others)))
+
+    @property
+    def unheard(self) -> list[str]:
+        """The servers that have never answered this process, and are not yet taken for absent."""
+        return sorted(self._others - self._heard.keys() - self._absent)
+
+    async def run(self, ledger: EtcdLedger, generation: Generation) -> None:
+        """Reads one generation of the ledger, until it is cancelled."""
+        self.generation, self._archived, self._trimmed = generation, {}, 0
+        self._ledger = None if generation.is_ending else ledger
+        self._loss = "an earlier `recover` has not finished" if generation.is_ending else ""
+        self.once_stored, self._has_failed = generation.start, False
+        try:
+            with self._waits.on(self._describe):
+                reading = self._level() if generation.is_ending else self._follow(ledger)
+                beside = self._stay_in_touch(), self._keep_storing(), self._keep_comparing()
+                await race(reading, *beside, self._keep_trimming())
+        finally:
+            self._ledger, self.is_in_touch = None, False
+
+    def _describe(self) -> str:
+        if self._loss:
+            return f"{AWAITED_RECOVERY}, because {self._loss}"
+        if self.position < self.once_stored:
+            return f"{AWAITED_LOG}. If all wait for that, use `splitledger recover`"
+        return "" if self.is_in_touch else "the ledger"
+
+    # Proposing.
+
+    async def read_to_the_end(self) -> bool:
+        """Returns whether it has now read all that the ledger held when this was called."""
+        return not self._has_failed and await self._catch_up()
+
+    async def say(self, statement: Statement) -> bool:
+        return await self.submit(self._sign(statement))
+
+    async def submit(self, notice: Notice) -> bool:
+        """Returns whether the queue has decided the notice. False means unknown, never no."""
+        if not (await self.read_to_the_end() and self._ledger):
+            return False
+        if self._copy.queue.would_count(notice):
+            try:
+                position = await self._ledger.append(labelled(QUEUE, encode(notice)))
+            except LedgerUnavailableError:
+                return False
+            if not await self._until_read(position):
+                return False
+            with contextlib.suppress(OSError):  # as the ledger has it
+                await self._copy.save()
+        return self._copy.queue.is_founded or isinstance(notice.statement, Imported)
+
+    async def carry(self, run: str, after: int, entries: list[bytes]) -> Turn:
+        """Puts the last entries of a log in the ledger, for an `Imported` to name."""
+        if not self._ledger:
+            raise LedgerUnavailableError(f"the ledger cannot take the log of run {run}")
+        position = await self._ledger.append(labelled(TAIL, encode(entries)))
+        return Turn(position - 1, after, after + len(entries), is_tail=True)
+
+    async def _until_read(self, position: int) -> bool:
+        return await self._read.until(lambda: self.position >= position, GIVE_UP_S)
+
+    async def _catch_up(self) -> bool:
+        known = self.position
+        try:
+            end = await self._ledger.end() if self._ledger else None
+        except LedgerUnavailableError:
+            return False
+        has_read = end is not None and end >= known and await self._until_read(end)
+        return has_read and self._copy.queue.generation == self.generation.number
+
+    async def _stay_in_touch(self) -> None:
+        while True:
+            self.is_in_touch = await self._catch_up()
+            self._has_failed = not self.is_in_touch
+            await asyncio.sleep(2 * QUEUE_GOSSIP_S if self.is_in_touch else RETRY_S)
+
+    # Reading.
+
+    async def _follow(self, ledger: EtcdLedger) -> None:
+        await self._enter_the_generation()
+        while self._copy.queue.generation == self.generation.number:
+            try:
+                position = self.position
+                async for values in ledger.follow(position):
+                    self._take(position, values)
+                    position += len(values)
+            except LedgerUnavailableError as error:
+                self._loss = str(error) if isinstance(error, LedgerSpoiltError) else self._loss
+                await asyncio.sleep(RETRY_S)
+            except TrimmedError as trimmed:
+                await self._bridge(trimmed.through, await self._is_unguarded(trimmed.through))
+            except LedgerBehindError as error:
+                self._loss = str(error)
+                break
+        self._ledger = None
+        await asyncio.Event().wait()
+
+    def _take(self, after: int, values: list[bytes]) -> None:
+        copy, known, count = self._copy, self.position, self._copy.count
+        for position, (label, content) in enumerate(map(unlabelled, values), after + 1):
+            if label == QUEUE and content and position > known:
+                copy.queue.read(Record(position, content))
+            elif label in (ARCHIVED, TRIMMED):
+                with contextlib.suppress(msgspec.DecodeError, ValueError):  # then it says nothing
+                    self._note(label, content)
+        self._position, self._loss = max(known, after + len(values)), ""
+        self._read.notify()
+        if copy.count > count:
+            copy.changed.notify()
+
+    def _note(self, label: str, content: bytes) -> None:
+        if label == TRIMMED:
+            self._trimmed = min(self.position, msgspec.msgpack.decode(content, type=int))
+            return
+        run, through = msgspec.msgpack.decode(content, type=tuple[str, int])
+        if run in self._copy.queue.by_run:
+            self._archived[run] = through
+
+    async def _enter_the_generation(self) -> None:
+        """Cuts the queue off where each earlier generation ended, or reads it up to there."""
+        copy, generation = self._copy, self.generation
+        while (number := copy.queue.generation) < generation.number:
+            end = min(generation.ends[number:])
+            if self.position > end:
+                self._position = end
+                copy.take(0, [each for each in copy.queue.records if each.position <= end])
+            elif self.position < end:
+                await self._bridge(end, may_skip=not generation.cuts)
+            else:
+                copy.take(copy.count, [Record(end, cuts=generation.cuts_at(number))])
+
+    async def _bridge(self, through: int, may_skip: bool) -> None:
+        """Tries once to get the records up to a position that the ledger no longer has."""
+        copying = every(self._compare(server, through) for server in self._others)
+
+        async def until_asked() -> bool:
+            return bool(await copying)
+
+        await race(until_asked(), self._read.until(lambda: self.position >= through))
+        first = next(job for job in self._copy.queue.jobs if job.is_first)
+        if may_skip and first.is_open and not first.turn:
+            self._position = max(self._position, through)
+            self._read.notify()
+        elif self.position < through:
+            await asyncio.sleep(LOOK_S)
+
+    async def _is_unguarded(self, through: int) -> bool:
+        """Says whether the first job has trimmed the ledger itself, as it does without `serve`.
+
+        Nobody has then read a notice there. `serve` leaves a sign of each trim of its own.
+        """
+        assert self._ledger
+        with contextlib.suppress(LedgerUnavailableError, LedgerBehindError, TrimmedError):
+            end = await self._ledger.end()
+            async with contextlib.aclosing(self._ledger.follow(through)) as batches:
+                while through < end:
+                    through += len(values := await anext(batches))
+                    if any(unlabelled(value)[0] == TRIMMED for value in values):
+                        return False
+            return True
+        return False
+
+    async def _level(self) -> None:
+        """While the generation ends, all must come to know the same jobs."""
+        while True:
+            await self._bridge(MOST_NUMBER, may_skip=False)
+
+    # The other servers.
+
+    async def _compare(self, server: str, through: int = 0) -> None:
+        """Finds out how far a server is, and takes its records up to a position."""
+        copy, count = self._copy, self._copy.count
+        try:
+            news, after, records = await self._hear(server)
+        except (LinkError, OSError):
+            if now_s() > self._missed_since_s.setdefault(server, now_s()) + ABSENT_S:
+                self._absent.add(server)
+            return
+        self._missed_since_s.pop(server, None)
+        self._absent.discard(server)
+        self._heard[server] = news
+        reach = min(through, news.read_to)
+        is_alike = copy.queue.generation <= news.generation <= self.generation.number
+        if is_alike and after == count == copy.count and reach > self.position:
+            copy.take(after, due := [each for each in records if each.position <= reach])
+            if copy.count == after + len(due):
+                self._position = reach
+            self._read.notify()
+
+    async def _keep_comparing(self) -> None:
+        await every(map(self._compare, self._others))
+        for turn in itertools.count():
+            await asyncio.sleep(QUEUE_GOSSIP_S)
+            if others := self._others:
+                await self._compare(others[turn % len(others)])
+
+    # The disk, and trimming.
+
+    async def _keep_storing(self) -> None:
+        copy = self._copy
+        while True:
+            turns = {job.run: job.turn for job in copy.queue.open}
+            mark = Bookmark(self.position, copy.chain, copy.queue.generation, turns)
+            try:
+                await copy.save()
+                if mark != self.stored:
+                    await self._bookmarks.write(mark)
+                    self.stored = mark
+            except OSError:  # which the desk tells of
+                await asyncio.sleep(LOOK_S)
+            await copy.changed.until(lambda: copy.chain != self.stored.chain, QUEUE_GOSSIP_S)
+
+    def _dispensable(self) -> int:
+        """Returns how much of the ledger neither the queue nor any job's log needs."""
+        copy, number = self._copy, self.generation.number
+        heard = {name: of.stored_to for name, of in self._heard.items() if of.generation == number}
+        heard[self._name] = self.stored.position
+        lengths = {server: heard.get(server, 0) for server in copy.staying}
+        limits = [
+            reader.trimmable(lambda n: copy.machines.copied_through(lengths, n), self.position)
+        ]
+        for job in copy.queue.jobs:
+            archived = self._archived.get(job.run, 0)
+            limits += [turn.in_ledger(archived) for turn in job.turns if turn.goes_beyond(archived)]
+        return min(limits) if copy.queue.is_founded else 0
+
+    async def _keep_trimming(self) -> None:
+        while True:
+            await asyncio.sleep(TRIM_EVERY_S)
+            through = self._dispensable()
+            if self.is_in_touch and self._ledger and through >= self._trimmed + reader.TRIM_ENTRIES:
+                ledger = self._ledger
+                with contextlib.suppress(LedgerUnavailableError):
+                    await ledger.append(labelled(TRIMMED, encode(through)))
+                    await ledger.trim(through)
