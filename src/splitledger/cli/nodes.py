@@ -10,7 +10,6 @@ from typing import Annotated
 
 import msgspec
 import typer
-from msgspec.structs import replace
 
 from splitledger import extras
 from splitledger.allocator import keep_heap_small
@@ -20,7 +19,6 @@ from splitledger.config.folder import load_kit, node_file_in
 from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.config.timing import adopt
-from splitledger.config.zones import Zones, latest
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import numerics
 from splitledger.monitoring.logs import LogFormat, start_logging
@@ -54,7 +52,9 @@ def start(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) -> 
 
 
 def _serve(kit: Path, form: LogFormat, metrics_file: Path | None, is_for_one_job: bool) -> None:
-    with _started(_role_in(kit, metrics_file), kit, form):
+    if (role := _role_in(kit, metrics_file)) == "ledger":  # which is the same for every job
+        return ledger(kit, form)
+    with _started(role, kit, form):
         numerics.pin()
         from splitledger.installation.duties import JobEndedError
         from splitledger.installation.serving import serve
@@ -95,31 +95,17 @@ def hospital(
 def trunk(
     kit: Kit,
     form: Format = "text",
-    # These are for `serve`, which keeps the port and knows which jobs have ended.
-    listen: Annotated[str | None, typer.Option(hidden=True)] = None,
-    closed_at: Annotated[int | None, typer.Option(hidden=True)] = None,
-    reached: Annotated[int, typer.Option(hidden=True)] = 0,
-    without: Annotated[list[str] | None, typer.Option(hidden=True)] = None,
-    among: Annotated[list[str] | None, typer.Option(hidden=True)] = None,
-    leaving: Annotated[list[str] | None, typer.Option(hidden=True)] = None,
-    zones: Annotated[str | None, typer.Option(hidden=True)] = None,
-    whole: Annotated[bool, typer.Option("--whole", hidden=True)] = False,
+    share: Annotated[str | None, typer.Option(hidden=True)] = None,  # from `serve`, as JSON
 ) -> None:
     """Run a trunk server."""
     with _started("trunk", kit, form) as config:
         numerics.pin()
         keep_heap_small()
-        from splitledger.trunk.keeper import Closing
         from splitledger.trunk.process import run_server
+        from splitledger.trunk.share import Share
 
         with asyncio.Runner(loop_factory=WakefulLoop) as runner:  # for the leases
-            told = msgspec.json.decode(zones or "{}", type=Zones)
-            config = replace(
-                config, listen=listen or config.listen, zones=latest(config.zones, told)
-            )
-            servers = dict(each.split("=", 1) for each in among or [])
-            closing = Closing(closed_at or 0, reached, without or [], whole, servers, leaving or [])
-            runner.run(run_server(config, None if closed_at is None else closing))
+            runner.run(run_server(config, msgspec.json.decode(share or "null", type=Share | None)))
 
 
 @app.command(rich_help_panel=_PANEL)

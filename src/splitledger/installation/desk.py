@@ -3,35 +3,43 @@
 import asyncio
 import collections
 import errno
+import itertools
 import logging
 import os
-import secrets
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 
-import msgspec
+from msgspec.structs import replace
 
 from splitledger.concurrency import Waits, now_s
 from splitledger.config.node import role_of
-from splitledger.config.timing import DISK_TRIED_S, QUEUE_HOLD_S, QUEUE_LOOK_S
+from splitledger.config.timing import CHECK_IN_EVERY_S, DISK_TRIED_S, QUEUE_HOLD_S, QUEUE_LOOK_S
 from splitledger.errors import BadInputError
-from splitledger.installation import backups, code
-from splitledger.installation.contacts import may_hand_on
+from splitledger.installation import code, upgrade
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import folder_of
+from splitledger.installation.scribe import Scribe
+from splitledger.protocol.alliance import Record
 from splitledger.protocol.entries import encode
+from splitledger.protocol.generations import Generation
 from splitledger.protocol.messages import (
     MAX_WAITING_CHARACTERS,
+    Addresses,
     AskQueue,
-    CompareBackup,
+    CheckIn,
     Done,
     FetchCode,
+    Inspect,
     Message,
     QueueNews,
+    Status,
     StoreCode,
 )
-from splitledger.protocol.notices import LeftOut, Notice, Offer, SiteNotice
+from splitledger.protocol.notices import Notice, SiteNotice
 from splitledger.protocol.ports import Channel, DeclinedError
+from splitledger.protocol.queue import Queued
+from splitledger.protocol.roster import Place, Roster
 from splitledger.storage.files import make_folder
 
 log = logging.getLogger(__name__)
@@ -40,15 +48,18 @@ _PAGE_BYTES = 1 << 22
 
 
 class Desk:
-    def __init__(self, copy: Copy) -> None:
+    def __init__(
+        self, copy: Copy, scribe: Scribe, waits: Waits, has_log: Callable[[Queued], bool]
+    ) -> None:
+        """`has_log` says whether this server has a process for a job's log, when one is wanted."""
         self.saved: dict[str, int] = {}  # steps, by run, where this server has just counted them
         self.is_left_open = False  # the first job, which has finished under `start`
-        self.waits = Waits()  # of `serve`, which `splitledger jobs` shows
-        self.backups = backups.Heard(copy)
-        self._copy = copy
+        self.waits = waits  # of `serve`, which `splitledger jobs` shows
+        self.awaited: dict[str, str] = {}  # by this server's process of each open job, by run
+        self._copy, self._scribe, self._has_log = copy, scribe, has_log
+        self._members: dict[str, tuple[CheckIn, float]] = {}  # what each has last said, and when
         self._written_s, self._is_full = now_s(), False
         self._called_s: dict[str, float] = {}  # when each hospital's `serve` last called
-        self._process = secrets.token_bytes(8)
         self._turns = collections.defaultdict[str, asyncio.Lock](asyncio.Lock)
 
     async def try_the_disk(self) -> None:
@@ -72,6 +83,9 @@ class Desk:
     def has_called_since(self, site: str, since_s: float) -> bool:
         return self._called_s.get(site, since_s) > since_s
 
+    def generation_of(self, job: Queued) -> Generation:
+        return self._scribe.generation.of_job(job.label, job.earlier_ends)
+
     async def answer(self, channel: Channel, opening: Message) -> None:
         if role_of(channel.peer) == "hospital":
             self._called_s[channel.peer] = now_s()
@@ -87,39 +101,50 @@ class Desk:
                     await self._take(channel, opening)
                 case FetchCode() | StoreCode():
                     await self._move_code(channel, opening)
-                case CompareBackup() if role_of(channel.peer) == "ledger":
-                    if (job := self._copy.queue.by_run.get(opening.run)) is None or job.is_removed:
-                        raise DeclinedError("not-found")
-                    await self.backups.answer(channel, job)
+                case CheckIn() if role_of(channel.peer) == "ledger":
+                    await channel.send(self._check_in(channel.peer, opening))
+                case Inspect() if role_of(channel.peer) == "operator":
+                    await channel.send(await self._status(opening))
                 case _:
-                    raise DeclinedError("forbidden")
+                    await upgrade.answer(self._copy, channel, opening)
         except (OSError, BadInputError) as error:
             log.warning("cannot answer %s about the queue: %s", channel.peer, error)
             raise DeclinedError("not-durable") from None
 
     async def _tell(self, channel: Channel, asked: AskQueue) -> None:
-        copy = self._copy
-        heard = asked.heard if asked.process == self._process else 0
-        await copy.changed.until(lambda: copy.count > heard, QUEUE_HOLD_S if asked.may_wait else 0)
-        told, count = _page(copy, heard)
+        copy, scribe = self._copy, self._scribe
+
+        def agrees() -> bool:
+            return copy.queue.chains[asked.count : asked.count + 1] == [asked.chain]
+
+        if asked.may_wait and agrees():
+            await copy.changed.until(lambda: copy.chain != asked.chain, QUEUE_HOLD_S)
+        # Only a server that has read the whole queue can tell that the caller has another.
+        is_current = (asked.reads_on or not agrees()) and await scribe.read_to_the_end()
+        after = asked.count if agrees() or not is_current else 0
+        records = copy.queue.records[after:] if agrees() or is_current else []
+        told = encode(page := _page_of(records))
         words = "free space on its disk" if self._is_full else self.waits.describe(at_once=True)
-        waiting = words[:MAX_WAITING_CHARACTERS]
         news = QueueNews(
-            self._process,
-            count,
-            self.saved,
+            after,
             len(told),
-            waiting,
-            copy.revoked,
-            count < copy.count,
-            self.is_left_open,
+            has_more=len(page) < len(records),
+            is_current=is_current and copy.queue.is_founded,
+            saved=self.saved,
+            waiting=words[:MAX_WAITING_CHARACTERS],
+            revoked=copy.revoked,
+            is_left_open=self.is_left_open,
+            generation=copy.queue.generation,
+            read_to=scribe.position * agrees(),
+            stored_to=scribe.stored_to * agrees(),
         )
         await channel.send(news, told)
 
     async def _take(self, channel: Channel, told: Notice | SiteNotice) -> None:
+        """A revoked key can still sign, so a notice must come with the key that has signed it."""
         notice = Notice(told.statement, told.certificate, told.proof)
-        author = self._copy.author_of(notice)
-        if not (author and may_hand_on(channel.peer, author)):
+        signer = self._copy.queue.signer_of(notice)
+        if not (signer and signer.serial == int.from_bytes(channel.peer_serial)):
             kind = type(notice.statement).__name__
             log.warning(
                 "refuses a notice from %s, whose signer is not allowed to sign %s",
@@ -127,21 +152,38 @@ class Desk:
                 kind,
             )
             raise DeclinedError("forbidden")
-        if isinstance(notice.statement, Offer | LeftOut) and channel.peer == author:
-            await self._take_within_bounds(author, notice)
-        else:
-            await self._copy.take([notice])
-        if self._copy.slot_of(notice) not in self._copy.held:
-            raise DeclinedError("not-found")
+        if not await self._scribe.submit(notice):
+            raise DeclinedError("not-ready")
         await channel.send(Done())
 
-    async def _take_within_bounds(self, operator: str, notice: Notice) -> None:
-        """Only here are they applied. What one server has taken, every node must take."""
-        copy, said, serial = self._copy, notice.statement, self._copy.slot_of(notice)[2]
-        async with self._turns[operator]:
-            is_flood = isinstance(said, LeftOut) and not copy.has_room_to_leave_out(said, serial)
-            if copy.has_room_for(said.run, serial) and not is_flood:
-                await copy.take([notice])
+    def _check_in(self, member: str, said: CheckIn) -> Addresses:
+        self._members[member] = said, now_s()
+        generations = {job.label: self.generation_of(job).number for job in self._copy.queue.open}
+        return Addresses(self._copy.servers, generations)
+
+    async def _status(self, request: Inspect) -> Status:
+        """Tells `recover` of the queue, as a job's process tells it of that job's log."""
+        copy, scribe, name = self._copy, self._scribe, self._copy.config.name
+        is_ready = await scribe.read_to_the_end() if request.reads_on else scribe.is_in_touch
+        since_s, number = now_s() - 1.5 * CHECK_IN_EVERY_S, scribe.generation.number
+        fresh = ((member, said) for member, (said, at_s) in self._members.items() if at_s > since_s)
+        waiting = {member: said.waiting for member, said in fresh if said.generation == number}
+        own = "; ".join(dict.fromkeys(filter(None, [scribe.describe(), *self.awaited.values()])))
+        waiting[name] = own[:MAX_WAITING_CHARACTERS]
+        places = {s: Place("serving" if s in copy.servers else "retired") for s in copy.enrolled}
+        here = (job for job in copy.queue.jobs if job.turns and self._has_log(job))
+        return Status(
+            position=scribe.position,
+            generation=scribe.generation,
+            ready=is_ready,
+            roster=Roster(
+                {s: replace(at, address=copy.enrolled[s]) for s, at in places.items()}, 0
+            ),
+            durable=scribe.stored_to,
+            once_stored=scribe.once_stored,
+            waiting={node: words for node, words in waiting.items() if words},
+            logs={job.label: self.generation_of(job) for job in here},
+        )
 
     async def _move_code(self, channel: Channel, request: FetchCode | StoreCode) -> None:
         job = self._copy.find(request.run)
@@ -160,11 +202,6 @@ class Desk:
             raise DeclinedError("not-found")
 
 
-def _page(copy: Copy, heard: int) -> tuple[bytes, int]:
-    """The next notices, and the count that they reach. A thief may have made any number of them."""
-    page, size_bytes = list[msgspec.Raw](), 0
-    for count, notice in copy.since(heard):
-        page.append(msgspec.Raw(content := encode(notice)))
-        if (size_bytes := size_bytes + len(content)) > _PAGE_BYTES:
-            return encode(page), count
-    return encode(page), copy.count
+def _page_of(records: list[Record]) -> list[Record]:
+    sizes = itertools.accumulate(len(record.notice) for record in records)
+    return records[: 1 + sum(size_bytes < _PAGE_BYTES for size_bytes in sizes)]

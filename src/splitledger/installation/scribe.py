@@ -6,6 +6,7 @@ the trimmed part copies the queue's records from the others, as a job's process 
 
 import asyncio
 import contextlib
+import functools
 import itertools
 from collections.abc import Awaitable, Callable
 from typing import Protocol
@@ -65,7 +66,7 @@ class Scribe:
         self._hear, self._sign, self._waits = hear, sign, waits
         mark = bookmarks.read()
         self._position = mark.position if mark.chain == copy.chain else 0
-        self.stored = Bookmark()
+        self._stored = Bookmark()
         self.once_stored = 0  # by some server, though no disk may have the queue that far any more
         self.generation = Generation()
         self.is_in_touch = False  # it has lately read the ledger to its end
@@ -83,6 +84,13 @@ class Scribe:
     def position(self) -> int:
         """How far it has read the ledger. A command in this kit may have fetched later records."""
         return max([self._position, *(each.position for each in self._copy.queue.records[-1:])])
+
+    @property
+    def stored_to(self) -> int:
+        """How far its disk says that it has read."""
+        return (
+            self._stored.position if self._stored.generation == self._copy.queue.generation else 0
+        )
 
     @property
     def _others(self) -> list[str]:
@@ -105,14 +113,15 @@ class Scribe:
         self._loss = "an earlier `recover` has not finished" if generation.is_ending else ""
         self.once_stored, self._has_failed = generation.start, False
         try:
-            with self._waits.on(self._describe):
+            with self._waits.on(self.describe):
                 reading = self._level() if generation.is_ending else self._follow(ledger)
                 beside = self._stay_in_touch(), self._keep_storing(), self._keep_comparing()
                 await race(reading, *beside, self._keep_trimming())
         finally:
             self._ledger, self.is_in_touch = None, False
 
-    def _describe(self) -> str:
+    def describe(self) -> str:
+        """Returns what it waits for, if anything."""
         if self._loss:
             return f"{AWAITED_RECOVERY}, because {self._loss}"
         if self.position < self.once_stored:
@@ -182,6 +191,7 @@ class Scribe:
                 self._loss = str(error) if isinstance(error, LedgerSpoiltError) else self._loss
                 await asyncio.sleep(RETRY_S)
             except TrimmedError as trimmed:
+                self.once_stored = max(self.once_stored, trimmed.through)
                 await self._bridge(trimmed.through, await self._is_unguarded(trimmed.through))
             except LedgerBehindError as error:
                 self._loss = str(error)
@@ -225,13 +235,12 @@ class Scribe:
 
     async def _bridge(self, through: int, may_skip: bool) -> None:
         """Tries once to get the records up to a position that the ledger no longer has."""
-        copying = every(self._compare(server, through) for server in self._others)
 
         async def until_asked() -> bool:
-            return bool(await copying)
+            return bool(await every(self._compare(server, through) for server in self._others))
 
         await race(until_asked(), self._read.until(lambda: self.position >= through))
-        first = next(job for job in self._copy.queue.jobs if job.is_first)
+        first = self._copy.queue.first
         if may_skip and first.is_open and not first.turn:
             self._position = max(self._position, through)
             self._read.notify()
@@ -297,22 +306,21 @@ class Scribe:
             mark = Bookmark(self.position, copy.chain, copy.queue.generation, turns)
             try:
                 await copy.save()
-                if mark != self.stored:
+                if mark != self._stored:
                     await self._bookmarks.write(mark)
-                    self.stored = mark
+                    self._stored = mark
             except OSError:  # which the desk tells of
                 await asyncio.sleep(LOOK_S)
-            await copy.changed.until(lambda: copy.chain != self.stored.chain, QUEUE_GOSSIP_S)
+            await copy.changed.until(lambda: copy.chain != self._stored.chain, QUEUE_GOSSIP_S)
 
     def _dispensable(self) -> int:
         """Returns how much of the ledger neither the queue nor any job's log needs."""
         copy, number = self._copy, self.generation.number
         heard = {name: of.stored_to for name, of in self._heard.items() if of.generation == number}
-        heard[self._name] = self.stored.position
+        heard[self._name] = self.stored_to
         lengths = {server: heard.get(server, 0) for server in copy.staying}
-        limits = [
-            reader.trimmable(lambda n: copy.machines.copied_through(lengths, n), self.position)
-        ]
+        copied = functools.partial(copy.machines.copied_through, lengths)
+        limits = [reader.trimmable(copied, self.position)]
         for job in copy.queue.jobs:
             archived = self._archived.get(job.run, 0)
             limits += [turn.in_ledger(archived) for turn in job.turns if turn.goes_beyond(archived)]

@@ -14,12 +14,14 @@ What one member holds may be damaged. If two hold what no server would write, th
 import asyncio
 import contextlib
 import functools
+import random
 import ssl
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from typing import NamedTuple
 
 import aiohttp
 
+from splitledger.config.node import NodeConfig, host_of
 from splitledger.config.timing import GIVE_UP_S, HEDGE_S, RETRY_S, WATCH_QUIET_S, WATCH_STUCK_S
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import (
@@ -52,6 +54,14 @@ class _Written(NamedTuple):
 
 
 Write = Callable[[Gateway], Awaitable[Header]]
+
+
+def members_nearest_first(config: NodeConfig) -> list[str]:
+    """Returns the members' addresses. One on this machine saves two hops in every commit."""
+    members = [member.client for member in config.members.values()]
+    random.shuffle(members)  # so that the servers spread over them
+    own = host_of(config.servers[config.name]) if config.name in config.servers else None
+    return sorted(members, key=lambda address: host_of(address) != own)
 
 
 class EtcdLedger:

@@ -80,7 +80,7 @@ class Alliance:
         # Each kit has the first job's file, code and servers, so its plan brings none of them.
         plan = Plan(first_run, FIRST, job_file="", code="", files={}, servers={})
         first = Queued(first_run, first_job, plan, opened_attempt=0, turns=[FIRST_TURN])
-        self.by_run = {first_run: first}
+        self.first, self.by_run = first, {first_run: first}
         self.jobs = [first]  # in the order of their latest offers
         self.servings: dict[tuple[str, int], Serving] = {}  # by site and serial number
         self.enrolled: dict[str, str] = {}
@@ -168,7 +168,7 @@ class Alliance:
         return True
 
     def would_count(self, notice: Notice) -> bool:
-        statement, signer = notice.statement, self._signer_of(notice)
+        statement, signer = notice.statement, self.signer_of(notice)
         if not signer or signer.serial in self.revoked or self.is_spent(signer.serial):
             return False
         if isinstance(statement, Imported):
@@ -190,7 +190,8 @@ class Alliance:
             self._apply(statement, signer, record.position)
         return counts or bool(ending)
 
-    def _signer_of(self, notice: Notice) -> Holder | None:
+    def signer_of(self, notice: Notice) -> Holder | None:
+        """Returns who has signed it, if that one may say it."""
         is_signed = notices.author_of(notice, self._authorities)
         return notices.holder_of(notice.certificate) if is_signed else None
 
@@ -351,7 +352,7 @@ class Alliance:
         """Each notice in it needs its own signature, as any other does."""
         self.is_founded = True
         signed = [
-            (each, self._signer_of(each)) for each in map(decode_notice, imported.notices) if each
+            (each, self.signer_of(each)) for each in map(decode_notice, imported.notices) if each
         ]
         said = [(notice.statement, signer) for notice, signer in signed if signer]
         said.sort(key=lambda each: (not isinstance(each[0], Offer), _rank_of(each[0])))

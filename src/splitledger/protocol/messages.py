@@ -555,32 +555,34 @@ class Sighting(msgspec.Struct, frozen=True):
     shares_wire: bool = True  # or else the server turns that node away
 
 
-class Status(Tagged, frozen=True):
+class Status(Tagged, frozen=True, kw_only=True):
+    """Tells of a job's log. A server's `serve` tells of the queue, which has no steps."""
+
     position: int
     generation: Generation
     ready: bool
-    saved: int
-    refused: int
-    steps_left: int
-    version: int
-    saved_by_hospital: dict[str, int]
-    snapshots: list[Snapshot]
-    retired: list[str]
-    finished: bool  # the final snapshot is complete
-    settled: bool  # finished, and this server has the log, and its replicas and snapshots
-    held_bytes: int
-    peak_held_bytes: int
-    studies_by_hospital: dict[str, int]  # as planned
-    steps_by_hospital: dict[str, int]  # by each one's own count, once it has joined
+    saved: int = 0
+    refused: int = 0
+    steps_left: int = 0
+    version: int = 0
+    saved_by_hospital: dict[str, int] = {}
+    snapshots: list[Snapshot] = []
+    retired: list[str] = []
+    finished: bool = False  # the final snapshot is complete
+    settled: bool = False  # finished, and this server has the log, and its replicas and snapshots
+    held_bytes: int = 0
+    peak_held_bytes: int = 0
+    studies_by_hospital: dict[str, int] = {}  # as planned
+    steps_by_hospital: dict[str, int] = {}  # by each one's own count, once it has joined
     roster: Roster
-    pauses: int  # that are over
-    paused: bool
-    pruned: int  # the oldest version that is still served
+    pauses: int = 0  # that are over
+    paused: bool = False
+    pruned: int = 0  # the oldest version that is still served
     durable: int  # how much of the log is on this server's disk
-    chain_hash: bytes  # at `durable`
+    chain_hash: bytes = b""  # at `durable`
     waiting: dict[str, Waiting]  # this server, and the members that have lately checked in here
-    metric: str
-    score_by_hospital: dict[str, float]  # of those that share it
+    metric: str = ""
+    score_by_hospital: dict[str, float] = {}  # of those that share it
     stopped: bool = False  # early, so that only the steps in flight are left
     whole: bool | None = None  # all that the job needs is on two machines. None unless counted.
     shortfall: Waiting = ""  # why it is not

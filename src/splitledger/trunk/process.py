@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import logging
-import random
 from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import Any, TypeVar
@@ -13,12 +12,12 @@ from msgspec.structs import replace
 from splitledger.concurrency import Waits, race
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job, load_job
-from splitledger.config.node import NodeConfig, host_of
+from splitledger.config.node import NodeConfig
 from splitledger.errors import BadInputError, DrainedError, FatalError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.network.approval import require_code
-from splitledger.ledger.client import EtcdLedger
+from splitledger.ledger.client import EtcdLedger, members_nearest_first
 from splitledger.process import ThreadWorkers, live_in
 from splitledger.protocol.budget import holds_a_pass, left_by_rounds
 from splitledger.protocol.generations import Generation
@@ -123,22 +122,13 @@ async def run_server(config: NodeConfig, share: Share | None = None) -> None:
             del start  # which the fork server has now
             await compute(model)
     except (BadInputError, FatalError, ModelError, MemoryError) as error:
-        if closing is None and not (
-            share and share.generation.is_ending
-        ):  # `recover` needs its log
+        is_measured = share and share.generation.is_ending  # by `recover`
+        if not (closing or is_measured):
             raise
         log.warning("only keeps this job's log and replicas, as it cannot compute: %s", error)
         make = functools.partial(Keeper, config.name, config.run, job, None)
         kept = closing or Closing(0, 0, (), is_whole=False)
         await _live(config, job, make, lambda it: it.run_closed(kept), is_open=False, share=share)
-
-
-def _members_nearest_first(config: NodeConfig) -> list[str]:
-    """Returns the members' addresses. One on this machine saves two hops in every commit."""
-    members = [member.client for member in config.members.values()]
-    random.shuffle(members)  # so that the servers spread over them
-    own = host_of(config.servers[config.name]) if config.name in config.servers else None
-    return sorted(members, key=lambda address: host_of(address) != own)
 
 
 def _window(config: NodeConfig, job: Job, ledger: EtcdLedger, share: Share | None) -> Window:
@@ -179,7 +169,7 @@ async def _live(
     Under `serve` there is only one, as `serve` starts another process for the next.
     """
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
-    members = _members_nearest_first(config)
+    members = members_nearest_first(config)
     passes = AwaitedWorkers(job.numerics.passes_at_once(config.threads))
     rounds, gauge = ThreadWorkers(_ROUNDS_THREADS, "rounds"), Gauge(state)
     log.info("starting in run %s, on %s", config.run, config.listen)

@@ -59,7 +59,6 @@ class Disk:
         self._prefix = f"etcd-{ledger}-"
         self._epoch_path = self._state_dir / f"epoch-{ledger}"
         self._backup_path = self._state_dir / f"backup-{ledger}"
-        self._generation = generation
         self._reached_path = Path(config.credentials) / f"reached-{ledger}"
         self._ranks: dict[Path, tuple[int, ...]] = {}  # of the folders that have been read whole
         self._damaged: set[Path] = set()
@@ -90,22 +89,9 @@ class Disk:
             self._ranks[folder] = copy.rank if copy else ()
         return copy
 
-    @property
-    def is_empty(self) -> bool:
-        return not (self._folders() or ((kept := self.backup()) and kept.found.copy))
-
     def backup(self) -> Backup | None:
-        """Of the time when the job last stopped: see `installation/backups.py`."""
+        """Returns what release 0.2.0 has kept of this ledger when its job stopped, if anything."""
         return Backup.read(self._backup_path)
-
-    def back_up(self) -> None:
-        """Only while no etcd runs."""
-        self.keep(Backup(self._generation, self.read()))
-
-    def keep(self, backup: Backup) -> None:
-        if (kept := self.backup()) is None or backup.rank > kept.rank:
-            make_folder(self._state_dir)
-            write_durably(self._backup_path, backup.encoded())
 
     def is_sound(self, folder: Path, committed: int) -> bool:
         """Whether a running etcd's log could be read back as far as that index of Raft's."""

@@ -1,0 +1,323 @@
+"""A trunk server's `serve`.
+
+It has a process for each open job. It has one for a closed job while somebody asks for that job, or
+while the server lacks some of its log or replicas.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+import secrets
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from splitledger.concurrency import now_s, race
+from splitledger.config.node import role_of
+from splitledger.config.timing import (
+    ENDED_SCRUB_S,
+    FAILING_APART_S,
+    LOOK_S,
+    QUEUE_GOSSIP_S,
+    REFILL_TURN_S,
+    RETRY_S,
+)
+from splitledger.errors import LostStartError
+from splitledger.identity.certificates import Certificate
+from splitledger.identity.credentials import Credentials, read_key
+from splitledger.installation import code, upgrade
+from splitledger.installation.contacts import Contacts
+from splitledger.installation.copy import Copy
+from splitledger.installation.desk import Desk
+from splitledger.installation.duties import Duty, Party, Work
+from splitledger.installation.folders import folder_of, inherit_trunk
+from splitledger.installation.scribe import Scribe
+from splitledger.installation.steward import Steward, is_kept
+from splitledger.installation.wishes import Wishes
+from splitledger.ledger.client import EtcdLedger, members_nearest_first
+from splitledger.protocol.notices import (
+    MOST_WORDS,
+    Enrolled,
+    Inheritance,
+    Kept,
+    Notice,
+    Revoke,
+    ServerReport,
+    Statement,
+    ZonesNamed,
+    signed,
+)
+from splitledger.protocol.ports import LedgerUnavailableError
+from splitledger.protocol.queue import Queued
+from splitledger.storage.log_end import LogEnd
+from splitledger.storage.queue_log import BookmarkFile
+from splitledger.transport.door import Door
+from splitledger.trunk.share import Closing, Share
+
+log = logging.getLogger(__name__)
+
+
+class Server(Party):
+    def __init__(self, copy: Copy, contacts: Contacts, log_format: str, door: Door) -> None:
+        super().__init__(copy, contacts, log_format)
+        self._door, self._inboxes = door, f"@splitledger-{secrets.token_hex(8)}"
+        self._revocations, bookmarks = door.trust.revocations, BookmarkFile(copy.kit.queue)
+        self._scribe = Scribe(self._name, copy, bookmarks, contacts.hear, self._sign, self._waits)
+        self._desk, self._wishes = Desk(copy, self._scribe, self._waits, self._has_log), Wishes()
+        self._ends: dict[str, LogEnd] = {}  # of this server's log of each closed job
+        self._was_whole: dict[str, bool] = {}  # as each closed job's last process was told
+        self._code_due_s: dict[str, float] = {}  # by run: when a waiting job's is next checked
+
+    async def run(self, *beside: Work) -> None:
+        jobs = self._inboxes, self.open, self.running_label
+        await super().run(self._door.serve_jobs(self._desk.answer, *jobs), self._read(), *beside)
+
+    async def _read(self) -> None:
+        """Has the scribe read each generation of the ledger."""
+        copy, revocations = self._copy, self._revocations
+        while True:
+            generation = revocations.generation
+            tls = revocations.guard(copy.credentials.client_context())
+            ledger = EtcdLedger(members_nearest_first(copy.config), tls, generation.number)
+            try:
+                later = revocations.until_later_than(*generation.rank)
+                await race(self._scribe.run(ledger, generation), later)
+            finally:
+                await ledger.close()
+
+    async def _start_up(self) -> None:
+        """An old copy would have it start jobs that are long over. That costs only time."""
+        until_s = now_s() + 2 * QUEUE_GOSSIP_S
+        while not self._scribe.is_in_touch and now_s() < until_s:
+            await asyncio.sleep(RETRY_S)
+
+    def _sign(self, statement: Statement) -> Notice:
+        own = Certificate.read(self._copy.credentials.certificate)
+        return signed(statement, own.der, read_key(self._copy.credentials.key_of(own)))
+
+    def running_label(self) -> str | None:
+        return job.label if (job := self._copy.queue.running) else None
+
+    def open(self, caller: str, label: str) -> bool:
+        """Somebody has asked for a job that has no process here. Returns whether one is coming."""
+        run = label or self._copy.config.run
+        is_kept = any(job.run == run for job in self._kept())
+        is_needed = caller != self._name and role_of(caller) != "ledger"
+        if not (is_kept and is_needed) or self._is_failing(run):
+            return False
+        self._wishes.note(caller, run)
+        return True
+
+    def _chores(self) -> list[Callable[[], Awaitable[None]]]:
+        steward = Steward(self._copy, self._scribe, self._desk, self._contacts, self.is_for_one_job)
+        own = self._found, self._enrol, self._pass_on_revocations, self._free_the_ledger
+        return [*super()._chores(), steward.keep_jobs_going, self._desk.try_the_disk, *own]
+
+    async def _found(self) -> None:
+        """Begins the queue, with whatever release 0.2.0 has left."""
+        awaited = ""
+        with self._waits.on(lambda: "" if self._copy.queue.is_founded else awaited):
+            while not self._copy.queue.is_founded:
+                if await self._scribe.read_to_the_end() and not self._copy.queue.is_founded:
+                    with contextlib.suppress(LedgerUnavailableError):
+                        found = await upgrade.imported(
+                            self._copy, self._contacts, self._scribe.carry
+                        )
+                        awaited = found if isinstance(found, str) else ""
+                        if not isinstance(found, str):
+                            await self._scribe.say(found)
+                await asyncio.sleep(QUEUE_GOSSIP_S if awaited else RETRY_S)
+
+    async def _enrol(self) -> None:
+        """The nodes that were provisioned before this server learn of it from the queue.
+
+        They learn of the zones in its node file in the same way.
+        """
+        config, queue = self._copy.config, self._copy.queue
+        if self._copy.has_later_zones:
+            await self._scribe.say(ZonesNamed(config.run, config.zones))
+        address, is_later = (
+            config.servers.get(self._name),
+            self._name not in queue.first.job.servers,
+        )
+        if address and is_later and queue.enrolled.get(self._name) != address:
+            await self._scribe.say(Enrolled(config.run, address))
+        await asyncio.sleep(LOOK_S)
+
+    async def _pass_on_revocations(self) -> None:
+        core, edge = self._revocations.core, self._revocations.edge
+        if not self._copy.queue.revoked.issuperset([*core.serials, *edge.serials]):
+            await self._scribe.say(Revoke(self._copy.config.run, core.content, edge.content))
+
+    async def _free_the_ledger(self) -> None:
+        """The ledger cannot be trimmed until the servers have read a closed job to its end."""
+        for job in (each for each in self._kept() if each.turns):
+            if self._scribe.is_in_touch:
+                kept = Kept(job.run, job.turn, job.end)
+                self._wishes.note(self._name, job.run)
+                if await is_kept(self._copy, job, self._desk.generation_of(job)):
+                    await self._scribe.say(kept)
+                await asyncio.sleep(QUEUE_GOSSIP_S)
+
+    def _is_in(self, job: Queued) -> bool:
+        """Under `start`, the job's process finds out by itself that it has left, and says how."""
+        is_in = self._copy.runs_on(job, self._name) and not self._has_left(job)
+        return is_in or self.is_for_one_job
+
+    def _has_left(self, job: Queued) -> bool:
+        return Duty(job.run, job.attempt) in self._given_up or self._name in self._copy.queue.gone
+
+    def _has_log(self, job: Queued) -> bool:
+        is_in = self._copy.runs_on(job, self._name) or not job.is_open
+        return is_in and self._runs(job.run) and not self._has_left(job)
+
+    def _kept(self) -> list[Queued]:
+        """Also a job that waits to go on, and a job that ran before this server was enrolled."""
+        closed = (job for job in self._copy.queue.closed if self._runs(job.run))
+        return [job for job in closed if not self._has_left(job)]
+
+    def _keeping(self, job: Queued) -> Duty:
+        """The job is checked again after each turn, and whenever a server comes or goes."""
+        copy = self._copy
+        among = tuple(sorted(copy.servers)), self._scribe.absent, tuple(sorted(copy.leaving))
+        share = self._turn_of(job), job.end, *among, copy.machines.zones.named_s
+        return Duty(job.run, job.attempt, is_closed=True, share=share)
+
+    def _turn_of(self, job: Queued) -> object:
+        """A process is good for one turn of its job, in one generation of the ledger."""
+        return job.turn, self._scribe.generation.rank
+
+    def _wants_code_of(self, job: Queued) -> bool:
+        return not job.is_removed and self._name not in self._copy.queue.gone
+
+    def _duties(self) -> list[Duty]:
+        is_known = self._copy.queue.is_founded or not upgrade.holds_back(self._copy)
+        if not (is_known or self._scribe.generation.is_ending):
+            return []
+        opened = filter(self._is_in, self._copy.queue.open)
+        open_duties = [Duty(job.run, job.attempt, share=self._turn_of(job)) for job in opened]
+        sound = {job.run: job for job in self._kept() if not self._is_failing(job.run)}
+        wanted = self._wishes.granted({*sound}) | {job.run for job in self._to_refill()}
+        closed = (job for run, job in sound.items() if run in wanted)
+        return [*open_duties, *map(self._keeping, closed)]
+
+    async def _scrub(self) -> None:
+        """It first finds out which servers are absent, or every job would be checked twice."""
+        if not self._scribe.unheard:
+            await super()._scrub()
+
+    async def _check(self, duty: Duty) -> None:
+        await self._check_code(self._job(duty))
+        await super()._check(duty)
+        if duty.run not in self._lacking:
+            self._note_log(duty)
+
+    def _note_log(self, duty: Duty) -> None:
+        if end := LogEnd.read(self._state_of(self._job(duty))):
+            self._ends[duty.run], self._desk.saved[duty.run] = end, end.saved
+
+    def _describe_repairs(self) -> str:
+        if unheard := self._scribe.unheard:
+            return f"{', '.join(unheard)}, before it checks and repairs the earlier jobs"
+        # An offer's code may never have arrived, but a site that has approved it has had the code.
+        waiting = (job for job in self._not_begun() if not job.is_over)
+        approved = (job for job in waiting if any(map(job.is_approved_by, job.job.hospitals)))
+        needed = *self._kept(), *approved
+        bare = [job.name for job in needed if not job.is_first and job.run not in self._with_code]
+        uncopied = f"a copy of the code of: {', '.join(bare)}" if bare else ""
+        present = self._copy.servers.keys() - self._scribe.absent
+        is_alone = self._kept() and not self._copy.survive_a_loss(present)
+        second = f"a trunk server {self._copy.machines.in_words('a second')}"
+        alone = f"{second}, to hold the earlier jobs" if is_alone else ""
+        return "; ".join(filter(None, [super()._describe_repairs(), uncopied, alone]))
+
+    def _not_begun(self) -> list[Queued]:
+        offered = (job for job in self._copy.queue.jobs if not job.has_begun)
+        return [*filter(self._wants_code_of, offered)]
+
+    async def _fetch_code(self) -> None:
+        """The code of a job that has begun is checked with the rest of that job."""
+        for job in self._not_begun():
+            if now_s() >= self._code_due_s.get(job.run, -math.inf):
+                self._code_due_s[job.run] = now_s() + FAILING_APART_S  # if it cannot be read
+                await self._check_code(job)
+                self._code_due_s[job.run] = now_s() + ENDED_SCRUB_S
+        await super()._fetch_code()
+
+    async def _check_code(self, job: Queued) -> None:
+        await asyncio.to_thread(code.discard_if_damaged, job.plan, folder_of(self._copy, job).code)
+
+    async def _prepare(self, duty: Duty) -> str:
+        """A closed job's log and replicas are kept even without its code or its first weights."""
+        awaited = ""
+        if duty.is_closed:
+            await self._check(duty)  # as a process that is told that it is whole asks no other
+            with contextlib.suppress(LostStartError):
+                await super()._prepare(duty)
+        else:
+            self._desk.saved.pop(duty.run, None)
+            await self._check_code(self._job(duty))
+            awaited = await super()._prepare(duty)
+        generation = self._scribe.generation
+        is_behind = self._copy.queue.generation != generation.number and not generation.is_ending
+        return awaited or "the queue, as far as `splitledger recover` has kept it" * is_behind
+
+    async def _inherit(self, duty: Duty, start: Inheritance, heir: Credentials) -> str:
+        name, earlier = self._job(duty).name, self._copy.queue.by_run.get(start.run)
+        if await inherit_trunk(self._copy, start, heir):
+            return ""
+        if earlier and earlier.ended and earlier.is_removed:
+            raise LostStartError(
+                f"This node has lost its part of the snapshot that job {name} starts from, and "
+                "cannot recreate it. Restore the "
+                "earlier job's state folder, or have the operator leave this node out."
+            )
+        self._lacking.setdefault(start.run, REFILL_TURN_S)
+        return f"its part of the snapshot that job {name} starts from"
+
+    def _arguments(self, duty: Duty) -> list[object]:
+        copy, job = self._copy, self._job(duty)
+        self._was_whole[duty.run] = duty.is_closed and self._is_whole(duty)
+        closing = Closing(
+            job.end if job.turns or job.has_final_snapshot else 0,
+            job.end,
+            self._scribe.absent,
+            self._was_whole[duty.run],
+            copy.servers,
+            sorted(copy.leaving),
+            is_in_the_ledger=bool(job.turns),
+        )
+        share = Share(
+            f"{self._inboxes}/{job.label}",
+            str(copy.kit.queue),
+            copy.machines.zones,
+            copy.queue.generation,
+            self._desk.generation_of(job),
+            job.turns,
+            job.turn,
+            closing if duty.is_closed else None,
+        )
+        return ["--share", msgspec.json.encode(share).decode()]
+
+    async def _report(self, duty: Duty, error: str) -> None:
+        job, error = self._job(duty), error[:MOST_WORDS]
+        if not (duty.is_closed or job.is_over) and error != job.server_errors.get(self._name, ""):
+            turn = job.servers[self._name].turn + 1 if self._name in job.servers else 0
+            await self._scribe.say(ServerReport(job.run, job.attempt, turn, error))
+
+    async def _finish(self, duty: Duty, is_retired: bool) -> None:
+        if is_retired or not duty.is_closed:  # or it is drained
+            self._given_up.add(Duty(duty.run, duty.attempt))
+            return
+        end = LogEnd.read(self._state_of(self._job(duty))) or LogEnd()
+        has_met_damage = duty.run in self._lacking or end != self._ends.get(duty.run)
+        if self._was_whole[duty.run] and has_met_damage:
+            self._lacking[duty.run] = REFILL_TURN_S
+            self._wishes.forget(duty.run)
+            return
+        try:
+            await self._note_whole(duty)
+        finally:  # not sooner, as this task ends with the wish, and its note would seem another's
+            self._wishes.forget(duty.run)
+        self._note_log(duty)
