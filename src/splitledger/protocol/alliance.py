@@ -277,7 +277,7 @@ class Alliance:
     def _apply(self, statement: Statement, signer: Holder, position: int) -> None:
         name = self._names[signer.serial] = signer.name
         if isinstance(statement, Offer):
-            return self._offer(statement, signer.serial)
+            self._offer(statement, signer.serial)
         job = self.by_run[statement.run]
         match statement:
             case LeftOut():

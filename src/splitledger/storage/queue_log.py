@@ -22,18 +22,22 @@ from splitledger.storage.files import make_folder, read_line, with_checksum, wri
 class QueueLog:
     def __init__(self, folder: Path, empty: Alliance) -> None:
         """Reads what is on the disk, and writes nothing."""
-        self.queue, self.changed = empty, Signal()
+        self._log, self.changed = empty, Signal()
         self._records_folder = folder
         self._saved = 0  # so many records are on the disk
         self._read_records()
 
     @property
+    def queue(self) -> Alliance:
+        return self._log
+
+    @property
     def count(self) -> int:
-        return len(self.queue.records)
+        return len(self._log.records)
 
     @property
     def chain(self) -> bytes:
-        return self.queue.chains[-1]
+        return self._log.chains[-1]
 
     def read_again(self) -> None:
         """Takes up the records that another process has put in the folder."""
@@ -41,7 +45,7 @@ class QueueLog:
 
     def _read_records(self) -> None:
         before = self.count
-        while (record := self._next_on_disk()) and self.queue.read(record):
+        while (record := self._next_on_disk()) and self._log.read(record):
             self._saved += self._saved == self.count - 1
         if self.count > before:
             self.changed.notify()
@@ -50,23 +54,23 @@ class QueueLog:
         """Goes by these at once. They follow the first `after` records, and replace any others."""
         assert after <= self.count
         new = [*records]
-        known = self.queue.records[after : after + len(new)]
+        known = self._log.records[after : after + len(new)]
         if known != new[: len(known)] or (after == 0 and len(new) < self.count):
-            new, known = [*self.queue.records[:after], *new], []
-            self.queue, self._saved = self.queue.anew(), min(self._saved, after)
+            new, known = [*self._log.records[:after], *new], []
+            self._log, self._saved = self._log.anew(), min(self._saved, after)
             with contextlib.suppress(OSError):  # or the records that it drops would be read again
                 self._path(len(new) + 1).unlink()
-        all(map(self.queue.read, new[len(known) :]))  # as far as they count
+        all(map(self._log.read, new[len(known) :]))  # as far as they count
         self.changed.notify()
 
     async def save(self) -> None:
         """Returns once the disk has every record that this copy had when it was called."""
-        queue, count = self.queue, self.count
+        queue, count = self._log, self.count
         if self._saved and not self._path(self._saved).exists():  # the folder has been emptied
             self._saved = 0
         if self._saved < count:
             await asyncio.to_thread(self._write_records, queue, self._saved, count)
-            if self.queue is queue:
+            if self._log is queue:
                 self._saved = max(self._saved, count)
 
     def _write_records(self, queue: Alliance, after: int, count: int) -> None:

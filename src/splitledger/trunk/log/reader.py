@@ -125,9 +125,7 @@ class LogReader:
 
         async def from_peers() -> None:
             await asyncio.sleep(ANSWER_S)
-            await self._copy_from_peers(
-                end, "the ledger, or a trunk server that has this job's log"
-            )
+            await self._copy_from_peers(end, "the ledger, or a server that has this job's log")
 
         if self._state.position < end:
             await race(until_read(), from_the_ledger(), from_peers())
