@@ -36,10 +36,6 @@ from tests.simulation.world import Process, World
 Files = dict[str, Folder | bytes]
 
 _PLACES = {name: node.Member(client=f"{name}:1", peer=f"{name}:2") for name in MEMBERS}
-_REVOCATIONS = SimpleNamespace(
-    generation=FIRST_GENERATION, guard=lambda tls: tls, core=SimpleNamespace(serials=())
-)
-_TRUST = SimpleNamespace(revocations=_REVOCATIONS, is_revoked=False, certificate_obstacle=None)
 _MEMBERS: dict[Process, "Member"] = {}
 
 
@@ -50,6 +46,7 @@ class Member:
         self.disk = Drive()
         self.credentials: Files = {}  # which no loss of the disk takes
         self.zones = NO_ZONES  # of its node file
+        self.generation = FIRST_GENERATION
         self.process: Process | None = None
         self.etcd: Etcd | None = None  # its latest
         self.endpoint: _RecoveryEndpoint | None = None
@@ -114,8 +111,11 @@ class Member:
         config = node.NodeConfig(
             name=self.name, run=RUN, servers={}, members=_PLACES, zones=self.zones, **paths
         )
+        core = SimpleNamespace(serials=())
+        lists = SimpleNamespace(generation=self.generation, guard=lambda tls: tls, core=core)
+        trust = SimpleNamespace(revocations=lists, is_revoked=False, certificate_obstacle=None)
         try:
-            await process._Member(config, _TRUST, *[self.log] * 3).run()
+            await process._Member(config, trust, *[self.log] * 3).run()
         except Exception as error:
             story = "".join(traceback.format_exception(cause := first_cause(error)))
             self._world.require(not own.alive, f"crash: {self.host} stops with {cause!r}\n{story}")
@@ -137,7 +137,7 @@ def members_in(world: World) -> Iterator[None]:
     stand_ins: dict[object, dict[str, object]] = {
         client: {"Gateway": FakeGateway},
         process: {
-            "Credentials": lambda _: SimpleNamespace(server_context=lambda: None, job=""),
+            "Credentials": lambda _: SimpleNamespace(server_context=lambda: None),
             "Gateway": FakeGateway,
             "keep_relieving": lambda *_: asyncio.Event().wait(),  # this Raft has no hand-over
             "RecoveryEndpoint": _RecoveryEndpoint,
@@ -244,7 +244,7 @@ class _Path(PurePosixPath):
         return self
 
     def read_bytes(self) -> bytes:
-        """Only a backup is read so, and only `serve` makes one."""
+        """Only a backup is read so, and only release 0.2.0 made those."""
         raise FileNotFoundError(self)
 
     def chmod(self, mode: int) -> None:

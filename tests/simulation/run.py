@@ -13,6 +13,7 @@ from tests.simulation.credulous import Credulous
 from tests.simulation.machines import Alliance
 from tests.simulation.nemesis import Nemesis
 from tests.simulation.outsiders import Operator
+from tests.simulation.queues.story import Story
 from tests.simulation.shape import Role, Shape
 from tests.simulation.watchdog import Watchdog
 from tests.simulation.world import World
@@ -37,6 +38,7 @@ STANDBY_SEEDS = range(190_000_000, 200_000_000)  # whose standby applies every r
 FAILED_SEEDS = CLOSED_SEEDS[3::4]  # before it has finished
 ZONED = 1_000_000_000  # a seed that is this much higher is of the same kind, and has zones
 STRIPED_SEEDS = range(450_000_000, 460_000_000)  # whose payloads travel in stripes
+QUEUE_SEEDS = range(500_000_000, 510_000_000)  # which have several jobs: see `queues/`
 STALL_COST_S = {"hospital": 2.0, "trunk": 5.0}
 RESUME_S = 15.0  # from the end of the last fault to the next saved step
 FINISH_S = 90.0  # and to the end of the job
@@ -55,13 +57,15 @@ class Result:
 
 def stalled_in(seed: int) -> Role | None:
     seed %= ZONED
-    if seed in REPAIR_SEEDS or seed in CLOSED_SEEDS:
+    if seed in REPAIR_SEEDS or seed in CLOSED_SEEDS or seed in QUEUE_SEEDS:
         return None
     return "trunk" if seed in STALLED_HOST_SEEDS else STALLED.get(seed % 10)
 
 
 def simulate(whole_seed: int, tracing: bool = False) -> Result:
     world, seed = World(whole_seed, tracing), whole_seed % ZONED
+    if seed in QUEUE_SEEDS:
+        return _simulate_a_queue(whole_seed, world)
     shape = Shape.draw(world.chance, stalled_in(seed), seed in LARGE_SEEDS)
     if seed in REPAIR_SEEDS:
         shape = shape.outlasting_repairs(world.chance)
@@ -122,6 +126,17 @@ def simulate(whole_seed: int, tracing: bool = False) -> Result:
     finally:
         points.observers.remove(nemesis.reached)
         alliance.end()
+
+
+def _simulate_a_queue(seed: int, world: World) -> Result:
+    story = Story(world)
+    with story.staged():
+        told = story.spawn("operator").create_task(story.run())
+        world.run(is_over=told.done)
+        if told.done():
+            told.result()
+        seen, miss = +world.seen, world.nearest_miss
+        return Result(seed, world.failure, seen, world.now_s, 0.0, miss, world.trace)
 
 
 async def _story(

@@ -70,7 +70,7 @@ class Steward:
                     attempt = opened[key].run, opened[key].attempt
                     watches[key] = asyncio.create_task(self._see_out(*key, turns[attempt]))
                     turns[attempt] += 1
-                if job := self._next_of(queue.ready):
+                if job := self._next_of([] if queue.open else queue.ready):
                     await self._scribe.say(Open(job.run, job.attempt, job.turn + 1))
                 await asyncio.sleep(QUEUE_LOOK_S)
         finally:

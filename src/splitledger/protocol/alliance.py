@@ -117,8 +117,9 @@ class Alliance:
 
     @property
     def ready(self) -> list[Queued]:
-        """The jobs that could be opened now."""
-        return [] if self.open else self.in_line
+        """The jobs that could be opened now. A hospital takes part in one job at a time."""
+        opened = self.open
+        return [job for job in self.in_line if not any(map(job.overlaps, opened))]
 
     @property
     def planned(self) -> dict[str, str]:

@@ -98,6 +98,12 @@ class Queued:
     def takes_part(self, site: str) -> bool:
         return self.is_approved_by(site) and not self.stays_away(site)
 
+    def overlaps(self, other: "Queued") -> bool:
+        """Says whether a hospital may be in both. Only its log knows those of the first job."""
+        shared = (site for site in self.job.hospitals if site in other.job.hospitals)
+        is_known = not (self.is_first or other.is_first)
+        return not is_known or any(self.takes_part(s) and other.takes_part(s) for s in shared)
+
     @property
     def has_no_site(self) -> bool:
         return all(map(self.stays_away, self.job.hospitals))

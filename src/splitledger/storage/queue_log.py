@@ -98,6 +98,10 @@ class Bookmark(msgspec.Struct, frozen=True):
     generation: int = 0
     open: dict[str, int] = {}  # the number of each turn that had not ended there, by run
 
+    def open_through(self, run: str, generation: int, turn: int) -> int:
+        """Returns a position in the ledger up to which that turn is known not to have ended."""
+        return self.position if (self.generation, self.open.get(run)) == (generation, turn) else 0
+
 
 class BookmarkFile:
     def __init__(self, folder: Path) -> None:

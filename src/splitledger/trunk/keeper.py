@@ -140,10 +140,7 @@ class Keeper:
             return is_written and self._repair.settled and self._snapshots.held == len([*filed])
 
         async def until_done() -> None:
-            if closing.is_in_the_ledger and not self.archive.generation.is_ending:
-                await self._reader.read_the_rest(closing.end)
-            # To ask a server is to start it. If each then asked the others, none could ever end.
-            await self._reader.run_closed(closing.end, closing.reached, not closing.is_whole)
+            await self._read_closed(closing)
             if not (closing.is_whole or self._state.finished):
                 await until(holds_all)
                 await self._repair.refill_unlogged()
@@ -190,6 +187,12 @@ class Keeper:
             self._snapshots.keep_holding(),
             self._repair.run(),
         )
+
+    async def _read_closed(self, closing: Closing) -> None:
+        if closing.is_in_the_ledger and not self.archive.generation.is_ending:
+            await self._reader.read_the_rest(closing.end)
+        # To ask a server is to start it. If each then asked the others, none could ever end.
+        await self._reader.run_closed(closing.end, closing.reached, not closing.is_whole)
 
     async def _pruned_on(self, server: str) -> int:
         """By the log on that server's disk."""

@@ -138,8 +138,7 @@ def _window(config: NodeConfig, job: Job, ledger: EtcdLedger, share: Share | Non
 
     def open_through() -> int:
         mark = BookmarkFile(Path(share.queue)).read()
-        is_open = (mark.generation, mark.open.get(config.run)) == (share.ledger, share.last_turn)
-        return mark.position if is_open else 0
+        return mark.open_through(config.run, share.ledger, share.last_turn)
 
     return Window(ledger, config.run, label, share.turns, share.last_turn, open_through, is_old)
 
