@@ -1,6 +1,4 @@
-"""How a set of notices is read as a queue of jobs."""
-
-import itertools
+"""How the ledger's notices are read as a queue of jobs."""
 
 import pytest
 from cryptography import x509
@@ -9,297 +7,276 @@ from cryptography.hazmat.primitives.asymmetric import ed25519
 from msgspec.structs import replace
 
 from splitledger.config.job import Job
+from splitledger.config.zones import NO_ZONES, Zones
+from splitledger.protocol import alliance
+from splitledger.protocol.alliance import Alliance, Record
+from splitledger.protocol.entries import encode
+from splitledger.protocol.generations import Generation
 from splitledger.protocol.notices import (
+    Adopted,
     Answer,
-    Began,
     Cancelled,
+    Close,
     Dismissed,
-    Ended,
     Enrolled,
     Grown,
-    Inheritance,
-    Key,
+    Imported,
+    Kept,
     LeftOut,
     Offer,
+    Open,
     Plan,
-    Reached,
     Removed,
     ServerReport,
     SiteReport,
     Statement,
+    ZonesNamed,
     author_of,
-    key_of,
-    rank_of,
     signed,
 )
-from splitledger.protocol.queue import CANCELLED, NO_SITE, NO_START, REMOVED, Queue, Queued
-from splitledger.protocol.steps import Blob
-from tests import signing
+from splitledger.protocol.queue import CANCELLED, NO_SITE
+from splitledger.protocol.turns import Turn
+from tests import notices, signing
+from tests.notices import FIRST, notice, revoking
 
-FIRST, SITES = "0" * 8, ("mercy", "st-marys")
-Said = tuple[str, Statement]
+SITES = "mercy", "st-marys"
+Said = tuple[str, Statement]  # with the key that signs it
 
-
-def plan(name: str) -> Plan:
-    return Plan(FIRST, name, "studies = { mercy = 64, st-marys = 64 }", "stand-in", {}, {})
-
-
-A, B = plan("a"), plan("b")
-FIRST_ENDS: Said = "trunk-0", Ended(FIRST, 0, "", SITES, final_position=9)
+A, B = notices.plan("a", SITES), notices.plan("b", SITES)
+HEIR = notices.plan("heir", SITES, start=FIRST)
+FIRST_ENDS: Said = "trunk-0", Close(FIRST, 0, "", SITES, has_final_snapshot=True)
 OFFERS: list[Said] = [("operator", Offer(A.run, 1, A)), ("operator", Offer(B.run, 2, B))]
 
 
 def answers(to: Plan, *says: str) -> list[Said]:
-    return [
-        (site, Answer(to.run, each, bytes(16))) for site, each in zip(SITES, says, strict=False)
-    ]
+    pairs = zip(to.job.hospitals, says, strict=False)
+    return [(site, Answer(to.run, each, bytes(16))) for site, each in pairs]
 
 
-def queue_of(*said: Said) -> Queue:
-    held: dict[Key, Statement] = {}
-    for author, statement in said:
-        key = key_of(statement, author)
-        held[key] = max(held.get(key, statement), statement, key=rank_of)
-    return Queue(FIRST, Job(studies=dict.fromkeys(SITES, 64)), held)
+READY = [FIRST_ENDS, *OFFERS, *answers(A, "approved", "approved")]
+RUNNING = [*READY, ("trunk-0", Open(A.run, 1, 1))]
+FAILED = [*RUNNING, ("trunk-0", Close(A.run, 1, "broken", SITES[:1]))]
 
 
-def states(queue: Queue) -> list[str]:
+def say(queue: Alliance, *said: Said) -> list[bool]:
+    """Returns whether each counts. Ten entries of the ledger lie between two notices."""
+    after = queue.records[-1].position if queue.records else 0
+    numbered = enumerate(said, 1)
+    return [queue.read(Record(after + 11 * n, encode(notice(*each)))) for n, each in numbered]
+
+
+def unfounded() -> Alliance:
+    return notices.unfounded(Job(studies=dict.fromkeys(SITES, 64), trunk_servers=3))
+
+
+def queue_of(*said: Said) -> Alliance:
+    assert all(say(queue := unfounded(), ("trunk-0", Imported(FIRST)), *said))
+    return queue
+
+
+def counts(said: Said, *before: Said) -> bool:
+    return say(queue_of(*before), said) == [True]
+
+
+def states(queue: Alliance) -> list[str]:
     return [f"{job.name} {queue.state_of(job)}" for job in queue.jobs]
 
 
-def test_the_first_job_runs_unasked_and_is_closed_as_soon_as_it_has_finished() -> None:
-    ready = [*OFFERS, *answers(A, "approved", "approved")]
-    assert states(queue_of(*ready)) == ["first running", "a waiting", "b waiting"]
-    assert queue_of(*ready).ready == []
-    ended = queue_of(*ready, FIRST_ENDS)
-    assert (ended.running, ended.closed[0].name, ended.ready[0].name) == (None, "first", "a")
-    assert queue_of(*ready, FIRST_ENDS, ("trunk-1", Began(A.run, 1, 1))).running.name == "a"
+def test_the_first_job_runs_unasked_and_the_next_opens_only_after_it() -> None:
+    assert states(queue_of(*READY[1:])) == ["first running", "a waiting", "b waiting"]
+    assert not counts(RUNNING[-1], *READY[1:])
+    assert states(queue_of(*RUNNING)) == ["first finished", "a running", "b waiting"]
+
+
+def test_no_notice_counts_twice_or_before_the_queue_is_founded() -> None:
+    said = [*FAILED, ("trunk-1", Kept(A.run, 1, 10)), ("operator", Offer(A.run, 3, A))]
+    said += [("trunk-1", Open(A.run, 3, 2)), ("mercy", SiteReport(A.run, 3, 0, "failing"))]
+    said += [("mercy", SiteReport(A.run, 3, 1, "running")), ("operator", Cancelled(B.run, 2))]
+    said += [("operator", Removed(B.run, 2)), ("trunk-0", revoking("trunk-2"))]
+    assert not any(say(queue_of(*said), ("trunk-1", Imported(FIRST)), *said))
+    assert not any(say(unfounded(), *OFFERS))
 
 
 def test_a_job_that_waits_for_an_answer_holds_up_no_other_until_that_site_is_left_out() -> None:
     said = [FIRST_ENDS, *OFFERS, *answers(A, "approved"), *answers(B, "declined", "approved")]
-    assert (queue_of(*said).ready[0].name, queue_of(*said).ready[0].hospitals) == (
-        "b",
-        ["st-marys"],
-    )
-    late = [("operator", LeftOut(A.run, "st-marys")), *answers(A, "approved", "approved")]
-    assert (queue_of(*said, *late).ready[0].name, queue_of(*said, *late).ready[0].hospitals) == (
-        "a",
-        ["mercy"],
-    )
+    assert [(job.name, job.hospitals) for job in queue_of(*said).ready] == [("b", ["st-marys"])]
+    late = ("operator", LeftOut(A.run, "st-marys")), answers(A, "approved", "approved")[1]
+    job = queue_of(*said, *late).ready[0]
+    assert (job.name, job.hospitals) == ("a", ["mercy"])
 
 
-def test_a_job_that_has_not_begun_fails_if_all_decline_or_it_is_cancelled() -> None:
-    queue = queue_of(
-        *OFFERS, *answers(A, "declined", "declined"), ("operator", Cancelled(B.run, 2))
-    )
+def test_a_job_that_has_not_begun_fails_if_all_stay_away_or_it_is_cancelled() -> None:
+    said = *OFFERS, *answers(A, "declined"), ("operator", LeftOut(A.run, "st-marys"))
+    queue = queue_of(*said, ("operator", Cancelled(B.run, 2)))
     assert [job.failure for job in queue.jobs] == ["", NO_SITE, CANCELLED]
+    assert not counts(RUNNING[-1], *READY, ("operator", Cancelled(A.run, 1)))
 
 
-def test_a_retry_keeps_the_answers_and_forgets_the_failure() -> None:
-    failed: list[Said] = [
-        *(FIRST_ENDS, *OFFERS, *answers(A, "approved", "approved")),
-        ("trunk-0", Began(A.run, 1, 1)),
-        ("operator", Cancelled(A.run, 1)),
-        ("trunk-0", Ended(A.run, 1, CANCELLED, SITES)),
-    ]
-    assert states(queue_of(*failed))[1] == "a failed" and queue_of(*failed).running is None
-    assert [job.name for job in queue_of(*failed).closed] == ["first", "a"]
-    assert [job.name for job in queue_of(*failed[:-2]).closed] == ["first"]
-    assert [job.name for job in queue_of(*failed, ("operator", Removed(A.run, 1))).closed] == [
-        "first"
-    ]
-    again = queue_of(*failed, ("operator", Offer(A.run, 3, A)))
-    assert (
-        states(again)[2] == "a waiting" and again.ready[0].name == "a" and again.ready[0].has_begun
-    )
-
-
-def test_a_removal_counts_for_nothing_once_a_job_that_needs_the_removed_one_has_begun() -> None:
-    start = Inheritance(A.run, 0, Blob("state", "1", bytes(16)), {})
-    heir, removal = replace(B, start=start), ("operator", Removed(A.run, 1))
-    offered = ("operator", Offer(heir.run, 3, heir)), ("trunk-0", Began(heir.run, 3, 2))
-    retried = ("operator", Offer(A.run, 3, A)), ("trunk-0", Began(A.run, 3, 2))
-
-    def job(run: str, *more: Said) -> Queued:
-        return queue_of(*OFFERS, removal, *more).by_run[run]
-
-    assert job(A.run).is_removed
-    assert job(A.run, *offered, ("operator", Removed(heir.run, 3))).is_removed
-    assert not job(A.run, *offered).is_removed and not job(heir.run, *offered).failure
-    assert not job(A.run, *retried).is_removed
-    # Until then the servers may have deleted it, so the other job must never begin.
-    assert job(A.run, offered[0]).is_removed and job(heir.run, offered[0]).failure == NO_START
-    assert job(A.run, retried[0]).is_removed and job(A.run, retried[0]).failure == REMOVED
-
-
-def test_nodes_that_have_heard_the_same_in_any_order_run_the_same_job() -> None:
-    rivals: list[Said] = [
-        ("trunk-0", Began(B.run, 2, 2)),
-        ("trunk-1", Began(A.run, 1, 1)),
-        ("trunk-2", Began(A.run, 1, 2)),
-        *answers(A, "approved"),
-        *answers(A, "declined"),
-        ("trunk-1", Ended(FIRST, 0, CANCELLED, SITES)),
-    ]
-    for order in itertools.permutations(rivals):
-        queue = queue_of(*OFFERS, *order, FIRST_ENDS)
-        assert states(queue) == ["first finished", "a running", "b waiting"]
-        assert queue.running.is_approved_by("mercy") and not queue.running.takes_part("mercy")
-        assert not queue.running.stays_away("st-marys")  # whose approval this copy lacks
-
-
-def test_a_job_that_an_old_copy_begins_waits_behind_the_running_job() -> None:
-    said = [FIRST_ENDS, *OFFERS, *answers(A, "approved", "approved")]
-    said += [("trunk-0", Began(B.run, 2, 3)), ("trunk-1", Began(A.run, 1, 1))]
-    assert states(queue_of(*said)) == ["first finished", "a waiting", "b running"]
-    after = queue_of(*said, ("trunk-0", Ended(B.run, 2, "", SITES, final_position=9)))
-    assert not after.running and [job.name for job in after.ready] == ["a"]
-    assert queue_of(*said, ("operator", Cancelled(A.run, 1))).by_run[A.run].failure == CANCELLED
-
-
-def test_a_job_that_was_cancelled_while_it_waited_never_runs_whoever_begins_it() -> None:
-    said = [FIRST_ENDS, *OFFERS, ("operator", Cancelled(A.run, 1, was_waiting=True))]
-    queue = queue_of(*said, ("trunk-2", Began(A.run, 1, 9)))
-    assert not queue.running and queue.by_run[A.run].failure == CANCELLED
-    retried = ("operator", Offer(A.run, 3, A)), ("trunk-0", Began(A.run, 3, 10))
-    assert queue_of(*said, *retried).running.name == "a"
-
-
-def test_a_job_is_known_by_its_name_or_its_run_and_takes_the_next_attempt_and_place() -> None:
-    namesake = replace(A, servers={"trunk-0": "host:1"})
-    began = "trunk-0", Began(B.run, 2, 5)
-    queue = queue_of(*OFFERS, ("operator", Offer(namesake.run, 3, namesake)), began)
-    assert [job.run for job in queue.named("a")] == [A.run, namesake.run]
-    assert [job.run for job in queue.named(namesake.run)] == [namesake.run]
-    assert [(job.label, job.place) for job in queue.jobs[:3]] == [("", 0), (A.run, 0), (B.run, 5)]
-    assert (queue.next_attempt, queue.next_place) == (4, 6)
-    assert (queue_of().next_attempt, queue_of().next_place) == (1, 1)
-    assert queue_of().running.hospitals == list(SITES)
-
-
-def test_only_a_server_ends_a_job_that_has_begun() -> None:
-    said = [FIRST_ENDS, *OFFERS, ("trunk-0", Began(A.run, 1, 1)), ("operator", Cancelled(A.run, 1))]
-    assert queue_of(*said, *answers(A, "declined", "declined")).running.name == "a"
-    job = queue_of(*said, ("trunk-0", Ended(A.run, 1, "broken", SITES[:1]))).by_run[A.run]
+def test_only_a_server_ends_a_job_that_is_open() -> None:
+    said = ("operator", Cancelled(A.run, 1)), *answers(A, "declined", "declined")
+    assert states(queue_of(*RUNNING, *said))[1] == "a running"
+    job = queue_of(*FAILED).by_run[A.run]
     assert (job.failure, job.hospitals, job.has_final_snapshot) == ("broken", ["mercy"], False)
 
 
-def test_a_final_snapshot_ends_a_job_for_every_attempt() -> None:
-    queue = queue_of(FIRST_ENDS, ("operator", Offer(FIRST, 1, None)))
-    assert states(queue) == ["first finished"] and queue.closed[0].has_final_snapshot
+def test_a_retry_keeps_the_answers_and_the_log_and_forgets_the_rest() -> None:
+    reports = [("mercy", SiteReport(A.run, 1, 0, "done")), ("operator", Cancelled(A.run, 1))]
+    reports += [("trunk-1", ServerReport(A.run, 1, 0, "broken"))]
+    job = (queue := queue_of(*RUNNING, *reports, FAILED[-1])).by_run[A.run]
+    assert job.site_is("mercy", "done") and job.server_errors == {"trunk-1": "broken"}
+    assert all(say(queue, ("operator", Offer(A.run, 3, A)), ("trunk-2", Open(A.run, 3, 2))))
+    assert (job.sites, job.servers, job.is_cancelled, job.is_open) == ({}, {}, False, True)
+    assert job.turns == [Turn(77, 0, 43), Turn(143, 43)]
+    assert not any(say(queue, *reports, FAILED[-1]))  # which are late
 
 
-def test_every_job_that_has_finished_is_closed_until_it_is_removed() -> None:
-    def ran(job: Plan, number: int) -> list[Said]:
-        ended = Ended(job.run, number, "", SITES, final_position=9)
-        return [("trunk-0", Began(job.run, number, number)), ("trunk-0", ended)]
-
-    both = queue_of(FIRST_ENDS, *OFFERS, *ran(A, 1), *ran(B, 2))
-    assert not both.running and [job.name for job in both.closed] == ["first", "a", "b"]
-    removed = queue_of(FIRST_ENDS, *OFFERS, *ran(A, 1), ("operator", Removed(A.run, 1)))
-    assert not removed.running and [job.name for job in removed.closed] == ["first"]
-    assert queue_of(FIRST_ENDS, ("operator", Removed(FIRST, 0))).by_run[FIRST].is_removed
+def test_jobs_are_open_side_by_side_only_if_they_share_no_hospital() -> None:
+    apart = [*OFFERS, *answers(A, "approved", "declined"), *answers(B, "declined", "approved")]
+    opening: Said = "trunk-1", Open(B.run, 2, 1)
+    assert counts(opening, FIRST_ENDS, *apart, RUNNING[-1])
+    assert not counts(opening, *RUNNING, *answers(B, "declined", "approved"))
 
 
-def test_what_was_reported_of_an_earlier_attempt_is_forgotten() -> None:
-    said: list[Said] = [
-        *OFFERS,
-        *(
-            ("mercy", SiteReport(A.run, 1, 1, "done")),
-            ("st-marys", SiteReport(A.run, 1, 1, "failing")),
-        ),
-        *(
-            ("trunk-0", ServerReport(A.run, 1, 1, "broken")),
-            ("trunk-1", ServerReport(A.run, 1, 1, "")),
-        ),
-        ("trunk-0", Reached(A.run, position=7)),
+def test_a_job_that_gives_way_goes_behind_those_that_have_waited() -> None:
+    giving_way: Said = "trunk-0", Close(A.run, 1, gives_way=True)
+    queue = queue_of(*RUNNING, *answers(B, "approved", "approved"), giving_way)
+    assert [job.name for job in queue.ready] == ["b", "a"]
+
+
+def test_the_ledger_keeps_a_closed_jobs_entries_until_that_very_turn_is_kept() -> None:
+    assert queue_of(*FAILED).by_run[A.run].turns
+    assert not queue_of(*FAILED, ("trunk-1", Kept(A.run, 1, 10))).by_run[A.run].turns
+    again = ("operator", Offer(A.run, 3, A)), ("trunk-0", Open(A.run, 3, 2))
+    assert not counts(("trunk-1", Kept(A.run, 1, 10)), *FAILED, *again)
+    assert not counts(("trunk-1", Kept(A.run, 2, 10)), *FAILED, *again)
+
+
+def test_whichever_comes_first_of_a_removal_and_a_job_that_needs_the_removed_one_wins() -> None:
+    for removal, offer in [
+        (Removed(FIRST, 0), Offer(HEIR.run, 3, HEIR)),
+        (Removed(A.run, 1), Offer(A.run, 3, A)),
+    ]:
+        for pair in (removal, offer), (offer, removal):
+            assert say(queue_of(*FAILED), *(("operator", each) for each in pair)) == [True, False]
+    assert not counts(("operator", Removed(A.run, 1)), *RUNNING)
+    assert [job.name for job in queue_of(*FAILED, ("operator", Removed(FIRST, 0))).closed] == ["a"]
+
+
+def test_of_two_operators_that_dismiss_a_server_or_take_a_name_at_once_only_one_does() -> None:
+    rivals = [("operator", Dismissed(FIRST, f"trunk-{n}", has_left=True)) for n in (0, 1)]
+    assert say(queue := queue_of(), *rivals) == [True, False]
+    assert all(say(queue, ("operator", Dismissed(FIRST, "trunk-2", has_left=False, turn=1))))
+    assert (queue.gone, queue.leaving) == ({"trunk-0"}, {"trunk-2"})
+    namesake = replace(A, servers={"trunk-0": "host:1"})
+    assert not counts(("operator-two", Offer(namesake.run, 3, namesake)), *OFFERS)
+    assert counts(("operator-two", Offer(B.run, 1, B)), OFFERS[0])
+
+
+@pytest.mark.parametrize("statement", [Removed(FIRST, 0), Dismissed(FIRST, "trunk-0", True)])
+def test_what_cannot_be_undone_needs_the_authoritys_warrant(statement: Statement) -> None:
+    assert not queue_of(FIRST_ENDS).would_count(notice("operator", statement, has_warrant=False))
+    assert counts(("operator", statement), FIRST_ENDS)
+
+
+def test_what_a_key_has_signed_counts_up_to_its_revocation() -> None:
+    revocation: Said = "trunk-1", revoking("trunk-0", "operator", *SITES)
+    assert states(queue := queue_of(*RUNNING, revocation)) == states(queue_of(*RUNNING))
+    assert not any(say(queue, ("operator", Cancelled(A.run, 1)), *answers(A, "declined")))
+    assert all(say(queue, ("operator/new", Cancelled(A.run, 1))))
+    swapped = replace(real := revoking("trunk-0", "operator"), core=real.edge, edge=real.core)
+    assert not counts(("trunk-1", swapped))
+
+
+def test_a_revocation_takes_back_what_would_do_lasting_harm() -> None:
+    moved = replace(HEIR, servers={"trunk-7": "thief:1"})
+    stolen: list[Said] = [
+        ("trunk-2", ZonesNamed(FIRST, Zones(named_s=1 << 40, of={"trunk-0": "x"}))),
+        ("trunk-2", ServerReport(A.run, 1, 1 << 62, "broken")),
+        ("trunk-2", Grown(A.run, 1000)),
+        ("mercy", SiteReport(A.run, 1, 1 << 62, "done")),
+        ("operator-two", Offer(moved.run, 3, moved)),
+        *(("operator-two", LeftOut(A.run, site)) for site in SITES),
     ]
-    job = queue_of(*said).by_run[A.run]
-    assert [job.site_is(site, "done") for site in (*SITES, "absent")] == [True, False, False]
-    assert job.server_errors == {"trunk-0": "broken"}
-    again = queue_of(*said, ("operator", Offer(A.run, 3, A))).by_run[A.run]
-    assert (again.sites, again.servers, again.reached.position) == ({}, {}, 7)
-    assert queue_of(*said).by_run[B.run].reached.position == 0
+    queue = queue_of(*RUNNING, *stolen, ("trunk-0", revoking("trunk-2", "mercy", "operator-two")))
+    job = queue.by_run[A.run]
+    assert (queue.zones, queue.planned, job.sites, job.servers) == (NO_ZONES, {}, {}, {})
+    assert (job.hospitals, len(job.roster)) == ([*SITES], 3)
 
 
-def test_a_job_is_not_ready_once_it_has_failed_and_has_no_ledger_until_it_begins_again() -> None:
-    said = [FIRST_ENDS, *OFFERS, *answers(A, "approved", "approved")]
-    cancelled = queue_of(*said, ("operator", Cancelled(A.run, 1)))
-    assert not cancelled.ready and states(cancelled)[1] == "a failed"
-    failed = [("trunk-0", Began(A.run, 1, 1)), ("trunk-0", Ended(A.run, 1, "broken", SITES))]
-    assert not queue_of(*said, *failed, ("operator", Offer(A.run, 3, A))).running
+def test_no_thief_can_use_up_the_attempts_or_the_turns() -> None:
+    assert not counts(("operator", Offer(A.run, 1 << 62, A)))
+    assert not counts(("trunk-0", Open(A.run, 1, 1 << 62)), *READY)
 
 
-def test_a_job_has_the_sites_of_its_own_plan_that_have_approved() -> None:
-    own = replace(A, job_file="studies = { mercy = 64, third = 64 }")
-    job = queue_of(("operator", Offer(own.run, 1, own)), *answers(own, "approved")).by_run[own.run]
-    assert (job.hospitals, job.unanswered, job.has_final_snapshot) == (["mercy"], ["third"], False)
+def test_a_close_that_does_not_count_ends_only_the_turn() -> None:
+    queue = queue_of(*RUNNING, ("mercy", Close(A.run, 1, has_final_snapshot=True)))
+    assert states(queue)[1] == "a waiting" and queue.by_run[A.run].end == 10
 
 
-def test_a_job_fails_for_want_of_its_start_only_if_that_very_job_is_removed() -> None:
-    heir = replace(B, start=Inheritance(FIRST, 0, Blob("state", "1", bytes(16)), {}))
-    said = [*OFFERS, ("operator", Offer(heir.run, 3, heir)), ("operator", Removed(A.run, 1))]
-    assert not queue_of(*said).by_run[heir.run].failure
+def test_a_finished_job_can_be_tried_again_only_if_a_revoked_key_has_closed_it() -> None:
+    retry: Said = "operator", Offer(FIRST, 1, None)
+    assert not counts(retry, FIRST_ENDS)
+    assert counts(retry, FIRST_ENDS, ("trunk-1", revoking("trunk-0")))
 
 
-def test_what_two_servers_say_of_a_jobs_beginning_is_about_one_thing() -> None:
-    said = [("trunk-0", Began(A.run, 1, 2)), ("trunk-1", Began(A.run, 1, 1))]
-    assert queue_of(*OFFERS, *said).by_run[A.run].place == 2
+def test_what_one_certificate_can_make_the_nodes_keep_is_bounded(monkeypatch) -> None:
+    monkeypatch.setattr(alliance, "MOST_OFFERS", 1)
+    assert not counts(OFFERS[1], OFFERS[0]) and counts(("operator/new", OFFERS[1][1]), OFFERS[0])
+    removal = ("operator", Cancelled(A.run, 1)), ("operator", Removed(A.run, 1))
+    assert counts(OFFERS[1], OFFERS[0], *removal)
+    monkeypatch.setattr(alliance, "MOST_LEFT_OUT", 1)
+    orders = [("operator", LeftOut(FIRST, site)) for site in ("late", "later", "mercy")]
+    assert say(queue_of(), *orders) == [True, False, True]
+    monkeypatch.setattr(alliance, "MOST_NOTICES", 2)
+    reports = [("mercy", SiteReport(FIRST, 0, turn, "failing")) for turn in range(3)]
+    assert say(queue_of(), *reports) == [True, True, False]
 
 
-def test_the_queue_says_which_servers_have_come_and_gone_and_how_far_a_job_has_grown() -> None:
-    two = replace(A, job_file=f"{A.job_file}\ntrunk_servers = 2", servers={"trunk-0": "a:1"})
-    said: list[Said] = [("operator", Offer(two.run, 1, two)), ("trunk-2", Enrolled(FIRST, "c:1"))]
-    said += [("operator", Dismissed(FIRST, f"trunk-{n}", has_left=not n)) for n in (0, 1)]
-    queue = queue_of(*said)
-    assert (queue.planned, queue.enrolled) == ({"trunk-0": "a:1"}, {"trunk-2": "c:1"})
-    assert (queue.gone, queue.leaving) == ({"trunk-0"}, {"trunk-1"})
-    assert queue.by_run[two.run].roster == ["trunk-0", "trunk-1"]
-    queue = queue_of(*said, ("trunk-1", Grown(two.run, 3)), ("trunk-0", Grown(two.run, 2)))
+def test_the_queue_says_which_servers_have_come_and_how_far_a_job_has_grown() -> None:
+    two = replace(notices.plan("two", SITES, servers=2), servers={"trunk-0": "a:1"})
+    queue = queue_of(("operator", Offer(two.run, 1, two)), ("trunk-3", Enrolled(FIRST, "d:1")))
+    assert (queue.planned, queue.enrolled) == ({"trunk-0": "a:1"}, {"trunk-3": "d:1"})
+    assert say(queue, *(("trunk-1", Grown(two.run, count)) for count in (3, 2))) == [True, False]
     assert queue.by_run[two.run].roster == ["trunk-0", "trunk-1", "trunk-2"]
 
 
-def test_each_site_that_is_left_out_has_its_own_notice() -> None:
-    left_out = [("operator", LeftOut(A.run, site)) for site in SITES]
-    assert queue_of(*OFFERS, *left_out).by_run[A.run].failure == NO_SITE
+def test_an_import_brings_signed_notices_in_any_order_and_closes_the_jobs_that_had_begun() -> None:
+    old: list[Said] = [*answers(A, "approved", "approved"), ("operator", Cancelled(A.run, 1))]
+    old += [("operator", Offer(A.run, 7, A)), OFFERS[0], ("trunk-0", OFFERS[1][1])]
+    tail = Turn(3, 100, 140, is_tail=True)
+    jobs = Adopted(FIRST, 0, 0, FIRST_ENDS[1], 5), Adopted(A.run, 7, 1, None, 120, 9, (50,), tail)
+    imported = Imported(FIRST, tuple(encode(notice(*each)) for each in old), jobs)
+    assert all(say(queue := unfounded(), ("trunk-0", imported)))
+    assert states(queue) == ["first finished", "a waiting"]
+    assert (queue.first.end, queue.first.turns) == (5, [])
+    assert all(say(queue, ("trunk-0", Open(A.run, 7, 1))))
+    assert queue.by_run[A.run].turns == [tail, Turn(22, 140)]
 
 
-@pytest.mark.parametrize(
-    ("earlier", "later"),
-    [
-        (Cancelled(FIRST, 1), Cancelled(FIRST, 2)),
-        (Cancelled(FIRST, 1), Cancelled(FIRST, 1, was_waiting=True)),
-        (SiteReport(FIRST, 1, 9, "running"), SiteReport(FIRST, 2, 1, "done")),
-        (ServerReport(FIRST, 1, 1, "broken"), ServerReport(FIRST, 1, 2, "")),
-        (Began(FIRST, 1, 9), Began(FIRST, 2, 1)),
-        (Reached(FIRST, 0, 9), Reached(FIRST, 1, 5)),
-        (Ended(FIRST, 2, "broken", (), 9), Ended(FIRST, 1, "", ())),
-        (Ended(FIRST, 2, "broken", ()), Ended(FIRST, 1, "broken", (), 9)),
-    ],
-)
-def test_a_later_notice_replaces_an_earlier_one(earlier: Statement, later: Statement) -> None:
-    assert key_of(earlier, "author") == key_of(later, "author") and rank_of(earlier) < rank_of(
-        later
-    )
+def test_each_log_has_its_own_generations() -> None:
+    ledgers = Generation((30, 90, 120), cuts={1: {"": 40, A.run: 7}, 2: {B.run: 3}})
+    first, a = ledgers.of_job(""), ledgers.of_job(A.run, earlier_ends=(2,))
+    assert [(each.number, each.start) for each in (first, a)] == [(3, 40), (3, 7)]
+    assert a.keeps(Generation((2,)), 7) and not a.keeps(Generation((2,)), 8)
+    assert a.keeps(Generation((2, 7)), 1000)  # as the ledger had nothing of it by then
 
 
 AUTHORITIES = signing.certificate_of("core", "core"), signing.AUTHORITY
-BEGAN, DONE = Began(FIRST, 1, 1), SiteReport(FIRST, 1, 1, "done")
+OPEN, DONE = Open(FIRST, 1, 1), SiteReport(FIRST, 1, 1, "done")
 
 
 @pytest.mark.parametrize(
     ("author", "issuer", "statement", "counts"),
     [
-        ("trunk-0", "core", BEGAN, True),
-        ("trunk-0", "edge", BEGAN, False),
+        ("trunk-0", "core", OPEN, True),
+        ("trunk-0", "edge", OPEN, False),
         ("trunk-0", "core", Cancelled(FIRST, 1), False),
-        ("ledger-0", "edge", BEGAN, False),
+        ("ledger-0", "edge", OPEN, False),
         ("operator", "edge", Cancelled(FIRST, 1), True),
         ("operator", "edge", DONE, False),
         ("mercy", "edge", DONE, True),
         ("mercy", "stranger", DONE, False),
-        ("mercy", "edge", BEGAN, False),
+        ("mercy", "edge", OPEN, False),
     ],
 )
 def test_a_notice_counts_only_from_one_who_may_say_it(author, issuer, statement, counts) -> None:

@@ -75,7 +75,7 @@ class Scribe:
         self._loss = ""  # why the ledger seems to be lost
         self._read = Signal()
         self._archived: dict[str, int] = {}  # by run: how much of its log needs the ledger no more
-        self._trimmed = 0
+        self._trimmed = 0  # as some server has announced
         self._heard: dict[str, QueueNews] = {}  # last, from each other server
         self._missed_since_s: dict[str, float] = {}
         self._absent: set[str] = set()
@@ -327,11 +327,15 @@ class Scribe:
         return min(limits) if copy.queue.is_founded else 0
 
     async def _keep_trimming(self) -> None:
+        """The first server to find a trim due announces it, and each sees that it is done."""
+        done = 0
         while True:
             await asyncio.sleep(TRIM_EVERY_S)
-            through = self._dispensable()
-            if self.is_in_touch and self._ledger and through >= self._trimmed + reader.TRIM_ENTRIES:
-                ledger = self._ledger
+            through, announced = self._dispensable(), self._trimmed
+            if self.is_in_touch and (ledger := self._ledger):
                 with contextlib.suppress(LedgerUnavailableError):
-                    await ledger.append(labelled(TRIMMED, encode(through)))
-                    await ledger.trim(through)
+                    if through >= announced + reader.TRIM_ENTRIES:
+                        await ledger.append(labelled(TRIMMED, encode(announced := through)))
+                    if done < announced <= through:
+                        await ledger.trim(announced)
+                        done = announced

@@ -88,6 +88,7 @@ class Alliance:
         self.gone, self.leaving, self.dismissals = set[str](), set[str](), 0
         self.revoked: set[int] = set()  # serial numbers
         self._names: dict[int, str] = {}  # of those that have signed, by serial number
+        self._left_out = collections.defaultdict[int, list[LeftOut]](list)  # likewise
         self._notices, self._bytes = collections.Counter[int](), collections.Counter[int]()
 
     # What the queue says.
@@ -265,9 +266,10 @@ class Alliance:
         if not 0 < offer.attempt <= self.next_attempt:
             return False
         if job := self.by_run.get(offer.run):
-            # Even one that has finished, as that may be a thief's word. Its log then decides.
-            is_needed = job.has_final_snapshot and self.heirs_of(job)
-            return job.is_over and offer.attempt > job.attempt and not (job.is_removed or is_needed)
+            # That it has finished may be a thief's word. Its log then decides.
+            is_doubted = job.closed_by in self.revoked and not self.heirs_of(job)
+            is_final = job.is_removed or (job.has_final_snapshot and not is_doubted)
+            return job.is_over and offer.attempt > job.attempt and not is_final
         assert offer.plan
         if start := offer.plan.start:
             earlier = self.by_run.get(start.run)
@@ -283,6 +285,7 @@ class Alliance:
         match statement:
             case LeftOut():
                 job.left_out.add(statement.site)
+                self._left_out[signer.serial].append(statement)
             case Cancelled():
                 job.is_cancelled = True
             case Removed():
@@ -317,7 +320,7 @@ class Alliance:
                 job.turns.append(Turn(position, job.end))
             case Close():
                 job.saved = max(job.saved, statement.saved)
-                job.ended = None if statement.gives_way else statement
+                job.ended, job.closed_by = None if statement.gives_way else statement, signer.serial
             case Kept():
                 job.turns = []
             case Imported():
@@ -348,6 +351,12 @@ class Alliance:
             for job in self.jobs:
                 job.sites.pop(name, None)
                 job.servers.pop(name, None)
+                job.grown_to = min(job.grown_to, len({*self.first.job.servers, *self.enrolled}))
+        # A revoked key leaves no job without sites, as no command could undo that.
+        orders = [each for serial in serials for each in self._left_out[serial]]
+        emptied = {job.run for job in self.jobs if all(map(job.stays_away, job.job.founding))}
+        for order in (each for each in orders if each.run in emptied):
+            self.by_run[order.run].left_out.discard(order.site)
 
     def _import(self, imported: Imported, position: int) -> None:
         """Each notice in it needs its own signature, as any other does."""

@@ -41,6 +41,7 @@ class Queued:
     sites: dict[str, SiteReport] = field(default_factory=dict)
     servers: dict[str, ServerReport] = field(default_factory=dict)
     ended: Close | None = None
+    closed_by: int = 0  # the serial number of the certificate that signed that
     # These may be of an earlier attempt.
     opened_attempt: int | None = None  # the last that has had a turn
     place: int = 0  # in the order in which jobs have been opened

@@ -42,6 +42,7 @@ class FakeOperator(Operator):
         self.network = FakeNetwork(
             story.wires_of(label), asyncio.get_running_loop(), story.addresses
         )
+        self.network.addresses = story.addresses
 
     async def revoke(self, lists: Generation) -> None:
         self._story.spread(lists)
