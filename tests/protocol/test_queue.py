@@ -70,7 +70,8 @@ def unfounded() -> Alliance:
 
 
 def queue_of(*said: Said) -> Alliance:
-    assert all(say(queue := unfounded(), ("trunk-0", Imported(FIRST)), *said))
+    queue = unfounded()
+    assert all(say(queue, ("trunk-0", Imported(FIRST)), *said))
     return queue
 
 
@@ -246,7 +247,8 @@ def test_an_import_brings_signed_notices_in_any_order_and_closes_the_jobs_that_h
     tail = Turn(3, 100, 140, is_tail=True)
     jobs = Adopted(FIRST, 0, 0, FIRST_ENDS[1], 5), Adopted(A.run, 7, 1, None, 120, 9, (50,), tail)
     imported = Imported(FIRST, tuple(encode(notice(*each)) for each in old), jobs)
-    assert all(say(queue := unfounded(), ("trunk-0", imported)))
+    queue = unfounded()
+    assert all(say(queue, ("trunk-0", imported)))
     assert states(queue) == ["first finished", "a waiting"]
     assert (queue.first.end, queue.first.turns) == (5, [])
     assert all(say(queue, ("trunk-0", Open(A.run, 7, 1))))

@@ -1,4 +1,4 @@
-"""A server's machine. Its `serve` keeps a process for each job, as `installation/server.py` does."""
+"""A server's machine, whose `serve` keeps a process for each job as the real one does."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-"""One seed: jobs come and go under faults and a thief, and in the end every server has every log."""
+"""One seed: jobs come and go under faults and a thief, and then every server has every log."""
 
 import asyncio
 import contextlib
