@@ -35,6 +35,29 @@ class OtherTermsError(FatalError):
     """This machine would compute other bits than the run, as after an upgrade of PyTorch."""
 
 
+class FencedError(FatalError):
+    """This hospital's process may send no more steps."""
+
+
+class RetiredError(FencedError):
+    """The hospital has been retired from the run, for good."""
+
+    def __init__(self, words: str = "This hospital has been retired from the run.") -> None:
+        super().__init__(words)
+
+
+class ReplacedError(FencedError):
+    """A newer process that holds the hospital's secret has taken this one's place."""
+
+
+class OtherSecretError(FatalError):
+    """The hospital joined the run with another secret than it has now."""
+
+
+class LostStartError(BadInputError):
+    """The node has lost its part of the snapshot from which a job starts."""
+
+
 class DrainedError(FatalError):
     """A trunk server has left the run as it was asked to, so its command succeeds."""
 

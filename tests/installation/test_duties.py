@@ -21,8 +21,7 @@ from splitledger.config.folder import OPERATOR, RunFolder, load_kit
 from splitledger.config.job import MEMBERS
 from splitledger.config.node import NodeConfig
 from splitledger.console.terminal import jobs as shown
-from splitledger.errors import FatalError
-from splitledger.hospital.home import FencedError
+from splitledger.errors import FatalError, FencedError
 from splitledger.hospital.mirror import Seals
 from splitledger.hospital.node import Hospital
 from splitledger.hospital.state import HospitalState

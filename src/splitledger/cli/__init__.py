@@ -19,6 +19,7 @@ from splitledger import extras
 from splitledger.cli.shortages import shortages_outlasted
 from splitledger.errors import UNCHECKED_STATUS, BadInputError, FatalError, UncheckedError
 from splitledger.monitoring import escaping, logs
+from splitledger.outcomes import outcome_of, tell_parent
 
 _NODE_COMMANDS = {"serve", "start", "hospital", "trunk", "ledger"}
 _FAILING_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
@@ -84,4 +85,5 @@ def _give_up(status: int, words: str) -> NoReturn:
 
 def _fail(status: int, words: str) -> NoReturn:
     print(f"error: {escaping.indented(words)}", file=sys.stderr)
+    tell_parent(outcome_of(sys.exception(), status, escaping.one_line(words)))
     sys.exit(status)

@@ -22,7 +22,7 @@ from splitledger.config.timing import (
     STRANDED_S,
     timing,
 )
-from splitledger.errors import ClosedError, FatalError
+from splitledger.errors import ClosedError, FatalError, RetiredError
 from splitledger.hospital.boundary import Boundary, NoRoomError, Parcel
 from splitledger.hospital.measuring import Measurement
 from splitledger.hospital.servers import Servers
@@ -36,10 +36,6 @@ T = TypeVar("T")
 
 class PrunedError(FatalError):
     """The trunk no longer has a version that this hospital needs."""
-
-
-class FencedError(FatalError):
-    """This hospital is retired, or another process has taken its place."""
 
 
 @dataclass
@@ -249,7 +245,7 @@ def _stop_if_hopeless(server: str, error: LinkError) -> None:
         case DeclinedError(reason="closed"):
             raise ClosedError("This job has ended.")
         case DeclinedError(reason="fenced"):
-            raise FencedError("This hospital has been retired from the run.")
+            raise RetiredError
         case DeclinedError(reason="pruned"):
             raise PrunedError(
                 "This hospital cannot rebuild its weights, as the run's history has been pruned. "

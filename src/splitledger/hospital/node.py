@@ -22,12 +22,12 @@ from splitledger.concurrency import Signal, Waits, both, now_s, race
 from splitledger.config.job import Job
 from splitledger.config.policy import Policy
 from splitledger.config.timing import ANSWER_S, FOLLOW_APART_S, NO_NEWS_S
-from splitledger.errors import FatalError, StartAgainError
+from splitledger.errors import FatalError, FencedError, ReplacedError, RetiredError, StartAgainError
 from splitledger.hospital.attempt import Attempt, Attempts
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.grants import Grants
 from splitledger.hospital.history import History
-from splitledger.hospital.home import FencedError, HomeServer, PrunedError
+from splitledger.hospital.home import HomeServer, PrunedError
 from splitledger.hospital.link import Link
 from splitledger.hospital.measuring import Measurement
 from splitledger.hospital.mirror import Mirror
@@ -292,8 +292,8 @@ class Hospital:
                 raise FencedError(
                     "An older copy of this hospital has joined, and is about to stop."
                 )
-            raise FencedError("Another process has joined as this hospital, so this one stops.")
-        if self._has_joined:  # in other words, by which `serve` knows to start it again
+            raise ReplacedError("Another process has joined as this hospital, so this one stops.")
+        if self._has_joined:  # so `serve` starts it again
             raise FencedError(
                 "A trunk server says that another process has replaced this one, but this hospital "
                 "has not signed that. Tell the operator that a server may be lying."
@@ -321,7 +321,7 @@ class Hospital:
             news = await self._home.news(self._history.vouched(follow))
             for item in news.items:
                 if isinstance(item.fact, Retired):  # so no `Join` of its own will ever count
-                    raise FencedError("This hospital has been retired from the run.")
+                    raise RetiredError
                 if isinstance(joined := item.fact, Joined):
                     if joined.nonce == join.nonce:
                         return join.incarnation
@@ -493,7 +493,7 @@ class Hospital:
                 log.info("the run stops early, after the steps that are in flight")
                 self.state.batches.cut_short(self._job.in_flight)
             case Retired():
-                raise FencedError("This hospital has been retired from the run.")
+                raise RetiredError
 
     async def _apply(self, saved: Saved) -> None:
         """The one place where a hospital's weights change."""

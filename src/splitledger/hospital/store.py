@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterable, Iterator
 import msgspec
 
 from splitledger.config.job import Job
-from splitledger.errors import FatalError
+from splitledger.errors import FatalError, OtherSecretError
 from splitledger.hospital.state import MOST_SNAPSHOTS, HospitalState
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Save, Score, encode
@@ -63,7 +63,7 @@ class Store:
     def require_own_key(self, logged: bytes) -> None:
         """The log would ignore everything that this hospital signs with a different key."""
         if logged not in (b"", self.signer.key):
-            raise FatalError(
+            raise OtherSecretError(
                 "This hospital joined the run with a different secret. Restore the file `secret` "
                 "in its credentials folder, and keep a copy of the present one."
             )

@@ -22,8 +22,8 @@ from splitledger.audit.replay.workers import forked, run_tasks
 from splitledger.audit.sources.source import Source, open_source
 from splitledger.concurrency import race
 from splitledger.config.folder import RunFolder
-from splitledger.errors import BadInputError, FatalError
-from splitledger.hospital.home import FencedError, PrunedError
+from splitledger.errors import BadInputError, FatalError, FencedError
+from splitledger.hospital.home import PrunedError
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
