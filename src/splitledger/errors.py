@@ -36,11 +36,11 @@ class OtherTermsError(FatalError):
 
 
 class FencedError(FatalError):
-    """This hospital's process may send no more steps."""
+    """This process may take no further part in the run."""
 
 
 class RetiredError(FencedError):
-    """The hospital has been retired from the run, for good."""
+    """The node has been retired from the run, for good."""
 
     def __init__(self, words: str = "This hospital has been retired from the run.") -> None:
         super().__init__(words)

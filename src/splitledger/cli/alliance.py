@@ -265,19 +265,21 @@ def _also_doomed(
     """The folder may be an old copy, but each notice in the queue has its signer's certificate."""
     from splitledger.identity.certificates import Certificate
     from splitledger.installation.commands import open_copy
+    from splitledger.storage.queue_log import loose_notices, notices_in
 
     if folder.is_on_one_machine:
         return []
     copy = open_copy(folder.root)
-    own = {each.certificate for slot, each in copy.held.items() if slot[1] == node}
+    notices = *notices_in(copy.queue), *loose_notices(copy.kit.queue)
+    signers = {each.certificate for each in notices if copy.queue.signer_of(each)}
+    own = {each for each in signers if Certificate.from_der(each).name == node}
     # By serial number, as anybody can give a certificate a second valid signature.
     found = {each.serial: each for each in map(Certificate.from_der, own)}
     unknown = [found[serial] for serial in found.keys() - {each.serial for each in issued}]
     if not keep_newest:
         return unknown
     older = sorted([*unknown, *issued[-1:]], key=lambda each: each.signed.not_valid_before_utc)[:-1]
-    in_use = Certificate.read(copy.credentials.certificate).serial
-    return [each for each in older if each.serial != in_use]
+    return [each for each in older if each.serial != copy.serial]
 
 
 def _authorities(folder: RunFolder, node: str) -> "Authorities":

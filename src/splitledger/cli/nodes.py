@@ -14,11 +14,12 @@ import typer
 from splitledger import extras
 from splitledger.allocator import keep_heap_small
 from splitledger.cli.arguments import Kit
-from splitledger.concurrency import SparingLoop, WakefulLoop
-from splitledger.config.folder import load_kit, node_file_in
+from splitledger.concurrency import SparingLoop, WakefulLoop, both
+from splitledger.config.folder import RunFolder, load_kit, node_file_in
 from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.config.timing import adopt
+from splitledger.config.versions import FIRST
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import numerics
 from splitledger.monitoring.logs import LogFormat, start_logging
@@ -113,9 +114,21 @@ def ledger(kit: Kit, form: Format = "text") -> None:
     """Run a ledger member, which starts and watches its own etcd."""
     with _started("ledger", kit, form) as config:
         numerics.pin()  # or NumPy would start a thread for each core
-        from splitledger.ledger.member.process import run_member
+        asyncio.run(_run_member(kit, config))
 
-        asyncio.run(run_member(config))
+
+async def _run_member(kit: Path, config: NodeConfig) -> None:
+    from splitledger.ledger.member.process import run_member
+
+    job_file = Path(config.job)
+    if RunFolder(job_file.parent).is_on_one_machine or load_job(job_file).versions != FIRST:
+        await run_member(config)
+        return
+    from splitledger.installation import upgrade
+    from splitledger.installation.copy import Copy
+
+    upgrade.forget_a_removed_ledger(copy := Copy(node_file_in(kit)))
+    await both(run_member(config), upgrade.at_a_member(copy))
 
 
 @app.command(rich_help_panel=_PANEL)

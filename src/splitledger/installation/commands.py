@@ -10,20 +10,33 @@ from pathlib import Path
 from splitledger.concurrency import now_s
 from splitledger.config.folder import node_file_in
 from splitledger.config.node import role_of
-from splitledger.config.timing import LOOK_S, ORDER_PATIENCE_S, STOPPING_S
+from splitledger.config.timing import (
+    LOOK_S,
+    OPENING_S,
+    ORDER_PATIENCE_S,
+    QUEUE_PATIENCE_S,
+    STOPPING_S,
+)
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.authorities import Authorities
-from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, write_private
-from splitledger.installation import code, consent, offers
+from splitledger.installation import code, consent, offers, upgrade
 from splitledger.installation.contacts import Contacts
-from splitledger.installation.copy import MOST_OFFERS, Copy
+from splitledger.installation.copy import Copy
 from splitledger.installation.folders import fetch_trunk, folder_of, lay_out, policy_of
 from splitledger.monitoring.escaping import one_line
 from splitledger.operations.operator import Operator
-from splitledger.protocol.machines import Machines
+from splitledger.protocol.alliance import MOST_OFFERS
 from splitledger.protocol.messages import Revoked
-from splitledger.protocol.notices import Cancelled, LeftOut, Offer, Removed, Statement, Warranted
+from splitledger.protocol.notices import (
+    Cancelled,
+    LeftOut,
+    Offer,
+    Plan,
+    Removed,
+    Statement,
+    Warranted,
+)
 from splitledger.protocol.queue import NO_SITE, NO_START, Queued
 from splitledger.protocol.release import QUEUE
 from splitledger.protocol.roster import ZONES_NOT_IN_FORCE
@@ -65,15 +78,37 @@ def _in_touch(copy: Copy) -> Iterator[Contacts]:
 
 
 @contextlib.asynccontextmanager
-async def up_to_date(copy: Copy) -> AsyncIterator[Contacts]:
+async def up_to_date(copy: Copy, needs_the_ledger: bool = True) -> AsyncIterator[Contacts]:
+    """Brings the copy up to the ledger's end or, if that is not needed, as near as it can."""
     with _in_touch(copy) as contacts:
-        if not await contacts.compare_with_all():
-            needed = contacts.network.trust.obstacle
-            raise FatalError(
-                "No trunk server answers about the queue. Check that the servers run `splitledger "
-                "serve`." + (f" This command needs {needed}." if needed else "")
-            )
+        await _catch_up(contacts, needs_the_ledger or not (copy.count or _is_new(copy)))
         yield contacts
+
+
+def _is_new(copy: Copy) -> bool:
+    """Says whether an empty queue is the truth, as no earlier release can have left any job."""
+    return not upgrade.is_needed(copy.queue.first.job)
+
+
+async def _catch_up(contacts: Contacts, needs_the_ledger: bool = True) -> None:
+    until_s = now_s() + QUEUE_PATIENCE_S
+    while await contacts.compare_with_all():
+        if contacts.current or not needs_the_ledger:
+            return
+        if now_s() > until_s:
+            waits = (
+                f" {name} waits for {what}." for name, what in contacts.waiting.items() if what
+            )
+            raise FatalError(
+                "No trunk server can read the queue from the ledger, so nothing has changed there."
+                f"{one_line(next(waits, ''))}"
+            )
+        await asyncio.sleep(LOOK_S)
+    needed = contacts.network.trust.obstacle
+    raise FatalError(
+        "No trunk server answers about the queue. Check that the servers run `splitledger "
+        "serve`." + (f" This command needs {needed}." if needed else "")
+    )
 
 
 def job_named(copy: Copy, name: str) -> Queued:
@@ -93,7 +128,7 @@ async def look(copy: Copy, name: str | None = None) -> tuple[dict[str, int], dic
 
     Returns the saved steps of the runs that a server has counted, and what each server waits for.
     """
-    async with up_to_date(copy) as contacts:
+    async with up_to_date(copy, needs_the_ledger=False) as contacts:
         own = copy.config.name
         for job in [job_named(copy, name)] if name else copy.queue.jobs:
             if not job.is_first and (role_of(own) == "operator" or own in job.job.hospitals):
@@ -104,7 +139,10 @@ async def look(copy: Copy, name: str | None = None) -> tuple[dict[str, int], dic
                     await contacts.fetch_code(job.plan, folder_of(copy, job).code)
         if name and role_of(own) == "operator":
             await _keep_start(copy, job_named(copy, name))
-        _warn_of_silence(copy, [*contacts.waiting], "may know more than is shown here")
+        if contacts.silent:
+            log.warning("%s did not answer.", ", ".join(contacts.silent))
+        if not contacts.current:
+            log.warning("The ledger did not answer, and may know more than is shown here.")
         copy.job(copy.config.run).is_left_open = contacts.is_left_open
         return contacts.saved, contacts.waiting
 
@@ -148,12 +186,7 @@ def submit(copy: Copy, path: Path, name: str) -> Queued:
             async with up_to_date(copy) as contacts:
                 await offers.fetch_earlier_code(copy, contacts, path, job)
                 plan = await offers.plan_of(copy, path, name, job, digest, draft)
-                if any(other.plan != plan for other in copy.named(name)):
-                    raise BadInputError(
-                        f"There is a job {name} already, with other code or settings, and a job "
-                        "cannot be changed once it is offered. Give `--name` a new name, and the "
-                        "sites are asked again."
-                    )
+                _require_free(copy, plan)
                 _require_room(copy, plan.run)
                 queued = copy.queue.by_run.get(plan.run) or Queued(plan.run, plan.job, plan)
                 folder = folder_of(copy, queued).code
@@ -161,23 +194,41 @@ def submit(copy: Copy, path: Path, name: str) -> Queued:
                     code.put_in_place(draft, folder)
                 lay_out(copy, queued)
                 await _keep_start(copy, queued)
-                attempt = queued.attempt or copy.queue.next_attempt
-                holders = await contacts.say(Offer(plan.run, attempt, plan))
-                if plan.files:
-                    holders = await contacts.with_each(
-                        lambda s: contacts.store_code(s, plan, folder)
-                    )
-                _require_kept(copy, holders)
-                await contacts.compare_with_all()
-                if (queued := copy.job(plan.run)).lacks_its_start:
+                if not queued.attempt:
+                    await say(copy, contacts, Offer(plan.run, copy.queue.next_attempt, plan))
+                _require_free(copy, plan)  # as another operator may have been quicker
+                if not copy.find(plan.run) or copy.job(plan.run).lacks_its_start:
+                    _require_room(copy, plan.run)
                     raise FatalError(f"Job {name} cannot run, as {NO_START}.")
-                return queued
+                await _store_code(copy, contacts, plan, folder)
+                return copy.job(plan.run)
 
         return asyncio.run(offer())
 
 
+def _require_free(copy: Copy, plan: Plan) -> None:
+    if any(other.plan != plan for other in copy.named(plan.name)):
+        raise BadInputError(
+            f"There is a job {plan.name} already, with other code or settings, and a job cannot be "
+            "changed once it is offered. Give `--name` a new name, and the sites are asked again."
+        )
+
+
+async def _store_code(copy: Copy, contacts: Contacts, plan: Plan, folder: Path) -> None:
+    """Hands the servers a job's files, which must be in two zones, as a saved step must."""
+    if plan.files:
+        await contacts.compare_with_all()  # so that each has read the offer
+        holders = await contacts.with_each(lambda each: contacts.store_code(each, plan, folder))
+        if not copy.survive_a_loss(holders):
+            takers = f"only {', '.join(holders)} has" if holders else "no trunk server has"
+            raise FatalError(
+                f"Job {plan.name} is offered, but {takers} stored its code. Run the command again "
+                "when more servers answer."
+            )
+
+
 def _require_room(copy: Copy, run: str) -> None:
-    if not copy.has_room_for(run, Certificate.read(copy.credentials.certificate).serial):
+    if not copy.queue.has_room_for(run, copy.serial):
         raise BadInputError(
             f"The queue has {MOST_OFFERS} jobs that were offered with {copy.config.name}'s "
             "certificate, which is the most that it takes. Remove some with `splitledger remove`, "
@@ -194,7 +245,7 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
                 f"This site has {how} job {name}, which is final. Ask the operator for a new job."
             )
         if not job.is_approved_by(own):
-            # A thief's answer may have replaced its own, which it needs to rebuild its model.
+            # Release 0.2.0 could lose a site's approval, which it needs to rebuild its model.
             if job.is_over and not (job.has_final_snapshot and own in job.hospitals):
                 raise BadInputError(f"Job {name} has failed, because {one_line(job.failure)}.")
             if digest not in (None, job.plan.code):
@@ -216,29 +267,30 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
             if not await contacts.fetch_code(job.plan, folder := folder_of(copy, job).code):
                 raise FatalError(f"No trunk server that answers has the code of job {name}.")
             code.require_as_claimed(job.plan, folder)
-        await say(copy, contacts, consent.answer(copy, job, "approved"))
+        copy.record(approval := consent.answer(copy, job, "approved"))
+        await say(copy, contacts, approval)
         lay_out(copy, job := copy.job(job.run))
         return job
 
 
 async def decline(copy: Copy, name: str) -> Queued:
-    """A site can stop its part in a job that it knows of, whatever the servers answer.
+    """Stops the site's part in a job at once, by a file of its own, and then tells the queue.
 
     That a job has ended is only a server's word, and the site may still rebuild and score it.
     """
-    with _in_touch(copy) as contacts:
-        await contacts.compare_with_all()
-        job = _offered(copy, name)
-        holders = await say(copy, contacts, consent.answer(copy, job, "declined"))
-        machines = Machines.at(copy.servers, copy.config.zones)
-        if not machines.are_enough(holders, 3, among=copy.servers):
-            log.warning(
-                "Fewer than three trunk %ss have stored this, so one that lies could hide it "
-                "from this site if an image of its disk is restored. Run the command again when "
-                "more servers answer.",
-                machines.unit,
-            )
-        return copy.job(job.run)
+    if not copy.named(name):
+        await look(copy)
+    job = _offered(copy, name)
+    copy.record(withdrawal := consent.answer(copy, job, "declined"))
+    try:
+        async with up_to_date(copy) as contacts:
+            await say(copy, contacts, withdrawal)
+    except FatalError as error:
+        raise FatalError(
+            f"The answer is recorded here, so this site takes no part in job {name}. The queue has "
+            f"yet to hear of that, from `serve` or from this command. {error}"
+        ) from None
+    return copy.job(job.run)
 
 
 def _offered(copy: Copy, name: str) -> Queued:
@@ -254,18 +306,13 @@ async def leave_out(copy: Copy, name: str, sites: list[str]) -> list[str]:
             raise BadInputError(f"Job {name} has ended, so nobody can be left out of it.")
         if strangers := [site for site in sites if site not in job.job.hospitals]:
             raise BadInputError(f"Job {name} has no site {strangers[0]}. Check the name.")
-        if not sites and job.unanswered and not contacts.has_heard_all:
-            raise FatalError(
-                f"{', '.join(contacts.silent)} did not answer, and may know of a site's approval. "
-                "Run the command again when more servers answer, or name the sites to leave out."
-            )
         sites = sites or [*job.unanswered, *sorted(job.left_out)]
         if sites and not await _has_a_site_but(copy, job, sites):
             raise BadInputError(
                 f"Job {name} would have no site left. Wait for a site to approve it, or run "
                 f"`splitledger cancel DIR {name}`."
             )
-        for site in sites:  # also those that an earlier command may have told too few servers of
+        for site in sites:
             await say(copy, contacts, LeftOut(job.run, site))
         return sites
 
@@ -292,8 +339,8 @@ async def _has_a_site_but(copy: Copy, job: Queued, sites: list[str]) -> bool:
 async def cancel(copy: Copy, name: str) -> Queued:
     """Returns when the job has ended."""
     async with up_to_date(copy) as contacts:
-        if (job := job_named(copy, name)).is_cancelled or not job.is_over:
-            await say(copy, contacts, Cancelled(job.run, job.attempt, job.is_waiting))
+        job = job_named(copy, name)
+        await say(copy, contacts, Cancelled(job.run, job.attempt))
         until_s = now_s() + 3 * job.job.lengthened(STOPPING_S) + ORDER_PATIENCE_S
         while not (job := copy.job(job.run)).is_over:
             if now_s() > until_s:
@@ -310,7 +357,7 @@ async def retry(copy: Copy, name: str) -> Queued:
     async with up_to_date(copy) as contacts:
         if (job := job_named(copy, name)).is_removed:
             raise BadInputError(f"Job {name} has been removed. Submit it under a new name.")
-        if job.has_final_snapshot:
+        if job.has_final_snapshot and not await _was_closed_by_a_thief(copy, job):
             raise BadInputError(
                 f"Job {name} has ended with a final snapshot. Submit a job that starts from it."
             )
@@ -318,9 +365,19 @@ async def retry(copy: Copy, name: str) -> Queued:
             raise BadInputError(f"Job {name} cannot run, as {NO_START}. Submit a new job.")
         if job.has_no_site and (not job.is_first or job.failure == NO_SITE):
             raise BadInputError(f"No site takes part in job {name}. Submit it under a new name.")
-        attempt = copy.queue.next_attempt if job.is_over else job.attempt
-        await say(copy, contacts, job.offer(attempt))
+        await say(copy, contacts, job.offer(copy.queue.next_attempt))
         return copy.job(job.run)
+
+
+async def _was_closed_by_a_thief(copy: Copy, job: Queued) -> bool:
+    """Says whether the job's own log lacks the final snapshot that the queue was told of."""
+    if not copy.queue.revoked:
+        return False
+    with contextlib.closing(Operator(lay_out(copy, job))) as operator:
+        try:
+            return not (await asyncio.wait_for(operator.newest(), OPENING_S)).finished
+        except TimeoutError:
+            raise FatalError(f"No trunk server answers for job {job.name}.") from None
 
 
 async def remove(copy: Copy, name: str, is_confirmed: bool) -> None:
@@ -335,18 +392,12 @@ async def remove(copy: Copy, name: str, is_confirmed: bool) -> None:
                 f"Job {heirs[0].name} starts from job {name}, and needs it to recover from a lost "
                 f"disk. Remove job {heirs[0].name} first."
             )
-        if not contacts.has_heard_all:
-            raise FatalError(
-                f"{', '.join(contacts.silent)} did not answer, and may know of a job that needs "
-                f"job {name}. Nothing is removed. Run the command again when more servers answer."
-            )
         if is_confirmed:
             await say(copy, contacts, Removed(job.run, job.attempt))
-            await contacts.compare_with_all()
             if not copy.job(job.run).is_removed:
                 raise FatalError(
-                    f"Job {name} is kept for now, as it or a job that starts from it has just "
-                    "begun. See `splitledger jobs DIR`."
+                    f"Job {name} is kept, as it or a job that starts from it has just been "
+                    "offered. See `splitledger jobs DIR`."
                 )
 
 
@@ -369,27 +420,21 @@ async def revoke(place: Path, lists: Revoked) -> dict[str, bool] | None:
     return has_heard
 
 
-async def say(copy: Copy, contacts: Contacts, statement: Statement) -> list[str]:
-    """Returns the servers that have stored it."""
+async def say(copy: Copy, contacts: Contacts, statement: Statement) -> None:
+    """Returns once the queue has decided the statement. The copy then shows whether it counted."""
     if isinstance(statement, Warranted):
         statement = authorities_of(copy).warrant(statement)
-    _require_kept(copy, holders := await contacts.say(statement))
-    _warn_of_silence(copy, holders, "continues as before until this command reaches it")
-    return holders
-
-
-def _warn_of_silence(copy: Copy, answering: list[str], so_it: str) -> None:
-    if silent := sorted(copy.servers.keys() - answering):
-        log.warning(
-            "%s did not answer. A server that is only cut off %s.", ", ".join(silent), so_it
-        )
-
-
-def _require_kept(copy: Copy, holders: list[str]) -> None:
-    """Like a saved step, a notice must be in two zones."""
-    if not copy.survive_a_loss(holders):
-        takers = f"only {', '.join(holders)} has" if holders else "no trunk server has"
+    if copy.serial in copy.queue.revoked or copy.queue.is_spent(copy.serial):
         raise FatalError(
-            f"The command is recorded here, but {takers} stored it, so it may still take effect or "
-            "be lost. Run the command again when more servers answer."
+            f"The queue takes no more from {copy.config.name}'s certificate, which is revoked or "
+            "has signed too much. Renew the certificate."
         )
+    until_s = now_s() + QUEUE_PATIENCE_S
+    # A server that lies could make up the record, so the others are asked for it too.
+    while not (await contacts.say(statement) and await contacts.confirm()):
+        if now_s() > until_s:
+            raise FatalError(
+                "The ledger did not answer, so this command may or may not take effect. It is "
+                "safe to run the command again."
+            )
+        await asyncio.sleep(LOOK_S)

@@ -30,7 +30,7 @@ ALL_LABELS = "all labels"  # of a job that names no findings
 
 
 def answer(copy: Copy, job: Queued, says: Literal["approved", "declined"]) -> Answer:
-    return Answer(job.run, says, copy.seal(job, says))
+    return Answer(job.run, says, copy.answers.seal(job.run, job.plan, says))
 
 
 @contextlib.contextmanager
@@ -118,7 +118,7 @@ def doubt_about_total(contacts: Contacts, policy: Policy) -> str:
     if policy.max_total_label_epsilon is None or contacts.has_heard_all:
         return ""
     return (
-        f"{', '.join(contacts.silent)} did not answer, and may know of approvals that count "
+        f"There is no answer from {contacts.awaited}, which may know of approvals that count "
         "towards `policy.max_total_label_epsilon`."
     )
 
@@ -164,10 +164,7 @@ def _scores_with(copy: Copy, job: Queued) -> int:
 
 
 def approved_jobs(copy: Copy) -> list[Queued]:
-    """Also those from which the site has withdrawn, but not one that ended before it came.
-
-    At the servers a thief's approval may have replaced the site's own, so that counts too.
-    """
+    """Also those from which the site has withdrawn, but not one that ended before it came."""
     name = copy.config.name
 
     def was_in(job: Queued) -> bool:
@@ -177,10 +174,7 @@ def approved_jobs(copy: Copy) -> list[Queued]:
             return name in job.job.hospitals
         return name in job.ended.known or copy.config.history_path.exists()
 
-    def may_be_approved(job: Queued) -> bool:
-        return job.is_approved_by(name) or (job.has_begun and job.run in copy.unsealed)
-
-    return [job for job in copy.queue.jobs if was_in(job) and may_be_approved(job)]
+    return [job for job in copy.known_jobs if was_in(job) and job.is_approved_by(name)]
 
 
 def may_have_run(copy: Copy, job: Queued) -> bool:

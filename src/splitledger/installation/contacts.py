@@ -1,42 +1,36 @@
 """A node's conversations with the trunk servers about the queue.
 
-Whoever says something tells every server at once. Besides, each node asks one server after another
-for news, and hands it the notices that it lacks. So a notice that has reached one server reaches
-every node, and a server that has lost its disk is filled again.
+A node hands a notice to any one server, which puts it in the ledger. It asks the servers for the
+records that follow its own. A server is *current* if it has read the ledger to its end since it was
+asked, so its answer has all that was decided before the question.
 
-A hospital hands on only its own notices, and all that it sends goes through its boundary.
+All that a hospital sends goes through its boundary.
 """
 
 import asyncio
 import contextlib
 import itertools
+import logging
 import operator
 import random
-from collections.abc import AsyncIterator, Awaitable, Callable
-from dataclasses import dataclass, field
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from pathlib import Path
 
 import msgspec
 
 from splitledger.concurrency import Waits, now_s
 from splitledger.config.node import role_of
-from splitledger.config.timing import (
-    ABSENT_S,
-    QUEUE_GOSSIP_S,
-    QUEUE_HOLD_S,
-    QUEUE_LOOK_S,
-    timing,
-)
+from splitledger.config.timing import QUEUE_HOLD_S, QUEUE_LOOK_S, timing
 from splitledger.hospital.boundary import Outlet
 from splitledger.hospital.egress import EgressFile
-from splitledger.identity.credentials import CORE_ROLES
 from splitledger.installation import code
-from splitledger.installation.copy import Copy, Slot, readable
+from splitledger.installation.copy import Copy
+from splitledger.protocol.alliance import Record, chain_after
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import (
+    AskEarlier,
     AskQueue,
     AskRevoked,
-    CompareBackup,
     Done,
     FetchCode,
     QueueNews,
@@ -46,31 +40,20 @@ from splitledger.protocol.messages import (
 from splitledger.protocol.notices import (
     Answer,
     Notice,
-    Offer,
     Plan,
-    Removed,
     Serving,
     SiteNotice,
     SiteReport,
     Statement,
-    key_of,
 )
-from splitledger.protocol.ports import Channel, DeclinedError, LinkError
+from splitledger.protocol.ports import Channel, LinkError
 from splitledger.protocol.release import QUEUE
 from splitledger.transport.network import TlsNetwork
 
+log = logging.getLogger(__name__)
+
 _LONGEST_S = 60.0  # of a conversation that carries no code
-Opening = AskQueue | AskRevoked | FetchCode | StoreCode | CompareBackup | Notice
-
-
-@dataclass
-class _Heard:
-    """What this node has heard about the queue from one server."""
-
-    process: bytes = b""
-    count: int = 0
-    has_more: bool = False
-    shared: dict[Slot, Statement] = field(default_factory=dict)  # that it has, and we have too
+Opening = AskQueue | AskRevoked | AskEarlier | FetchCode | StoreCode | Notice
 
 
 class Contacts(contextlib.ExitStack):
@@ -84,11 +67,10 @@ class Contacts(contextlib.ExitStack):
         self.network.learn(copy.servers)
         self.saved: dict[str, int] = {}  # the most steps that any server has told of, by run
         self.waiting: dict[str, str] = {}  # what each server last said that it waits for
+        self.current: set[str] = set()  # the servers that have given this process such an answer
         self.is_left_open = False  # some server has said so of the first job
         self._copy, self._name = copy, config.name
-        self._heard: dict[str, _Heard] = {}
-        self._missed_since_s: dict[str, float] = {}
-        self._absent: set[str] = set()
+        self._is_disputed = False  # by half of the servers, when all were last asked
         self._egress = None
         if role_of(config.name) == "hospital":
             self._egress = EgressFile(egress_path, own.secret(), Waits())
@@ -100,58 +82,68 @@ class Contacts(contextlib.ExitStack):
         return [each for each in self.network.servers if each in known and each != self._name]
 
     @property
-    def absent(self) -> tuple[str, ...]:
-        """The servers that have failed to answer for so long that they may be gone for good."""
-        return tuple(sorted(self._absent.intersection(self.servers)))
-
-    @property
     def silent(self) -> list[str]:
         """The servers that have never answered this process."""
         return sorted(self.servers - self.waiting.keys())
 
     @property
-    def has_heard_another(self) -> bool:
-        """Of a server. Alone, its copy may be so old that it would begin a cancelled job."""
-        return self._copy.survive_a_loss([self._name, *self.waiting])
+    def has_heard_all(self) -> bool:
+        """Whether it knows all that the queue had when this process began, despite a liar."""
+        return self._are_two(self.current)
 
     @property
-    def has_heard_all(self) -> bool:
-        """Whether this copy has every notice that was in two zones when this process began.
+    def awaited(self) -> str:
+        """Names whom it waits for, until it has heard all."""
+        return "the ledger" if self._are_two(self.waiting) else ", ".join(self.silent)
 
-        A restored hospital waits for all, as one of the two may leave out what it has answered.
-        """
-        if self.silent and self._copy.may_be_restored:
-            return False
-        servers, silent = self._copy.servers, self.silent
-        machines = Machines.at(servers, self._copy.config.zones)  # which no lying server has named
-        has_zones = all(map(machines.zone_of, silent))
-        counts = machines.count_machines, *[machines.count_zones] * has_zones
-        return any(count(silent) <= min(1, max(0, count(servers) - 2)) for count in counts)
+    def _are_two(self, servers: Iterable[str]) -> bool:
+        count = Machines.at(known := self._copy.servers).count_machines
+        return count(known.keys() & servers) >= min(2, count(known))
 
-    def unaware_of(self, removal: Removed) -> list[str]:
-        """The servers that may yet begin a job that needs the removed one, or have done so."""
-        key = key_of(removal, "")
-        slots = [slot for slot in self._copy.held if slot[0] == key]
+    async def say(self, statement: Statement) -> bool:
+        """Returns whether the statement has counted, or cannot. False means unknown."""
+        copy = self._copy
+        notice, servers = copy.sign(statement), random.sample(self.servers, len(self.servers))
 
-        def has_it(heard: _Heard) -> bool:
-            return removal in map(heard.shared.get, slots) and not heard.has_more
+        def is_decided() -> bool:
+            return copy.queue.is_founded and not copy.queue.would_count(notice)
 
-        return [server for server in self.servers if not has_it(self._heard.get(server, _Heard()))]
-
-    async def say(
-        self, statement: Statement, is_due: Callable[[], bool] = lambda: True
-    ) -> list[str]:
-        """Returns the servers that have it on their disks."""
-        if not (notice := await self._copy.say(statement, is_due)):
-            return []
-        return await self.with_each(lambda server: self._hand(server, notice))
+        for server in sorted(servers, key=self.current.__contains__, reverse=True):
+            if not is_decided():
+                with contextlib.suppress(LinkError, TimeoutError):  # another may do better
+                    async with self.opened(server, notice) as channel:
+                        await channel.receive(Done)
+                    await self._compare(server)
+        return is_decided()
 
     async def compare_with_all(self) -> list[str]:
-        """Also with the servers of which it only now hears."""
-        asked = self.servers
-        answered = await self.with_each(self._compare)
-        new = [server for server in self.servers if server not in asked]
-        return answered + await self.with_each(self._compare, new) if new else answered
+        """Brings the copy up to date, and returns the servers that have answered.
+
+        `recover` and a restore can take records back, and a liar can make some up. So a copy that
+        is no part of the servers' queue is replaced, unless as many of them agree with it.
+        """
+        others: dict[str, list[Record] | None] = {}
+        asked: set[str] = set()
+
+        async def compare(server: str) -> None:
+            others[server] = await self._compare(server, reads_on=True)
+
+        while new := [server for server in self.servers if server not in asked]:
+            asked.update(new)
+            await self.with_each(compare, new)
+        differing = [records for records in others.values() if records is not None]
+        self._is_disputed = 2 * len(differing) >= len(others)
+        if 2 * len(differing) > len(others):
+            log.warning("The trunk servers' queue lacks some of what they have told this node.")
+            self._copy.take(0, max(differing, key=differing.count))
+            await self.with_each(compare, [*others])
+        return [server for server in self.network.servers if server in others]
+
+    async def confirm(self) -> bool:
+        """Returns whether the copy is still as it was after all the servers have been asked."""
+        count, chain = self._copy.count, self._copy.chain
+        await self.compare_with_all()
+        return self._copy.queue.chains[count : count + 1] == [chain] and not self._is_disputed
 
     async def with_each(
         self, talk: Callable[[str], Awaitable[object]], servers: list[str] | None = None
@@ -168,21 +160,16 @@ class Contacts(contextlib.ExitStack):
         return list(itertools.compress(servers, await asyncio.gather(*map(tried, servers))))
 
     async def keep_comparing(self) -> None:
-        """The servers go round each other quickly. Any other node waits at one for its news."""
-        is_server = role_of(self._name) == "trunk"
+        """Waits at one server after another for its news."""
+        pause_s = QUEUE_LOOK_S
         for turn in itertools.count(random.randrange(1 << 16)):
-            if servers := self.servers:
-                server = servers[turn % len(servers)]
-                try:
-                    await self._compare(server)
-                    self._missed_since_s.pop(server, None)
-                    self._absent.discard(server)
-                    if not is_server:
-                        await self._compare(server, may_wait=True)
-                except (LinkError, OSError):
-                    if now_s() > self._missed_since_s.setdefault(server, now_s()) + ABSENT_S:
-                        self._absent.add(server)
-            await asyncio.sleep(QUEUE_GOSSIP_S if is_server else QUEUE_LOOK_S)
+            server = self.servers[turn % len(self.servers)]
+            with contextlib.suppress(LinkError, OSError):  # the next server may answer
+                if not self.has_heard_all or await self._compare(server, may_wait=True) is not None:
+                    await self.compare_with_all()
+            # Each question adds a line to the egress record, and a ledger may be down for days.
+            pause_s = QUEUE_LOOK_S if self.has_heard_all else min(1.1 * pause_s, QUEUE_HOLD_S / 3)
+            await asyncio.sleep(pause_s)
 
     async def fetch_code(self, plan: Plan, folder: Path) -> bool:
         """Tries each server once, and returns whether the code is here."""
@@ -203,58 +190,56 @@ class Contacts(contextlib.ExitStack):
         async with self.opened(server, AskRevoked()) as channel:
             return await channel.receive(Revoked)
 
-    async def _compare(self, server: str, may_wait: bool = False) -> None:
-        news, until_s = await self._hear(server, may_wait), now_s() + _LONGEST_S
-        while news.has_more:
-            if now_s() > until_s:
-                raise LinkError(f"{server} has yet more to tell of the queue")
-            news = await self._hear(server, may_wait=False)
+    async def _compare(
+        self, server: str, may_wait: bool = False, reads_on: bool = False
+    ) -> list[Record] | None:
+        """Takes a server's news. Returns its whole queue if the copy is no part of that."""
+        copy = self._copy
+        count, chain = copy.count, copy.chain
+        news, after, records = await self.hear(server, may_wait, reads_on)
         self.waiting[server] = news.waiting
+        if any(map(operator.gt, news.revoked, copy.revoked)):
+            await self.network.trust.revocations.take(await self.revoked(server))
+            copy.read_again()
+        if after < count:
+            return records
+        if copy.queue.chains[count : count + 1] != [chain]:  # it has been replaced meanwhile
+            return None
+        if copy.queue.records[count : count + len(records)] != records:
+            copy.take(count, records)
+            with contextlib.suppress(OSError):  # a full disk must not keep a node from the news
+                await copy.save()
+        self.current |= {server} if news.is_current else set()
         self.is_left_open |= news.is_left_open
-        for run in news.saved.keys() & self._copy.queue.by_run.keys():
+        for run in news.saved.keys() & copy.queue.by_run.keys():
             self.saved[run] = max(news.saved[run], self.saved.get(run, 0))
-        for notice in self._lacking_in(self._heard[server].shared):
-            try:
-                await self._hand(server, notice)
-            except DeclinedError as declined:
-                if declined.reason != "not-found":  # it has yet to hear of that notice's job
-                    raise
+        return None
 
-    async def _hear(self, server: str, may_wait: bool) -> QueueNews:
-        """Takes one page of notices, and first the revocations that bear on them."""
-        heard, copy = self._heard.setdefault(server, _Heard()), self._copy
-        longest_s = QUEUE_HOLD_S + timing().silence_s if may_wait else _LONGEST_S
-        asked = AskQueue(heard.process, heard.count, may_wait)
+    async def hear(
+        self, server: str, may_wait: bool = False, reads_on: bool = False
+    ) -> tuple[QueueNews, int, list[Record]]:
+        """Returns a server's news, how many of the copy's records it has, and those that follow."""
+        after, chain, records = self._copy.count, self._copy.chain, list[Record]()
+        until_s = now_s() + _LONGEST_S
+        while now_s() < until_s:
+            asked = AskQueue(after + len(records), chain, may_wait and not records, reads_on)
+            news, page = await self._page(server, asked)
+            if news.after != asked.count:
+                after, chain, records = 0, self._copy.queue.chains[0], []
+            chain, records = chain_after(chain, page), records + page
+            if not news.has_more:
+                return news, after, records
+        raise LinkError(f"{server} has yet more to tell of the queue")
+
+    async def _page(self, server: str, asked: AskQueue) -> tuple[QueueNews, list[Record]]:
+        longest_s = QUEUE_HOLD_S + timing().silence_s if asked.may_wait else _LONGEST_S
         async with self.opened(server, asked, longest_s) as channel:
             news = await channel.receive(QueueNews)
             payload = await channel.receive_payload(news.size_bytes)
         try:
-            page = readable(msgspec.msgpack.decode(payload, type=list[msgspec.Raw]))
+            return news, msgspec.msgpack.decode(payload, type=list[Record])
         except (msgspec.DecodeError, ValueError, RecursionError) as error:
             raise LinkError(f"{server} has sent a queue that cannot be read: {error}") from None
-        if any(map(operator.gt, news.revoked, copy.revoked)):
-            copy.take_lists(lists := await self.revoked(server))
-            await self.network.trust.revocations.take(lists)
-        told = {copy.slot_of(notice): notice for notice in page}
-        await copy.take([notice for slot, notice in told.items() if notice != copy.held.get(slot)])
-        shared = heard.shared if news.process == heard.process else {}
-        for slot in told.keys() & copy.held.keys():
-            if told[slot].statement == (ours := copy.held[slot].statement):
-                shared[slot] = ours
-        self._heard[server] = _Heard(news.process, news.heard, news.has_more, shared)
-        return news
-
-    def _lacking_in(self, shared: dict[Slot, Statement]) -> list[Notice]:
-        lacking = [
-            notice
-            for slot, notice in self._copy.held.items()
-            if shared.get(slot) != notice.statement and may_hand_on(self._name, slot[1])
-        ]
-        return sorted(lacking, key=lambda notice: not isinstance(notice.statement, Offer))
-
-    async def _hand(self, server: str, notice: Notice) -> None:
-        async with self.opened(server, notice) as channel:
-            await channel.receive(Done)
 
     @contextlib.asynccontextmanager
     async def opened(
@@ -268,14 +253,9 @@ class Contacts(contextlib.ExitStack):
             yield channel
 
 
-def may_hand_on(caller: str, author: str) -> bool:
-    """A revoked certificate can still sign, so only the core hands on what others have said."""
-    return caller == author or role_of(caller) in CORE_ROLES
-
-
 def _outgoing(opening: Opening) -> AskQueue | AskRevoked | FetchCode | SiteNotice:
     if isinstance(opening, Notice):
         assert isinstance(opening.statement, Answer | SiteReport | Serving)
         return SiteNotice(opening.statement, opening.certificate, opening.proof)
-    assert not isinstance(opening, StoreCode | CompareBackup)
+    assert not isinstance(opening, StoreCode | AskEarlier)
     return opening

@@ -1,4 +1,4 @@
-"""Keeps a node's copy of the queue fresh, and a child process for each *duty* that follows from it.
+"""Keeps a child process for each *duty* that follows from a node's copy of the queue.
 
 A child that a signal ends is started again. One that keeps stopping with an error is reported as
 failing, and is still tried again now and then, since a person may have mended it.
@@ -9,6 +9,7 @@ import contextlib
 import logging
 import math
 import random
+import shutil
 from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -16,7 +17,6 @@ from typing import Any, NamedTuple
 from splitledger.concurrency import Waits, now_s, race, stop
 from splitledger.config.node import role_of
 from splitledger.config.timing import (
-    BACKUPS_COMPARED_S,
     ENDED_SCRUB_S,
     FAILED_APART_S,
     FAILING_APART_S,
@@ -28,15 +28,14 @@ from splitledger.config.timing import (
 )
 from splitledger.errors import BadInputError, is_passing
 from splitledger.identity.credentials import Credentials
-from splitledger.installation import backups, code, keeping
-from splitledger.installation.children import Exit, run_command
+from splitledger.installation import code, keeping
+from splitledger.installation.children import run_command
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
-from splitledger.installation.folders import folder_of, lay_out, note_servers, state_of
-from splitledger.ledger.member.disk import Disk
+from splitledger.installation.folders import folder_of, lay_out, state_of
+from splitledger.outcomes import Outcome, outcome_of
 from splitledger.protocol.notices import Inheritance
 from splitledger.protocol.queue import Queued
-from splitledger.storage.files import write_durably
 from splitledger.transport.upkeep import keep_up
 
 log = logging.getLogger(__name__)
@@ -44,12 +43,6 @@ log = logging.getLogger(__name__)
 Work = Coroutine[Any, Any, None]
 
 _ERRORS, _SIGNALS = 2, 10  # so many ends of that kind in a row are a failure
-_RETIRED = "This server has been retired", "This hospital has been retired"
-LOST_START = "This node has lost its part of the snapshot"
-
-
-class LostStartError(BadInputError):
-    """The node has lost its part of the snapshot from which a job starts."""
 
 
 class JobEndedError(Exception):
@@ -63,17 +56,12 @@ class Duty(NamedTuple):
     run: str
     attempt: int
     is_closed: bool = False
-    reached: tuple[int, int] = (0, 0)  # the generation and position of a closed job's log
-    servers: tuple[str, ...] = ()  # that share a closed job's replicas
-    without: tuple[str, ...] = ()  # those that are absent, for whose replicas it must make up
-    leaving: tuple[str, ...] = ()  # and those that still answer, but are about to go
-    closed_at: int = 0  # the position up to which it waits for a closed job's log
     is_unfinished: bool = False  # so a hospital has no model to make, and only keeps what it has
-    zoned_s: int = 0  # when the zones were named that a closed job's replicas must lie in
+    share: object = None  # all else on which a trunk server's process for the job depends
 
 
 class Node:
-    """What `serve` does in every role."""
+    """The part of `serve` that starts and watches the jobs' processes."""
 
     is_for_one_job = False  # as under `start`, which runs only the job that came with the kit
 
@@ -90,20 +78,22 @@ class Node:
     async def run(self, *beside: Work) -> None:
         contacts = self._contacts
 
-        async def once_compared() -> None:
-            if self._role != "hospital":  # it hands on what it hears, so it must know whom to shun
+        async def once_started() -> None:
+            if self._role != "hospital":  # it takes others' notices, so it must know whom to shun
                 await contacts.network.swap_lists_with_all()
-            with contextlib.suppress(OSError):
-                await contacts.compare_with_all()  # or it might start a job that is long over
-            await race(contacts.keep_comparing(), *map(self._keep_doing, self._chores()))
+            await self._start_up()
+            await race(*map(self._keep_doing, self._chores()))
 
         through = contacts.revoked if self._role == "hospital" else None
         try:
-            await race(once_compared(), keep_up(contacts.network, self._waits, through), *beside)
+            await race(once_started(), keep_up(contacts.network, self._waits, through), *beside)
         finally:
             await stop(*self._children.values())
 
-    # What the other roles do differently.
+    # What a hospital and a trunk server do differently.
+
+    async def _start_up(self) -> None:
+        """Brings the copy up to date, or the node might start a job that is long over."""
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         return [self._see_to_duties, self._tell_of_jobs]
@@ -120,7 +110,7 @@ class Node:
         return []
 
     async def _report(self, duty: Duty, error: str) -> None:
-        """Nobody waits for a member's word."""
+        """Tells the queue that the job keeps stopping here, or that it no longer does."""
 
     async def _finish(self, duty: Duty, is_retired: bool) -> None:
         self._given_up.add(duty)
@@ -171,27 +161,17 @@ class Node:
         """A job whose folder is damaged or unreadable must not keep the others on the disk."""
         errors = []
         for job in jobs:
-            if job.is_to_be_deleted and self._role != "hospital" and job.run not in self._emptied:
+            if job.is_removed and self._role != "hospital" and job.run not in self._emptied:
                 try:
-                    await self._note_final(job)
                     await asyncio.to_thread(keeping.delete, state_of(self._copy, job), job.run)
-                    await asyncio.to_thread(backups.delete_at_server, self._copy, job)
-                    await self._note_final(job)
+                    backups = folder_of(self._copy, job).root / "ledger-backups"  # from 0.2.0
+                    if backups.exists():
+                        await asyncio.to_thread(shutil.rmtree, backups)
                     self._emptied.add(job.run)
                 except OSError as error:
                     errors.append(error)
         if errors:
             raise errors[0]
-
-    def _final_note(self, job: Queued) -> Path:
-        """Says that this server has gone by the removal. No notice could: a thief signs those."""
-        return self._copy.kit.queue / f"{job.run}.removed"
-
-    async def _note_final(self, job: Queued) -> None:
-        """A full disk has room for it only after the deletion."""
-        with contextlib.suppress(OSError):
-            if self._role == "trunk" and not (note := self._final_note(job)).exists():
-                await asyncio.to_thread(write_durably, note, b"")
 
     def _runs(self, run: str) -> bool:
         return run == self._copy.config.run or not self.is_for_one_job
@@ -213,7 +193,7 @@ class Node:
     async def _do(self, duty: Duty) -> None:
         errors = signals = 0
 
-        async def until_healthy() -> Exit:
+        async def until_healthy() -> Outcome:
             nonlocal errors, signals
             saved = self._contacts.saved.get(duty.run, 0)
             await asyncio.sleep(HEALTHY_AFTER_S)
@@ -225,16 +205,17 @@ class Node:
             return await asyncio.Future()
 
         while True:
-            status, error = await race(self._run_once(duty), until_healthy())
+            outcome = await race(self._run_once(duty), until_healthy())
+            status, error = outcome.status, outcome.words
             if status >= 0 and self._ends_with(duty):
                 if status == 0:
                     await self._finish(duty, is_retired=False)
                 raise JobEndedError(status)
-            if status == 0 or (status == 1 and error.startswith(_RETIRED)):
-                await self._finish(duty, is_retired=status != 0)
+            if outcome.kind in ("done", "retired"):
+                await self._finish(duty, is_retired=outcome.kind == "retired")
                 return
             errors, signals = errors + (status > 0), signals + (status < 0)
-            is_lost = duty.is_closed and error.startswith(LOST_START)
+            is_lost = duty.is_closed and outcome.kind == "lost start"
             if is_failing := is_lost or errors >= _ERRORS or signals >= _SIGNALS:
                 log.warning("job %s fails here: %s", self._job(duty).name, error)
                 await self._report(duty, error)
@@ -242,7 +223,7 @@ class Node:
                     self._failed_s[duty.run] = now_s()
             await asyncio.sleep(FAILING_APART_S if is_failing else LOOK_S)
 
-    async def _run_once(self, duty: Duty) -> Exit:
+    async def _run_once(self, duty: Duty) -> Outcome:
         try:
             await self._until_prepared(duty)
         except BadInputError as error:
@@ -250,7 +231,7 @@ class Node:
                 raise
             if self._ends_with(duty):
                 raise JobEndedError(2) from error
-            return Exit(2, str(error))
+            return outcome_of(error, 2, str(error))
         return await self._run_process(duty)
 
     async def _until_prepared(self, duty: Duty) -> None:
@@ -264,59 +245,11 @@ class Node:
         trust = self._contacts.network.trust
         return (trust.own.has_expired and trust.certificate_obstacle) or ""
 
-    async def _run_process(self, duty: Duty) -> Exit:
+    async def _run_process(self, duty: Duty) -> Outcome:
         job, copy = self._job(duty), self._copy
         node_file = copy.node_file if job.is_first else folder_of(copy, job).node_file(self._name)
         options = "--log-format", self._log_format, *self._arguments(duty)
         return await run_command(self._role, node_file, *options)
-
-
-class Member(Node):
-    """A ledger member, whose one duty is the job that has the ledger."""
-
-    def __init__(self, copy: Copy, contacts: Contacts, log_format: str) -> None:
-        super().__init__(copy, contacts, log_format)
-        self._compared_s: dict[str, float] = {}  # when, of the jobs that have not run here since
-        self._backing_up = asyncio.Lock()  # no etcd starts meanwhile
-
-    def _chores(self) -> list[Callable[[], Awaitable[None]]]:
-        return [*super()._chores(), self._keep_backups]
-
-    async def _prepare(self, duty: Duty) -> str:
-        job = self._job(duty)
-        async with self._backing_up:
-            self._compared_s.pop(job.run, None)
-        # A job that has never stopped has no backups, and `recover` may have only one server.
-        has_stopped = job.attempt or sum(each.has_begun for each in self._copy.queue.jobs) > 1
-        may_have_backup = has_stopped or not self.is_for_one_job
-        if may_have_backup and not await backups.restore(self._copy, self._contacts, job):
-            apart = self._copy.machines.in_words("two")
-            return f"trunk servers {apart}, which may have its backup of job {job.name}"
-        note_servers(self._copy)  # those of the first job's node file may all have left
-        # Or four new members would begin the ledger of a job that has a log afresh.
-        reached = self._job(duty).reached
-        Disk(lay_out(self._copy, job), reached.generation).note_reached(reached.position)
-        return ""
-
-    async def _keep_backups(self) -> None:
-        await asyncio.sleep(LOOK_S)
-        async with self._backing_up:
-            if (job := self._next_to_compare()) is None:
-                return
-            disk = backups.own_disk(self._copy, job)
-            if job.run not in self._compared_s or not await asyncio.to_thread(disk.backup):
-                await asyncio.to_thread(disk.back_up)
-            self._compared_s[job.run] = now_s()
-        await backups.compare(self._copy, self._contacts, job)
-
-    def _next_to_compare(self) -> Queued | None:
-        """A job that has just stopped comes first, and the others take turns."""
-        busy, compared_s = {duty.run for duty in self._children}, self._compared_s
-        stopped = [job for job in backups.stopped_jobs(self._copy.queue) if job.run not in busy]
-        if new := [job for job in stopped if job.run not in compared_s]:
-            return new[0]
-        is_due = stopped and now_s() > max(compared_s.values()) + BACKUPS_COMPARED_S
-        return min(stopped, key=lambda job: compared_s[job.run]) if is_due else None
 
 
 class Party(Node):

@@ -26,7 +26,6 @@ from splitledger.errors import BadInputError
 from splitledger.hospital.mirror import Seals, has_finished_job
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials, write_private
-from splitledger.identity.revocations import SignedGeneration
 from splitledger.installation.copy import Copy
 from splitledger.protocol.chunks import announced_bytes, receive_chunks
 from splitledger.protocol.messages import Fetch
@@ -64,15 +63,10 @@ def folder_of(copy: Copy, job: Queued) -> RunFolder:
 def lay_out(copy: Copy, job: Queued) -> NodeConfig:
     """Writes the job's files, and returns this node's file for it."""
     folder, name = folder_of(copy, job), copy.config.name
-    own = copy.credentials
-    own = own if job.is_first else own.for_job(job.run, folder.credentials(name))
-    # A closed job's servers no longer tell each other of a `recover`.
-    signed = SignedGeneration(own.core_authority, own.generation, job.label)
-    if signed.take(job.reached.signed_generation):
-        write_private(own.generation, signed.content)
     if job.is_first:  # all the servers that a site's own file names may have left
         later = copy.servers if role_of(name) == "hospital" else {}
         return replace(copy.config, servers=copy.config.servers | later)
+    copy.credentials.for_job(job.run, folder.credentials(name))
     may_run = role_of(name) != "hospital" or job.is_approved_by(name)
     # The policy comes first, as a command would run the code of a job file that lay there alone.
     _write(folder.node_file(name), as_toml(_node_file(copy, job, job.plan, folder)))

@@ -11,8 +11,6 @@ import logging
 from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from splitledger.concurrency import now_s, race
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.timing import LOOK_S, ORDER_PATIENCE_S
@@ -41,9 +39,9 @@ async def installation_of(folder: RunFolder, must_ask: bool = False) -> Copy | N
         return None
     copy = commands.open_copy(kit_of(folder).root, "operator", "remove a trunk server")
     with Contacts(copy, copy.config.answers_egress_path) as contacts:
-        answered = (must_ask or not copy.held) and await contacts.compare_with_all()
+        answered = (must_ask or not copy.is_in_use) and await contacts.compare_with_all()
     # The caller goes on in another event loop, and this copy's lock may be bound to this one.
-    return commands.open_copy(kit_of(folder).root) if answered or copy.held else None
+    return commands.open_copy(kit_of(folder).root) if answered or copy.is_in_use else None
 
 
 async def retire(copy: Copy, server: str) -> None:
@@ -104,26 +102,11 @@ async def _has_drained(copy: Copy, contacts: Contacts, server: str) -> bool:
 
 
 async def _dismiss(copy: Copy, contacts: Contacts, server: str, has_left: bool) -> None:
-    """Between jobs no log puts two such commands in order, so each speaks first and then looks.
-
-    If they would leave one zone, both have spoken to a server there. So one at least sees the
-    other, and takes its word back. Until then that counts for nothing: see `Copy.leaving`.
-    """
-    copy.read_again()
-    if server not in copy.queue.gone:
+    """Dismisses the server. If another dismissal comes between, it looks again whether it may."""
+    while server not in copy.queue.gone and (has_left or server not in copy.queue.leaving):
         _require_spared(copy, contacts.waiting, server)
-        is_new, turn = server not in copy.queue.leaving, copy.queue.dismissal_turns.get(server, -1)
-        told = Dismissed(copy.config.run, server, has_left=False, turn=turn + is_new)
+        told = Dismissed(copy.config.run, server, has_left, turn=copy.queue.dismissals)
         await commands.say(copy, contacts, told)
-        try:
-            _require_spared(copy, await contacts.compare_with_all(), server)
-        except (BadInputError, FatalError):
-            if is_new:
-                taken_back = replace(told, turn=told.turn + 1, stays=True)
-                await contacts.say(commands.authorities_of(copy).warrant(taken_back))
-            raise
-    if has_left:
-        await commands.say(copy, contacts, Dismissed(copy.config.run, server, has_left=True))
 
 
 async def _hand_over(
@@ -137,7 +120,7 @@ async def _hand_over(
     has_left, drained_at = server in copy.queue.gone, None
 
     def standing() -> object:
-        return copy.queue.next_place, _running(copy)
+        return max(job.place for job in copy.queue.jobs), _running(copy)
 
     async def is_in(operator: Operator) -> bool:
         return not has_left and (await operator.newest()).roster.counts(server)
@@ -186,7 +169,7 @@ async def _until_whole(copy: Copy, awaited: dict[str, str]) -> None:
 
 
 async def _until_repaired(copy: Copy, contacts: Contacts, awaited: dict[str, str]) -> None:
-    """A server is handed what it lacks after it has answered, so only a later answer counts."""
+    """Waits until no server lists a repair. One that has just read the news may list none yet."""
     told: set[str] = set()
     while True:
         answered = await contacts.compare_with_all()
@@ -211,6 +194,7 @@ async def _order(
     """Gives it to the running job, if there is one, and for as long as that job runs."""
     if (job := copy.queue.running) is None:
         return
+    given_to = _running(copy)
 
     async def give() -> None:
         with contextlib.closing(Operator(lay_out(copy, job))) as operator:
@@ -221,7 +205,7 @@ async def _order(
                 await give()
 
     async def until_past() -> None:
-        while _running(copy) == (job.run, job.attempt):
+        while _running(copy) == given_to:
             await asyncio.sleep(2 * LOOK_S)
             await contacts.compare_with_all()
 

@@ -1,9 +1,8 @@
-"""Tells a hospital's kit from a backup of it, which may lack the hospital's later withdrawals.
+"""Tells a hospital's kit from a backup of it, which has not heard of the hospital's later starts.
 
 The hospital keeps a *mark* beside its copy of the queue, and notes among its credentials when the
 file system last changed that file. No program can copy that time, so the note does not fit a mark
-that has been restored. The mark is made anew with every answer, so that a restore cannot leave it
-in place. An image of the whole disk does keep the time, and goes unnoticed.
+that has been restored. An image of the whole disk does keep the time, and goes unnoticed.
 """
 
 import contextlib

@@ -39,6 +39,7 @@ from splitledger.protocol.disk_needs import spelt
 from splitledger.protocol.lease import is_tight, lease_for
 from splitledger.protocol.models import ModelError, NonFiniteError
 from splitledger.storage.files import is_in_use, make_folder, write_durably
+from splitledger.storage.queue_log import has_a_queue
 from splitledger.storage.room import LEAST_FREE_BYTES
 from splitledger.transport.trust import Trust
 
@@ -128,7 +129,7 @@ class _Machine:
     def _certificate(self) -> str:
         credentials, name = self._credentials, self._config.name
         own = credentials.require_valid(name)
-        if obstacle := Trust(credentials, credentials.job).certificate_obstacle:
+        if obstacle := Trust(credentials).certificate_obstacle:
             raise BadInputError(f"The node would wait for {obstacle}.")
         if role_of(name) == "hospital":
             credentials.secret()
@@ -249,7 +250,7 @@ class _Machine:
         has_secret = kept.exists() or self._credentials.secret_file.exists()  # a new kit has none
         secret = self._credentials.secret() if has_secret else b""
         queue = RunFolder(Path(self._config.job).parent).queue
-        if self._credentials.job or any(queue.glob("*.notice")):  # it runs `serve`
+        if self._credentials.job or has_a_queue(queue):  # it runs `serve`
             job = as_trained(job, self._credentials.folder)
         studies, fingerprint = open_held(job, name, secret, kept)
         self._job = job = counted(job, name, studies)

@@ -324,7 +324,7 @@ class Alliance:
             case Kept():
                 job.turns = []
             case Imported():
-                self._import(statement, position)
+                self._import(statement)
 
     def _offer(self, offer: Offer, serial: int) -> None:
         if not (job := self.by_run.get(offer.run)):
@@ -358,12 +358,16 @@ class Alliance:
         for order in (each for each in orders if each.run in emptied):
             self.by_run[order.run].left_out.discard(order.site)
 
-    def _import(self, imported: Imported, position: int) -> None:
-        """Each notice in it needs its own signature, as any other does."""
+    def _import(self, imported: Imported) -> None:
         self.is_founded = True
-        signed = [
-            (each, self.signer_of(each)) for each in map(decode_notice, imported.notices) if each
-        ]
+        self.take_up(filter(None, map(decode_notice, imported.notices)))
+        for adopted in imported.jobs:
+            if job := self.by_run.get(adopted.run):
+                _adopt(job, adopted)
+
+    def take_up(self, earlier: Iterable[Notice]) -> None:
+        """Goes by notices of release 0.2.0, which have no order. Each needs its own signature."""
+        signed = [(each, self.signer_of(each)) for each in earlier]
         said = [(notice.statement, signer) for notice, signer in signed if signer]
         said.sort(key=lambda each: (not isinstance(each[0], Offer), _rank_of(each[0])))
         for statement, signer in said:
@@ -372,10 +376,7 @@ class Alliance:
                 job = self.by_run.get(statement.run)
                 is_of_an_attempt = isinstance(statement, Cancelled | SiteReport | ServerReport)
                 if not (job and is_of_an_attempt and _rank_of(statement)[0] != job.attempt):
-                    self._apply(statement, signer, position)
-        for adopted in imported.jobs:
-            if job := self.by_run.get(adopted.run):
-                _adopt(job, adopted)
+                    self._apply(statement, signer, position=0)
 
     def _recover(self, record: Record) -> None:
         """The new ledger has none of the old one's entries, so each open turn begins anew."""

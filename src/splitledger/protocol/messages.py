@@ -527,6 +527,16 @@ class StoreCode(Tagged, frozen=True):
     run: RunId
 
 
+class AskEarlier(Tagged, frozen=True):
+    """From a server or member, about what release 0.2.0 has left: see `installation/upgrade/`."""
+
+
+class Earlier(Tagged, frozen=True):
+    """+ Carries one side's part of that conversation."""
+
+    size_bytes: Annotated[int, msgspec.Meta(ge=0, le=1 << 28)]
+
+
 # From an operator to a trunk server.
 
 RaftRole = Literal["leader", "follower", "learner", "leaderless"]  # of a ledger member
@@ -697,6 +707,8 @@ Message = (
     | QueueNews
     | FetchCode
     | StoreCode
+    | AskEarlier
+    | Earlier
     | Inspect
     | Inventory
     | Status

@@ -16,7 +16,8 @@ import msgspec
 from splitledger.concurrency import Signal
 from splitledger.protocol.alliance import Alliance, Record, chain_after
 from splitledger.protocol.entries import encode
-from splitledger.storage.files import make_folder, read_line, with_checksum, write_durably
+from splitledger.protocol.notices import Imported, Notice, decode_notice
+from splitledger.storage.files import files_in, make_folder, read_line, with_checksum, write_durably
 
 
 class QueueLog:
@@ -88,6 +89,23 @@ class QueueLog:
 
     def _path(self, number: int) -> Path:
         return self._records_folder / f"{number:08}.record"
+
+
+def loose_notices(folder: Path) -> list[Notice]:
+    """Returns the notices that release 0.2.0 has kept there, of the kinds that still exist."""
+    found = (decode_notice(path.read_bytes()) for path in files_in(folder, "*.notice"))
+    return [*filter(None, found)]
+
+
+def notices_in(queue: Alliance) -> list[Notice]:
+    """Returns the notices of a queue's log, and those that it has imported."""
+    logged = [*filter(None, (decode_notice(each.notice) for each in queue.records))]
+    imports = (each.statement for each in logged if isinstance(each.statement, Imported))
+    return [*logged, *filter(None, (decode_notice(e) for one in imports for e in one.notices))]
+
+
+def has_a_queue(folder: Path) -> bool:
+    return any(folder.glob("*.record")) or any(folder.glob("*.notice"))
 
 
 class Bookmark(msgspec.Struct, frozen=True):

@@ -44,11 +44,6 @@ def listed(copy: Copy, saved: dict[str, int]) -> Iterator[str]:
         sites = f"{len(_sites(job))} of {len(known)} sites"
         yield f"{job.name:<{width}}  {state:<8}  {steps:>9} steps saved  {sites}"
         yield from (f"{'':<{width}}  {remark}" for remark in _remarks(job))
-    if copy.set_aside:
-        yield (
-            f"{len(copy.set_aside):,} more jobs are not listed, because a revoked key has offered "
-            "them and no site has approved them. Each can still be shown or approved by its name."
-        )
 
 
 def in_full(copy: Copy, job: Queued, saved: dict[str, int]) -> Iterator[str]:
@@ -99,12 +94,12 @@ def _sites(job: Queued) -> list[str]:
 
 
 def _steps(job: Queued, saved: dict[str, int]) -> int:
-    return max(job.reached.saved, saved.get(job.run, 0))
+    return max(job.saved, saved.get(job.run, 0))
 
 
 def _may_have_more(job: Queued, saved: dict[str, int]) -> bool:
-    """The queue hears of a running job's steps only as they double, so a server must count them."""
-    is_counted = saved.get(job.run, -1) >= job.reached.saved
+    """The queue hears of a job's steps only when it is closed, so a server must count them."""
+    is_counted = saved.get(job.run, -1) >= job.saved
     return job.has_begun and not (job.has_final_snapshot or is_counted)
 
 

@@ -24,7 +24,8 @@ from splitledger.identity.credentials import Credentials
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import folder_of, lay_out
-from splitledger.protocol.queue import Queue, Queued
+from splitledger.protocol.alliance import Alliance
+from splitledger.protocol.queue import Queued
 
 log = logging.getLogger(__name__)
 
@@ -35,7 +36,7 @@ _SEEK_EVERY_S = 10.0  # while it is not known whether the servers keep a queue a
 class Following:
     def __init__(self, home: RunFolder) -> None:
         self.home = self.folder = home  # the one that was named, and that of the job shown
-        self._queue: Queue | None = None  # None unless the servers are known to keep one
+        self._queue: Alliance | None = None  # None unless the servers are known to keep one
         self._is_answered = True
 
     async def run(self) -> None:
@@ -57,23 +58,21 @@ class Following:
     def has_ended(self, run: str, position: int) -> bool:
         """Whether that is all of a closed job's log, so no server need keep it open to be asked."""
         job = self._queue.by_run.get(run) if self._queue else None
-        if not (job and job.ended and job.has_final_snapshot):
-            return False
-        return position >= max(job.ended.final_position, job.reached.position)
+        return bool(job and job.has_final_snapshot and position >= job.end)
 
     async def _follow(self, copy: Copy) -> None:
         with Contacts(copy, copy.config.answers_egress_path) as contacts:
             while True:
                 self._take(copy)
                 # A server that keeps no queue logs each question about one.
-                if copy.held or not await asyncio.to_thread(self._is_job_at_work):
+                if copy.is_in_use or not await asyncio.to_thread(self._is_job_at_work):
                     self._is_answered = bool(await contacts.compare_with_all())
                     self._take(copy)
-                await asyncio.sleep(_ASK_EVERY_S if copy.held else _SEEK_EVERY_S)
+                await asyncio.sleep(_ASK_EVERY_S if copy.is_in_use else _SEEK_EVERY_S)
 
     def _take(self, copy: Copy) -> None:
         copy.read_again()
-        self._queue = copy.queue if copy.held else None
+        self._queue = copy.queue if copy.is_in_use else None
         job = _shown_job(copy.queue)
         if (folder := folder_of(copy, job)).root.resolve() != self.folder.root.resolve():
             lay_out(copy, job)
@@ -88,14 +87,13 @@ class Following:
         return False
 
 
-def _shown_job(queue: Queue) -> Queued:
+def _shown_job(queue: Alliance) -> Queued:
     """The one that has the machines, or else the last that has finished."""
     finished = (job for job in queue.jobs if job.has_final_snapshot and not job.is_removed)
-    first = next(job for job in queue.jobs if job.is_first)
-    return queue.running or max(finished, key=lambda job: job.place, default=first)
+    return queue.running or max(finished, key=lambda job: job.place, default=queue.first)
 
 
-def queue_notices(queue: Queue, overview: Overview, is_answered: bool) -> Iterator[Notice]:
+def queue_notices(queue: Alliance, overview: Overview, is_answered: bool) -> Iterator[Notice]:
     """An urgent one also sets the metric `queue_needs_operator`."""
     see = "See `splitledger jobs DIR`."
     others = [job for job in queue.jobs if job.run != overview.run and not job.is_over]

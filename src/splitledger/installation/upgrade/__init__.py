@@ -1,32 +1,27 @@
-"""Brings the queue and the ledgers of release 0.2.0 into the one ledger."""
+"""Brings the queue and the ledgers of release 0.2.0 into the one ledger, as the nodes start.
 
-import asyncio
-from collections.abc import Awaitable, Callable
+That release kept the queue as a set of files at every node, and gave each job a ledger of its own.
+The first job's ledger simply goes on. A server gathers the rest, and proposes it as one `Imported`.
+The first of those counts. No old file is changed, so a node may be killed at any moment.
 
-from splitledger.config.node import NodeConfig
-from splitledger.installation.contacts import Contacts
-from splitledger.installation.copy import Copy
-from splitledger.protocol.messages import Message
-from splitledger.protocol.notices import Imported
-from splitledger.protocol.ports import Channel, DeclinedError
-from splitledger.protocol.turns import Turn
-from splitledger.transport.network import TlsNetwork
+    old_queue.py  how that release's notices are read
+    holdings.py   what a server or member still has, and how it tells a server of that
+    adoption.py   from all that to the `Imported`, with the last entries of each unfinished job
+"""
 
-# Puts a run's entries after a position in the ledger. It may raise `LedgerUnavailableError`.
-Carry = Callable[[str, int, list[bytes]], Awaitable[Turn]]
+from splitledger.installation.upgrade.adoption import holds_back, imported
+from splitledger.installation.upgrade.holdings import (
+    answer,
+    at_a_member,
+    forget_a_removed_ledger,
+    is_needed,
+)
 
-
-async def imported(copy: Copy, contacts: Contacts, carry: Carry) -> Imported | str:
-    return Imported(copy.config.run)
-
-
-def holds_back(copy: Copy) -> bool:
-    return False
-
-
-async def answer(copy: Copy, channel: Channel, opening: Message) -> None:
-    raise DeclinedError("forbidden")
-
-
-async def at_a_member(config: NodeConfig, network: TlsNetwork) -> None:
-    await asyncio.Event().wait()
+__all__ = [
+    "answer",
+    "at_a_member",
+    "forget_a_removed_ledger",
+    "holds_back",
+    "imported",
+    "is_needed",
+]

@@ -30,7 +30,7 @@ from splitledger.config.timing import (
     TRIM_EVERY_S,
     timing,
 )
-from splitledger.errors import DrainedError, FatalError
+from splitledger.errors import DrainedError, RetiredError
 from splitledger.protocol.entries import NO_OP, Begin, Entry, Zoned, encode
 from splitledger.protocol.generations import (
     AWAITED_LOG,
@@ -67,7 +67,7 @@ _RETIRED = "This server has been retired from the run."
 def _stop_if_retired(error: LinkError) -> None:
     """The others refuse a retired server their logs, so it cannot read that for itself."""
     if isinstance(error, DeclinedError) and error.reason == "forbidden":
-        raise FatalError(_RETIRED) from None
+        raise RetiredError(_RETIRED) from None
 
 
 def trimmable(archived_on: Callable[[int], int], position: int) -> int:
@@ -286,7 +286,7 @@ class LogReader:
         if state.roster.stage_of(self._peers.name) == "drained":
             raise DrainedError("This server has been retired from the run, as it is drained.")
         if self._peers.name in state.retired:
-            raise FatalError(_RETIRED)
+            raise RetiredError(_RETIRED)
         await archive.until_durable(state.position - MAX_UNWRITTEN + 1)
 
     async def _copy_from_peers(self, through: int, awaited: str = _AWAITED_TRIMMED) -> None:

@@ -1,0 +1,366 @@
+"""A hospital's `serve`.
+
+It has a process for the running job, if it takes part in that, and for one closed job at a time of
+which it may lack something. It also answers jobs by its policy, and keeps its finished models.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import Literal
+
+from splitledger.concurrency import now_s
+from splitledger.config.timing import (
+    ENDED_SCRUB_S,
+    FAILED_APART_S,
+    FAILING_APART_S,
+    LOOK_S,
+    REFILL_TURN_S,
+)
+from splitledger.errors import BadInputError, FatalError, LostStartError
+from splitledger.identity.credentials import Credentials
+from splitledger.installation import consent
+from splitledger.installation.children import run_command
+from splitledger.installation.contacts import Contacts
+from splitledger.installation.copy import Copy
+from splitledger.installation.duties import (
+    Duty,
+    Party,
+    Work,
+)
+from splitledger.installation.folders import (
+    folder_of,
+    is_mirrored,
+    lay_out,
+    note_servers,
+    policy_of,
+)
+from splitledger.installation.twins import Twins
+from splitledger.outcomes import Outcome
+from splitledger.protocol.notices import (
+    Answer,
+    Inheritance,
+    SiteReport,
+)
+from splitledger.protocol.queue import Queued
+
+log = logging.getLogger(__name__)
+
+
+class Site(Party):
+    def __init__(
+        self, copy: Copy, contacts: Contacts, log_format: str, metrics_file: Path | None
+    ) -> None:
+        super().__init__(copy, contacts, log_format)
+        self._metrics_file = metrics_file
+        self._laid_out: object = None
+        self._mirror_due_s: dict[str, float] = {}  # by run: when it is next checked
+        self._sealed: dict[str, tuple[object, float]] = {}  # by run: as it stood, and until when
+        self._awaiting: set[str] = set()  # the runs for which the job of their start is refilled
+        self._twins = Twins(copy, contacts)
+        self._last_outcomes: dict[str, str] = {}  # the kind, of each job's last process
+
+    async def run(self, *beside: Work) -> None:
+        self._twins.require_not_replaced()
+        await super().run(*beside)
+
+    async def _start_up(self) -> None:
+        with contextlib.suppress(OSError):  # it asks again soon
+            await self._contacts.compare_with_all()
+
+    async def _run_once(self, duty: Duty) -> Outcome:
+        self._twins.stop_if_replaced()
+        if (outcome := await super()._run_once(duty)).kind == "replaced":
+            self._twins.stop_for_good()
+        self._last_outcomes[duty.run] = outcome.kind
+        return outcome
+
+    def _check_secret(self, job: Queued) -> str:
+        """Returns what it waits for. The queue knows nothing of a job that ran without `serve`."""
+        if job.is_first or lay_out(self._copy, job).history_path.exists():
+            return ""
+        consent.require_one_secret(self._copy)
+        first = next(filter(self._takes_part_in, self._copy.queue.closed), job)
+        if first is job or self._copy.has_joined:
+            return ""
+        if self._last_outcomes.get(first.run) == "other secret":
+            raise consent.other_secret(f"job {first.name}")
+        if first.run in self._last_outcomes or not first.has_final_snapshot:
+            return ""
+        self._lacking.setdefault(first.run, REFILL_TURN_S)
+        return f"job {first.name} to show whether this hospital has its own secret"
+
+    def _chores(self) -> list[Callable[[], Awaitable[None]]]:
+        talking = self._contacts.keep_comparing, self._twins.announce, self._hand_in_answers
+        keeping = self._note_addresses, self._check_mirrors, self._seal_models
+        return [*super()._chores(), *talking, self._answer, *keeping]
+
+    async def _note_addresses(self) -> None:
+        """The site's commands look for a closed job's servers in that job's node file."""
+        closed = [job for job in self._copy.queue.closed if job.is_approved_by(self._name)]
+        if (known := ([job.run for job in closed], self._copy.servers)) != self._laid_out:
+            for job in closed:
+                lay_out(self._copy, job)
+            note_servers(self._copy)  # also while the first job runs, in case the disk is lost
+            self._laid_out = known
+
+    def _takes_part_in(self, job: Queued) -> bool:
+        is_retired = Duty(job.run, job.attempt) in self._given_up
+        consents = job.is_approved_by(self._name) and self._name not in job.declined
+        return consents and self._name in job.hospitals and not is_retired
+
+    def _kept(self) -> list[Queued]:
+        """Also a job that has failed, or waits to go on, as its history may be pruned."""
+        running = self._copy.queue.running  # which may wait long for another site's last part
+        done = [running] if running and running.site_is(self._name, "done") else []
+        # A removed job's model can no longer be rebuilt, so its two copies are all that there is.
+        removed = (job for job in self._copy.queue.jobs if job.has_begun and job.is_removed)
+        jobs = *(removed if self._copy.config.mirror else ()), *self._copy.queue.closed, *done
+        return [job for job in jobs if self._takes_part_in(job) or self._only_keeps(job)]
+
+    def _only_keeps(self, job: Queued) -> bool:
+        """What it has of such a job is still copied, which sends nothing.
+
+        It has declined the job after its end. Or the job has failed by the word of a server that
+        had not read of its admission.
+        """
+        if self._takes_part_in(job) or job is self._copy.queue.running:
+            return False
+        is_admitted = (name := self._name) in job.job.hospitals and name not in job.job.founding
+        is_unknown = is_admitted and job.takes_part(name) and not job.has_final_snapshot
+        return is_unknown or consent.has_withdrawn_late(job, name)
+
+    def _keeping(self, job: Queued) -> Duty:
+        has_model = job.has_final_snapshot or job is self._copy.queue.running
+        only_copies = not has_model or job.is_removed or self._only_keeps(job)
+        return Duty(job.run, job.attempt, is_unfinished=only_copies)
+
+    def _wants_code_of(self, job: Queued) -> bool:
+        """Offers may be many. A person who reviews one fetches its code with `jobs`."""
+        if self._name not in job.job.hospitals or job.is_over or job.stays_away(self._name):
+            return False
+        is_approved = job.is_approved_by(self._name)
+        return is_approved or consent.may_approve(self._copy, job, policy_of(self._copy))
+
+    def _first_duty(self) -> Duty:
+        """Returns what `start` does, even for a finished job: its exit status is the check."""
+        job = self._copy.job(self._copy.config.run)
+        if job.stays_away(self._name):
+            raise FatalError("This hospital has declined its job, or has been left out of it.")
+        if job.failure and not job.has_final_snapshot:
+            raise FatalError(f"The job has failed, because {job.failure}. Tell the operator.")
+        return Duty(job.run, job.attempt, is_closed=job.is_over)
+
+    def _duties(self) -> list[Duty]:
+        if self.is_for_one_job:
+            return [self._first_duty()]
+        running = filter(self._takes_part_in, filter(None, [self._copy.queue.running]))
+        undone = (job for job in running if not job.site_is(self._name, "done"))
+        # A process that refills a job must never pass for one that trains, if the job goes on.
+        refills = (self._keeping(job)._replace(is_closed=True) for job in self._to_refill())
+        return [*(Duty(job.run, job.attempt) for job in undone), *refills]
+
+    async def _prepare(self, duty: Duty) -> str:
+        """The site's copy of the queue may have lacked its withdrawal, or its other approvals.
+
+        One server's word ends a job, and the site may then still share a score.
+        """
+        if duty.is_unfinished:  # it needs neither the code nor consent, as it sends nothing
+            lay_out(self._copy, self._job(duty))
+            return ""
+        if self.is_for_one_job:  # whoever types `start` consents anew, so it waits for no server
+            return await super()._prepare(duty)
+        may_tell = not (job := self._job(duty)).is_over or policy_of(self._copy).share_scores
+        if may_tell and not (self._contacts.has_heard_all and self._takes_part_in(job)):
+            return (
+                f"{self._contacts.awaited}, which may know that this site has declined job "
+                f"{job.name}. Check this site's firewall, or tell the operator"
+            )
+        if not job.is_over:
+            if awaited := self._check_secret(job):
+                return awaited
+            consent.require_within_total(self._copy, job, policy_of(self._copy))
+        return await super()._prepare(duty)
+
+    async def _inherit(self, duty: Duty, start: Inheritance, heir: Credentials) -> str:
+        """Copies the sealed model. If that is lost, it waits while the earlier job is mended."""
+        job, earlier = self._job(duty), self._copy.queue.by_run.get(start.run)
+        was_refilled = duty.run in self._awaiting and start.run not in self._lacking
+        self._awaiting.discard(duty.run)
+        if not (trouble := await self._hand_over(job)):
+            return ""
+        is_behind = not (earlier and earlier.ended)  # in its copy of the queue
+        may_help = earlier in self._kept() and not (was_refilled or self._is_failing(start.run))
+        if is_behind or may_help:
+            self._awaiting.add(duty.run)
+            self._lacking.setdefault(start.run, REFILL_TURN_S)
+            return f"its part of the snapshot that job {job.name} starts from"
+        # A finished job can be rebuilt only as it was divided, so it can do without the record.
+        if job.has_final_snapshot and not await self._hand_over(job, needs_record=False):
+            return ""
+        raise LostStartError(
+            f"This node has lost its part of the snapshot that job {job.name} starts from, or its "
+            "record of the studies that "
+            f"trained those weights. {trouble} Restore {start.run}.model-{start.snapshot} in "
+            f"{heir.enrolment} or the earlier job's files, or have the operator leave this "
+            "node out."
+        )
+
+    def _can_refill(self, job: Queued) -> bool:
+        """A job that waits for its start gives up its turn until that is mended, or beyond help."""
+        run = job.plan.start.run if job.plan.start and job.run in self._awaiting else ""
+        return super()._can_refill(job) and (run not in self._lacking or self._is_failing(run))
+
+    async def _hand_over(self, job: Queued, needs_record: bool = True) -> str:
+        """Returns why the job cannot be given its start, if it cannot."""
+        from splitledger.installation.models import Models  # which a server must not import
+
+        if await Models(self._copy, with_mirror=False).hand_to(job, needs_record):
+            return ""
+        try:
+            is_found = await Models(self._copy, with_mirror=True).hand_to(job, needs_record)
+        except OSError as error:
+            return f"Its mirror cannot be read just now: {str(error) or 'it does not answer'}."
+        return "" if is_found else "It cannot recreate it."
+
+    async def _seal_models(self) -> None:
+        """Looks at each job's models daily, and whenever the job is mended or gains an heir."""
+        await asyncio.sleep(LOOK_S)
+        queue, name = self._copy.queue, self._name
+        for job in queue.jobs:
+            has_left = job.stays_away(name) or Duty(job.run, job.attempt) in self._given_up
+            is_done = has_left or job.has_final_snapshot or job.site_is(name, "done")
+            if is_done and job.has_begun and job.is_approved_by(name):
+                heirs = [each.run for each in queue.heirs_of(job) if each.is_approved_by(name)]
+                is_busy = any(duty.run == job.run for duty in self._children)
+                standing = heirs, is_busy, job.is_over
+                stood, until_s = self._sealed.get(job.run, (None, 0.0))
+                if stood != standing or now_s() > until_s:
+                    self._sealed[job.run] = standing, now_s() + await self._seal(job)
+
+    async def _seal(self, job: Queued) -> float:
+        """Returns how soon the job's models are to be looked at again."""
+        from splitledger.installation.models import Models  # which a server must not import
+
+        try:
+            for with_mirror in False, True:  # a mirror that is away must not cost the first copy
+                await Models(self._copy, with_mirror).keep_all_of(job)
+        except (OSError, BadInputError) as error:
+            words = f"cannot store both copies of its model of job {job.name} yet: {error!r}"
+            self._tell(f"model of {job.run}", words)
+            return FAILING_APART_S
+        return ENDED_SCRUB_S
+
+    def _arguments(self, duty: Duty) -> list[object]:
+        self._twins.stop_if_replaced()  # as it may have heard that while it got ready
+        if duty.is_unfinished:
+            return ["--unfinished"]
+        if self._job(duty).is_over:
+            return ["--ended"]
+        metrics = ["--metrics-file", self._metrics_file] if self._metrics_file else []
+        return ["--served", self._twins.serving().turn, *metrics]
+
+    async def _report(self, duty: Duty, error: str) -> None:
+        """The error itself may name a study, and stays here."""
+        if not duty.is_closed and (error or self._job(duty).site_is(self._name, "failing")):
+            await self._say(duty, "failing" if error else "running")
+
+    async def _say(self, duty: Duty, says: Literal["running", "failing", "done"]) -> bool:
+        """Returns whether the queue has heard it, or need not."""
+        job = self._job(duty)
+        if job.is_over or job.site_is(self._name, says):
+            return True
+        turn = job.sites[self._name].turn + 1 if self._name in job.sites else 0
+        return await self._contacts.say(SiteReport(job.run, job.attempt, turn, says))
+
+    async def _finish(self, duty: Duty, is_retired: bool) -> None:
+        was_refill, duty = duty.is_closed, duty._replace(is_closed=False)
+        if is_retired:
+            self._given_up.add(duty)
+            return
+        if not (was_refill or self.is_for_one_job):
+            await self._share_evaluation(duty)
+        await self._note_whole(duty)
+        while not (was_refill or await self._say(duty, "done") or self.is_for_one_job):
+            await asyncio.sleep(2 * LOOK_S)
+        if self.is_for_one_job:  # which now exits
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._seal(self._job(duty)), 2 * FAILING_APART_S)
+
+    async def _share_evaluation(self, duty: Duty) -> None:
+        """The alliance's table of them is in the job's log, which closes when the job ends."""
+        while policy_of(self._copy).share_evaluation and not (job := self._job(duty)).is_over:
+            folder = folder_of(self._copy, job).root
+            if not (await run_command("evaluate", folder, "--once", is_quiet=True)).status:
+                break
+            await asyncio.sleep(10 * LOOK_S)
+
+    async def _check(self, duty: Duty) -> None:
+        """Only an unfinished job's own process can tell whether its mirror is behind."""
+        if duty.is_unfinished and self._copy.config.mirror:
+            self._lacking.setdefault(duty.run, REFILL_TURN_S)
+        await super()._check(duty)
+
+    async def _check_mirrors(self) -> None:
+        """Only a job's own process writes its mirror, so it is started if that lacks anything."""
+        await asyncio.sleep(LOOK_S)
+        for job in self._kept() if self._copy.config.mirror else ():
+            is_busy = job.run in self._lacking or any(d.run == job.run for d in self._children)
+            is_due = now_s() > self._mirror_due_s.get(job.run, -math.inf)
+            if is_due and not (is_busy or self._keeping(job).is_unfinished):
+                self._mirror_due_s[job.run] = now_s() + await self._check_mirror(job)
+
+    async def _check_mirror(self, job: Queued) -> float:
+        """Returns how soon it is to be checked again."""
+        matter = f"mirror of {job.run}"
+        try:
+            with self._waits.on("its mirror to answer"):
+                if await is_mirrored(self._copy, job):
+                    return ENDED_SCRUB_S
+        except OSError as error:
+            self._tell(matter, f"cannot check its mirror of job {job.name}: {error}")
+            return FAILING_APART_S
+        self._tell(matter, f"its mirror lacks some of job {job.name}, and is written again")
+        self._lacking.setdefault(job.run, REFILL_TURN_S)
+        return FAILED_APART_S
+
+    async def _hand_in_answers(self) -> None:
+        """Tells the queue of the answers that it lacks. A withdrawal goes before any approval."""
+        copy, is_revoked = self._copy, self._contacts.network.trust.is_revoked
+        for answer in sorted(copy.answers.plans, key=lambda each: each.says != "declined"):
+            job = copy.queue.by_run.get(answer.run)
+            is_due = job and (self._name, answer) not in job.answers and not is_revoked
+            if is_due and not await self._contacts.say(answer):
+                await asyncio.sleep(10 * LOOK_S)
+                return
+
+    async def _answer_in_turn(self, job: Queued, answer: Answer, why: str) -> None:
+        """If a command is under way, or has just answered, the policy decides afresh later."""
+        known = self._copy.queue
+        with contextlib.suppress(TimeoutError), consent.turn_to_answer(self._copy, waits=False):
+            if self._copy.queue is known:
+                log.info("has %s job %s by its policy: %s", answer.says, job.name, why)
+                self._copy.record(answer)
+
+    async def _answer(self) -> None:
+        """One job at a time, as each answer bears on the privacy that is left for the next."""
+        for job in self._copy.queue.jobs:
+            if self._name not in job.unanswered or job.is_over:
+                continue
+            words = (
+                f"job {job.name} waits for this site's answer: see `splitledger jobs KIT "
+                f"{job.name}`"
+            )
+            try:
+                policy = policy_of(self._copy)
+                if doubt := consent.doubt_about_total(self._contacts, policy):
+                    words = f"job {job.name} cannot be approved yet. {doubt}"
+                elif found := consent.automatic_answer(self._copy, job, policy):
+                    await self._answer_in_turn(job, *found)
+                    return
+            except BadInputError as error:
+                words = str(error)
+            self._tell(f"answer to {job.run}", words)

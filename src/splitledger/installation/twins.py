@@ -1,0 +1,90 @@
+"""Of two copies of one hospital under `serve`, the newer goes on and the older stops for good."""
+
+import asyncio
+import contextlib
+import secrets
+import time
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from splitledger.config.timing import LOOK_S
+from splitledger.errors import FatalError
+from splitledger.installation.contacts import Contacts
+from splitledger.installation.copy import Copy
+from splitledger.installation.restores import Mark
+from splitledger.protocol.notices import MOST_REPLACED, Serving
+from splitledger.storage.files import write_durably
+
+
+class Twins:
+    def __init__(self, copy: Copy, contacts: Contacts) -> None:
+        self._copy, self._contacts = copy, contacts
+        self._replaced_note = copy.kit.queue / "replaced"
+        self._process, self._began_s = secrets.token_bytes(16), time.monotonic()
+        self._not_newer = {self._process, *(each.process for each in copy.servings)}
+        self._mark = mark = Mark(copy.kit.queue / "mark", copy.credentials.queue_note)
+        self._may_be_restored = mark.was_made and not mark.is_intact
+
+    def require_not_replaced(self) -> None:
+        if self._replaced_note.exists():
+            raise self._replaced()
+
+    def _replaced(self) -> FatalError:
+        return FatalError(
+            "Another copy of this hospital has taken over, so this one takes part in no job. If it "
+            f"is the right one, stop the other, delete {self._replaced_note}, and start again."
+        )
+
+    def stop_for_good(self) -> NoReturn:
+        """A copy that is replaced stays away, as it would throw out the other by joining again."""
+        with contextlib.suppress(OSError):
+            write_durably(self._replaced_note, b"")
+        raise self._replaced()
+
+    def stop_if_replaced(self) -> None:
+        """A copy that started while this one was cut off could not name it, so their starts decide.
+
+        No clock can stop a copy for a notice that it had already, or for one from the future.
+        """
+        for each in self._copy.servings:
+            # To a restored copy, a forerunner whose clock was ahead looks like a newer one.
+            if each.started_s > time.time() or self._may_be_restored:
+                self._not_newer.add(each.process)
+            is_newer = self._started_s() < each.started_s
+            if self._process in each.replaces or (is_newer and each.process not in self._not_newer):
+                self.stop_for_good()
+
+    def _started_s(self) -> int:
+        """By the clock as it is now, which may have been set since."""
+        return max(0, int(time.time() - (time.monotonic() - self._began_s)))
+
+    def serving(self) -> Serving:
+        """It takes over from the copy that spoke last.
+
+        Each names only copies whose notices outrank its own, so no two name each other.
+        """
+        copy = self._copy
+        own = Serving(copy.config.run, 1, self._process, (), copy.has_joined)
+        own = replace(own, started_s=self._started_s())
+        last = max(copy.servings, key=lambda e: (e.turn, e.has_joined, e.process), default=None)
+        if last and last.process == self._process:
+            own = replace(last, has_joined=own.has_joined)
+        elif last:
+            replaces = (last.process, *last.replaces)[:MOST_REPLACED]
+            own = replace(own, turn=last.turn + 1, replaces=replaces)
+        return copy.sealed(own)
+
+    async def announce(self) -> None:
+        """It listens first, or its notice could hide an older copy's without naming that copy."""
+        self.stop_if_replaced()
+        if self._contacts.has_heard_all:
+            self._not_newer |= {each.process for each in self._copy.servings}
+            if not self._mark.is_intact:
+                await asyncio.to_thread(self._mark.make)
+            self._may_be_restored = False
+            # With its present certificate, which `revoke` can then find in the queue.
+            key = self._copy.config.name, self._copy.serial
+            if self._copy.queue.servings.get(key) != (own := self.serving()):
+                await self._contacts.say(own)
+                await asyncio.sleep(LOOK_S)
