@@ -51,14 +51,16 @@ async def black_out(rig: Rig) -> None:
 
 
 @waited
-async def test_a_server_of_another_job_takes_nothing_from_the_ledger(tmp_path: Path) -> None:
+async def test_a_server_of_another_generation_takes_nothing_from_the_ledger(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
         addresses = [rig.members[member].client for member in MEMBERS]
-        stray = EtcdLedger(addresses, rig.credentials("trunk-0").client_context(), job="0" * 12)
+        stray = EtcdLedger(addresses, rig.credentials("trunk-0").client_context(), generation=1)
         rig.clients.append(stray)
         await append(ledger := rig.client(), b"before")
         for call in stray.append(b"stray"), anext(stray.follow(0)), stray.trim(1):
-            with pytest.raises(LedgerUnavailableError, match="its cluster is of another job"):
+            with pytest.raises(
+                LedgerUnavailableError, match="its cluster is of another generation"
+            ):
                 await call
         log = await read(ledger, 0, await append(ledger, b"after"))
         assert b"before" in log and b"stray" not in log

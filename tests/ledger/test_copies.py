@@ -12,13 +12,12 @@ import pytest
 
 from splitledger.ledger import layout
 from splitledger.ledger.layout import LOG_KEY, PROBE_KEY, Bootstrap
-from splitledger.ledger.member.backup import Backup
 from splitledger.ledger.member.disk import read_copy
 from splitledger.ledger.member.formats import read_raft_log
 from splitledger.ledger.member.rules import Copy, Found
 from splitledger.protocol.ports import DamagedError
 from tests.contracts.unwritten import UnwrittenPages
-from tests.ledger.test_rules import member_disk
+from tests.ledger.test_rules import keep_as_0_2_0_did, member_disk
 
 
 def varint(number: int) -> bytes:
@@ -243,15 +242,5 @@ SHORTER, LONGER = Copy(3, 2, 10, [b"carried"]), Copy(3, 2, 10, [*WHOLE.entries, 
 def test_a_backup_stands_in_only_for_an_older_copy(tmp_path, backup, has_a_hole, found) -> None:
     disk, after = member_disk(tmp_path, 0), [put(b"rotten"), *ABC] * has_a_hole
     write(disk.fresh_folder(), *ABC, *after, rotten=b"rotten")
-    disk.keep(Backup(0, backup))
+    keep_as_0_2_0_did(disk, backup)
     assert disk.read() == found
-
-
-def test_only_a_later_backup_replaces_one_and_either_makes_a_disk_not_empty(tmp_path) -> None:
-    old, new = member_disk(tmp_path / "old", 1), member_disk(tmp_path / "new", 1)
-    write(old.fresh_folder(), *ABC)
-    assert new.is_empty and not old.is_empty
-    old.back_up()
-    for backup in Backup(1, Found(SHORTER, 3, True)), old.backup(), Backup(1, Found(WHOLE, 3)):
-        new.keep(backup)
-    assert new.backup() == Backup(1, Found(WHOLE, 3, True)) and not new.is_empty

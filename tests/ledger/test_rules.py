@@ -14,7 +14,9 @@ from splitledger.ledger.member import etcd, process
 from splitledger.ledger.member.backup import Backup
 from splitledger.ledger.member.disk import Disk
 from splitledger.ledger.member.rules import BootstrapFrom, Copy, Found, Wait, decide
+from splitledger.protocol.entries import encode
 from splitledger.protocol.generations import AWAITED_RECOVERY, FIRST_GENERATION, Generation
+from splitledger.protocol.steps import digest
 from tests.ledger.rig import MEMBERS, Rig
 
 EMPTY = Found()
@@ -144,10 +146,14 @@ def test_what_an_earlier_generation_noted_does_not_count(tmp_path: Path) -> None
     assert member_disk(tmp_path, 1).read() == EMPTY
 
 
-def test_a_backup_is_the_members_old_disk_until_a_later_one_or_damage(tmp_path: Path) -> None:
+def keep_as_0_2_0_did(disk: Disk, found: Found) -> None:
+    content = encode(Backup(0, found))
+    disk._backup_path.write_bytes(digest(content) + content)
+
+
+def test_a_backup_is_the_members_old_disk_until_it_is_damaged(tmp_path: Path) -> None:
     disk, old = member_disk(tmp_path, 0), Found(Copy(3, 2, 0, [b"entry"]), 3, True)
-    disk.keep(Backup(0, old))
-    disk.keep(Backup(0, Found(Copy(3, 2, 0, []), 3, True)))
+    keep_as_0_2_0_did(disk, old)
     assert disk.read() == old and member_disk(tmp_path, 1).read() == EMPTY
     (path,) = tmp_path.iterdir()
     disk.note_epoch(4)  # of a bootstrap that came to nothing

@@ -22,7 +22,7 @@ HOSPITAL = [
     SEEDS,
 ]
 MIRROR = ["tests/contracts/test_mirror.py"]
-QUEUE = ["tests/protocol/test_queue.py", "tests/protocol/test_doubted_notices.py"]
+QUEUE = ["tests/protocol/test_queue.py"]
 CUT = [
     "tests/learning/test_wire.py",
     "tests/learning/test_sparse.py::test_a_false_bitmap_does_not_leave_a_hospital",
@@ -36,7 +36,7 @@ class Scope(NamedTuple):
 
 SCOPES = {
     "protocol/accounts.py": Scope(RULES),
-    "protocol/belief.py": Scope([*QUEUE, "tests/installation/test_floods.py"]),
+    "protocol/alliance.py": Scope(QUEUE),
     "protocol/generations.py": Scope(["tests/protocol", "tests/ledger/test_rules.py", *SERVER]),
     "protocol/lags.py": Scope(["tests/protocol/test_lags.py"]),
     "protocol/lease.py": Scope(RULES),

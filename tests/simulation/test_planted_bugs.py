@@ -24,10 +24,12 @@ from splitledger.hospital.node import Hospital
 from splitledger.hospital.snapshots import LostPartError, OwnParts
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import Store
+from splitledger.installation.scribe import Scribe
 from splitledger.ledger.gateway import Gateway
 from splitledger.ledger.member import member_ids, rules
 from splitledger.ledger.member.disk import Disk
 from splitledger.protocol.accounts import Account
+from splitledger.protocol.alliance import Alliance
 from splitledger.protocol.budget import Budget, Claim
 from splitledger.protocol.entries import Join, Refuse, Refused, Saved, Waive
 from splitledger.protocol.lease import Lease
@@ -40,6 +42,7 @@ from splitledger.trunk.aggregation.snapshots import Snapshots
 from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.log.feeds import Feeds
 from splitledger.trunk.log.reader import LogReader
+from splitledger.trunk.log.window import Window
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas import placement
 from splitledger.trunk.replicas.census import Census
@@ -56,6 +59,7 @@ from tests.simulation.run import (
     LATE_TRIM_SEEDS,
     MIRRORED_SEEDS,
     ON_SHARED_HOSTS,
+    QUEUE_SEEDS,
     REPAIR_SEEDS,
     STAND_IN_SEEDS,
     ZONED,
@@ -592,6 +596,35 @@ def server_waits_for_the_ledger_in_silence(patch: Patch) -> None:
     def _(true, self):
         self._waits = Waits()
         true()
+
+
+@breaks("agreement", "positions", seeds=QUEUE_SEEDS[:60])
+def window_misses_the_end_of_its_turn(patch: Patch) -> None:
+    patch.setattr(Window, "_ends", lambda *_: False)
+
+
+@breaks("agreement", "positions", seeds=QUEUE_SEEDS[:200])
+def window_enters_wherever_the_copied_log_ends(patch: Patch) -> None:
+    patch.setattr(Window, "_inside_up_to", lambda _, wanted: wanted)
+
+
+@breaks("agreement", seeds=QUEUE_SEEDS[:60])
+def scribe_skips_what_is_trimmed(patch: Patch) -> None:
+    patch.setattr(Scribe, "_is_unguarded", lambda *_: asyncio.sleep(0, True))
+
+
+@breaks("progress", "recovery", seeds=QUEUE_SEEDS[:60])
+def ledger_is_trimmed_for_the_queue_alone(patch: Patch) -> None:
+    patch.setattr(Scribe, "_dispensable", lambda self: self.stored_to - 1)
+
+
+@breaks("revocation", seeds=QUEUE_SEEDS[:60])
+def revoked_key_still_counts(patch: Patch) -> None:
+    @around(patch, Alliance, "would_count")
+    def _(true, self, notice):
+        revoked, self.revoked = self.revoked, set()
+        counts, self.revoked = true(notice), revoked
+        return counts
 
 
 @pytest.mark.parametrize("plant", BUGS, ids=lambda plant: plant.__name__)

@@ -17,6 +17,7 @@ from tests.simulation.run import (
     CLOSED_SEEDS,
     LARGE_SEEDS,
     MIRRORED_SEEDS,
+    QUEUE_SEEDS,
     REPAIR_SEEDS,
     STAND_IN_SEEDS,
     STANDBY_SEEDS,
@@ -156,6 +157,15 @@ def test_seeds_that_harm_a_twins_mirror_and_disk_keep_the_promises() -> None:
 def test_seeds_that_strike_a_closed_job_keep_the_promises() -> None:
     results = list(map(simulate, CLOSED_SEEDS[:30]))
     assert {result.seed: result.failure for result in results if result.failure} == {}
+
+
+def test_seeds_with_several_jobs_in_one_ledger_keep_the_promises() -> None:
+    results = list(map(simulate, [*QUEUE_SEEDS[:25], 500_000_084]))  # which once failed
+    assert {result.seed: result.failure for result in results if result.failure} == {}
+    wanted = [f"{kind} counted" for kind in ("Cancelled", "Kept", "Removed", "Revoke")]
+    wanted += ["jobs open side by side", "old disk under several jobs", "shared ledger recovered"]
+    wanted += ["server fell behind the trimmed log"]
+    assert [words for words in wanted if not any(words in each.seen for each in results)] == []
 
 
 @pytest.mark.parametrize(

@@ -1,4 +1,4 @@
-"""What a stopped member's disk held, in one file that can be kept on other machines."""
+"""What a member's disk held when a job stopped, as release 0.2.0 kept it in one file."""
 
 from pathlib import Path
 
@@ -33,10 +33,6 @@ class Backup(msgspec.Struct, frozen=True):
             return replace(own, epoch=epoch)
         is_current = old.copy.position >= own.reached and (own.remembers or old.epoch >= own.epoch)
         return Found(old.copy, epoch, old.remembers and is_current, own.reached)
-
-    def encoded(self) -> bytes:
-        content = msgspec.msgpack.encode(self)
-        return digest(content) + content
 
     @classmethod
     def decoded(cls, encoded: bytes) -> "Backup | None":
