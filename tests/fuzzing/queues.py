@@ -7,7 +7,7 @@ finished job must be as it was, and a new job must run.
 import contextlib
 import random
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -24,9 +24,10 @@ from splitledger.identity.authorities import Authorities
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import read_key
 from splitledger.installation import code, consent
-from splitledger.installation.copy import Copy, readable
+from splitledger.installation.copy import Copy
 from splitledger.installation.folders import lay_out
 from splitledger.protocol import notices as said
+from splitledger.protocol.alliance import Record
 from splitledger.protocol.entries import encode
 from splitledger.protocol.notices import Notice, Plan, Statement
 from splitledger.protocol.queue import Queued
@@ -74,33 +75,37 @@ class Thefts:
         for _ in range(count // _NOTICES):
             kit = RunFolder(self._folder / (name := self._chance.choice([*self._own])))
             copy = Copy(kit.node_file(name))
-            end = said.Ended(self._first, 0, "", (_SITE,), final_position=9)
-            await copy.take([self._signed(end, "trunk-0")])
-            await copy.take(self._offer(copy, waiting := self._plan("waiting")))
-            await copy.take(readable(self._forgeries(waiting)))
+            end = said.Close(self._first, 0, "", (_SITE,), has_final_snapshot=True)
+            self._say(copy, said.Imported(self._first), end)
+            _read(copy, self._offer(copy, waiting := self._plan("waiting")))
+            _read(copy, self._forgeries(waiting))
             _use(copy)
-            copy.take_lists(self._lists)
-            _use(copy)
+            self._say(copy, said.Revoke(self._first, self._lists.core, self._lists.edge))
+            await copy.save()
+            _use(copy := Copy(kit.node_file(name)))
             assert [job.ended for job in copy.queue.closed if job.is_first] == [end]
             assert set(copy.servers) <= {*_SERVERS, _THIEVES["trunk"]}
-            await self._run_another(copy)
+            self._run_another(copy)
             shutil.rmtree(kit.root / "jobs")
 
-    async def _run_another(self, copy: Copy) -> None:
-        await copy.take(self._offer(copy, plan := self._plan("next")))
-        began = said.Began(plan.run, copy.queue.by_run[plan.run].attempt, copy.queue.next_place)
-        await copy.take(readable([encode(self._signed(began, "trunk-0"))]))
+    def _say(self, copy: Copy, *statements: Statement) -> None:
+        _read(copy, (encode(self._signed(each, "trunk-0")) for each in statements))
+
+    def _run_another(self, copy: Copy) -> None:
+        self._say(copy, *(said.Close(job.run, job.turn, "broken") for job in copy.queue.open))
+        _read(copy, self._offer(copy, plan := self._plan("another")))
+        self._say(copy, said.Open(plan.run, copy.job(plan.run).attempt, 1))
         assert (job := copy.queue.running) and job.plan == plan and job.hospitals == [_SITE]
 
     def _plan(self, name: str) -> Plan:
         return Plan(self._first, name, _JOB_FILE, "stand-in", {}, _SERVERS)
 
-    def _offer(self, copy: Copy, plan: Plan) -> list[Notice]:
+    def _offer(self, copy: Copy, plan: Plan) -> Iterator[bytes]:
         is_site = copy.config.name == _SITE
         seal = copy.seal(Queued(plan.run, plan.job, plan), "approved") if is_site else bytes(16)
         offer = self._signed(said.Offer(plan.run, copy.queue.next_attempt, plan), OPERATOR)
         answer = self._signed(said.Answer(plan.run, "approved", seal), _SITE)
-        return readable(map(encode, (offer, answer)))
+        return map(encode, (offer, answer))
 
     def _signed(self, statement: Statement, name: str, is_stolen: bool = False) -> Notice:
         who = (self._stolen if is_stolen else self._own)[name]
@@ -109,7 +114,7 @@ class Thefts:
     def _forgeries(self, waiting: Plan) -> Iterator[bytes]:
         chance, runs = self._chance, [self._first, waiting.run]
         for _ in range(_NOTICES):
-            run, count = chance.choice(runs), chance.choice([0, 1, 2, 2**31 - 1, 2**62])
+            run, count = chance.choice(runs), chance.choice([0, 1, 1, 2, 2**31 - 1, 2**62])
             role, statement = chance.choice([*_examples(run, count)])
             with contextlib.suppress(msgspec.DecodeError, ValueError, RecursionError):
                 if chance.random() < 0.25:
@@ -149,12 +154,18 @@ def _examples(run: str, count: int) -> Iterator[tuple[str, Statement]]:
     yield "hospital", said.Serving(run, number, bytes(16), (bytes(16),), True, bytes(16))
     yield "trunk", said.Enrolled(run, "host-0:1")
     yield "trunk", said.Removed(run, count, is_final=True)
-    yield "trunk", said.Denied(run, count, (bytes(16),))
+    yield "trunk", said.Revoke(run, b"junk", b"junk")
     yield "trunk", said.Grown(run, 1000)
-    yield "trunk", said.Began(run, count, count)
+    yield "trunk", said.Open(run, count, count)
     yield "trunk", said.ServerReport(run, 1, count, "broken")
-    yield "trunk", said.Reached(run, number, number, number, b"junk")
-    yield "trunk", said.Ended(run, count, "", (_SITE,), number, (_SITE,))
+    yield "trunk", said.Kept(run, count, number)
+    yield "trunk", said.Imported(run, (b"junk",), (said.Adopted(run, count, 1, None, number),))
+    yield "trunk", said.Close(run, count, "", (_SITE,), True, (_SITE,), number)
+
+
+def _read(copy: Copy, notices: Iterable[bytes]) -> None:
+    for content in filter(None, notices):
+        copy.take(copy.count, [Record(1 + copy.count, content)])
 
 
 def _use(copy: Copy) -> None:

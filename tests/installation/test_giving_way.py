@@ -7,12 +7,12 @@ from unittest import mock
 
 import pytest
 
+from splitledger.concurrency import Waits
 from splitledger.installation import steward
-from splitledger.installation.contacts import Contacts
 from splitledger.installation.desk import Desk
-from splitledger.protocol.notices import Answer
+from splitledger.protocol.notices import Answer, Close
+from tests.installation.lonely import SITE, Lonelies, alliance, lonely, played
 from tests.installation.served import Served
-from tests.installation.test_duties import SITE, Lonelies, alliance, lonely, played
 from tests.installation.test_steward import training
 
 __all__ = ["alliance", "lonely"]  # fixtures
@@ -38,7 +38,6 @@ def test_a_job_keeps_its_turn_unless_its_hospital_is_absent(
     lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, why: str
 ) -> None:
     monkeypatch.setattr(steward, "LOOK_S", 0.001)
-    monkeypatch.setattr(Contacts, "has_heard_another", True)
     monkeypatch.setattr(Desk, "has_called_since", lambda *_: why == "its serve calls")
 
     @played
@@ -49,10 +48,8 @@ def test_a_job_keeps_its_turn_unless_its_hospital_is_absent(
         watch = steward._Watch(node.copy, mock.Mock(), node.first)
         watch.now = training(SITE)
         watch.now.paused = why == "it is paused"
+        desk, close = Desk(node.copy, mock.Mock(), Waits(), bool), None
+        own = steward.Steward(node.copy, mock.Mock(), desk, node.contacts, False)
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(0.3 if why else 30), asyncio.TaskGroup() as tasks:
-                given = node.copy, node.contacts, Desk(node.copy), watch, 0
-                watching = tasks.create_task(steward._give_way_if_stalled(*given))
-                await node.copy.changed.until(lambda: node.copy.job(second.run).has_begun)
-                watching.cancel()
-        assert node.copy.queue.running.run == (node.first if why else second.run)
+            close = await asyncio.wait_for(own._until_stalled(watch, 0), 0.3 if why else 30)
+        assert close == (None if why else Close(node.first, 0, gives_way=True))

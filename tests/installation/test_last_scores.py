@@ -25,9 +25,9 @@ def test_a_job_waits_for_the_scores_that_choose_its_best_epoch(
     status = SimpleNamespace(settled=True, position=7, snapshots=[final], roster=mock.Mock())
     status.may_change_best = False
     watch = steward._Watch(mock.Mock(), mock.Mock(survey=mock.AsyncMock(return_value={})), "run")
-    assert asyncio.run(watch._end_of_log(job, status)) is None and "hospital-0" in watch.awaited
+    assert asyncio.run(watch._may_close(job, status)) is False and "hospital-0" in watch.awaited
     final.scores["hospital-0"] = "withheld"
-    assert asyncio.run(watch._end_of_log(job, status)) == 7 and not watch.awaited
+    assert asyncio.run(watch._may_close(job, status)) is True and not watch.awaited
 
 
 def test_the_time_for_evaluating_begins_when_the_best_epoch_is_known(
@@ -41,14 +41,14 @@ def test_the_time_for_evaluating_begins_when_the_best_epoch_is_known(
     status.may_change_best = False
     watch = steward._Watch(mock.Mock(), mock.Mock(survey=mock.AsyncMock(return_value={})), "run")
 
-    def end_at(time_s: float) -> int | None:
+    def closes_at(time_s: float) -> bool:
         monkeypatch.setattr(steward, "now_s", lambda: time_s)
-        return asyncio.run(watch._end_of_log(job, status))
+        return asyncio.run(watch._may_close(job, status))
 
-    assert end_at(0) is None
+    assert closes_at(0) is False
     final.scores["hospital-0"] = 0.5
-    assert end_at(5 * steward.SCORING_S) is None
-    assert end_at(6 * steward.SCORING_S) == 7
+    assert closes_at(5 * steward.SCORING_S) is False
+    assert closes_at(6 * steward.SCORING_S) is True
 
 
 def test_the_hospitals_are_told_when_a_silent_one_is_awaited_no_longer(
@@ -76,16 +76,16 @@ def test_the_hospitals_are_told_when_a_silent_one_is_awaited_no_longer(
 def test_a_log_is_not_closed_while_a_late_score_could_change_its_best_epoch(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    """Only some servers need have what follows the end, and they would name another epoch."""
+    """The hospitals share their evaluations only once the best epoch is settled."""
     monkeypatch.setattr(steward, "LOOK_S", 0)
     monkeypatch.setattr(steward, "_unretired", lambda _: ["hospital-0"])
     job = mock.Mock(job=Job(studies=(32,)), stays_away=lambda _: True)
     status = mock.Mock(position=7, snapshots=[Snapshot(10, True, 3, [], epochs=5)])
     watch = steward._Watch(mock.Mock(), mock.Mock(survey=mock.AsyncMock(return_value={})), "run")
     status.may_change_best = True
-    assert asyncio.run(watch._end_of_log(job, status)) is None
+    assert asyncio.run(watch._may_close(job, status)) is False
     status.may_change_best = False
-    assert asyncio.run(watch._end_of_log(job, status)) == 7
+    assert asyncio.run(watch._may_close(job, status)) is True
 
 
 def test_cancel_says_so_if_it_has_only_ended_the_wait_for_scores(monkeypatch, capsys) -> None:

@@ -5,10 +5,10 @@ import re
 import pytest
 
 from splitledger.config.folder import RunFolder
-from splitledger.installation import serving
 from splitledger.installation.folders import folder_of, lay_out
-from splitledger.protocol.notices import Answer, Began, Ended, Enrolled
-from tests.installation.test_duties import SITE, Lonelies, alliance, lonely, played
+from splitledger.installation.site import Site
+from splitledger.protocol.notices import Enrolled
+from tests.installation.lonely import SITE, Lonelies, alliance, lonely, played
 
 __all__ = ["alliance", "lonely"]  # fixtures
 
@@ -25,12 +25,12 @@ def test_a_closed_job_is_checked_at_the_later_servers(lonely: Lonelies, which: s
         if which == "declined":
             job = await node.hears_of_an_offer()
             for says in "approved", "declined":
-                await copy.say(Answer(job.run, says, copy.seal(job, says)))
-            await node.hears("trunk-0", Began(job.run, job.attempt, 1))
-            await node.hears("trunk-0", Ended(job.run, job.attempt, "", (SITE,), 9))
+                await node.answers(job, says)
+            await node.hears_it_open(job.run)
+            await node.hears_it_end(job.run)
             lay_out(copy, copy.job(job.run))
         await node.hears("trunk-2", Enrolled(node.first, "later:7000"))
-        await serving._Site(copy, node.contacts, "text", None)._note_addresses()
+        await Site(copy, node.contacts, "text", None)._note_addresses()
 
         assert RunFolder(folder_of(copy, job).root).lone_node().servers["trunk-2"] == "later:7000"
         assert "trunk-2" in lay_out(copy, copy.job(job.run)).servers

@@ -17,7 +17,7 @@ def test_nobody_can_take_the_name_of_a_jobs_inbox_first(tmp_path: Path) -> None:
     def has_shown_a_name() -> bool:
         with contextlib.suppress(psutil.Error):
             children = psutil.Process(kits.processes["trunk-0"].pid).children()
-            names.extend(word for each in children for word in each.cmdline() if word[:1] == "@")
+            names.extend(re.findall('@[^"]*', " ".join(w for e in children for w in e.cmdline())))
         return bool(names)
 
     with Served(tmp_path, "studies = [64]", "trunk_servers = 1") as kits:

@@ -5,31 +5,25 @@ from unittest import mock
 
 import pytest
 
-from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.config.folder import OPERATOR
 from splitledger.console.terminal import jobs as shown
-from splitledger.identity.certificates import Certificate
-from splitledger.identity.credentials import Credentials, read_key
-from splitledger.installation import copy as copies
 from splitledger.installation import steward
 from splitledger.protocol.entries import Order, Retire, Stop, StopWaiting
 from splitledger.protocol.notices import (
     Answer,
-    Began,
     Cancelled,
+    Close,
     Dismissed,
-    Ended,
     Grown,
     LeftOut,
     Offer,
     Plan,
     ServerReport,
     SiteReport,
-    signed,
 )
 from splitledger.protocol.queue import CANCELLED, NO_SITE
 from splitledger.protocol.snapshots import Snapshot
-from tests.installation.test_duties import SITE, Lonelies, Lonely, alliance, lonely, played, ready
-from tests.installation.test_floods import taken
+from tests.installation.lonely import SITE, Lonelies, Lonely, alliance, lonely, played, ready
 
 __all__ = ["alliance", "lonely"]  # fixtures
 
@@ -49,7 +43,7 @@ def training(*sites: str, **more: object) -> mock.Mock:
     return status
 
 
-async def watched(node: Lonely, *statuses: mock.Mock | None) -> tuple[Ended | None, list[Order]]:
+async def watched(node: Lonely, *statuses: mock.Mock | None) -> tuple[Close | None, list[Order]]:
     """How the running job ends, if it does, and what the server proposes meanwhile."""
     operator, ended, job = mock.AsyncMock(), None, node.copy.queue.running
     operator.inspect.side_effect = statuses
@@ -89,7 +83,7 @@ def test_a_job_fails_when_the_last_hospital_that_is_not_retired_declines(
             text, servers = "studies = [64, 64]\ntrunk_servers = 2", node.copy.config.servers
             plan = Plan(node.first, "second", text, "stand-in", {}, dict([*servers.items()][:2]))
             await node.hears(OPERATOR, Offer(plan.run, 1, plan))
-            await node.hears("trunk-0", Began(plan.run, 1, node.copy.queue.next_place))
+            await node.hears_it_open(plan.run)
         await node.hears(SITE, Answer(node.copy.queue.running.run, "declined", bytes(16)))
         status = training(SITE, ADMITTED)
         assert await watched(node, status) == (None, [Retire(SITE)])
@@ -100,7 +94,7 @@ def test_a_job_fails_when_the_last_hospital_that_is_not_retired_declines(
 
 @pytest.mark.parametrize("retired", [[SITE], [SITE, ADMITTED]])
 def test_so_does_a_job_whose_last_hospital_is_retired(lonely: Lonelies, monkeypatch, retired):
-    monkeypatch.setattr(steward._Watch, "_end_of_log", mock.AsyncMock(return_value=9))
+    monkeypatch.setattr(steward._Watch, "_may_close", mock.AsyncMock(return_value=True))
 
     @played
     async def _() -> None:
@@ -108,21 +102,7 @@ def test_so_does_a_job_whose_last_hospital_is_retired(lonely: Lonelies, monkeypa
         status.retired, status.finished, status.cancelled = retired, True, False
         status.may_change_best = False
         ended, _ = await watched(lonely("trunk-0"), status)
-        assert (ended.failure, ended.final_position) == (NO_SITE * (ADMITTED in retired), 9)
-
-
-def test_that_job_stays_failed_when_its_end_is_checked(lonely: Lonelies, monkeypatch) -> None:
-    status = training(SITE, closed=True, finished=True, cancelled=False, position=9)
-    status.retired, status.durable = [SITE], 9
-    monkeypatch.setattr(steward.Operator, "inspect", mock.AsyncMock(return_value=status))
-
-    @played
-    async def _() -> None:
-        node = lonely("trunk-0")
-        job = node.copy.job(node.first)
-        job.doubted_ends = [Ended(node.first, 0, NO_SITE, (), final_position=9)]
-        await steward.check_the_end(node.copy, node.contacts, job, is_whole=True)
-        assert node.copy.job(node.first).failure == NO_SITE
+        assert (ended.failure, ended.has_final_snapshot) == (NO_SITE * (ADMITTED in retired), True)
 
 
 def test_an_admitted_hospital_can_be_left_out(lonely: Lonelies) -> None:
@@ -164,20 +144,6 @@ def test_jobs_counts_an_admitted_hospital_of_a_job_that_a_server_without_the_log
         assert len(shown.as_json(node.copy, job, {})["hospitals"]) == count
 
 
-def test_a_flood_of_names_to_leave_out_is_cut_off(
-    lonely: Lonelies, alliance: RunFolder, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(copies, "MOST_LEFT_OUT", 3)
-    who = Credentials(alliance.credentials(OPERATOR))
-
-    @played
-    async def _() -> None:
-        node, key = lonely("trunk-0"), (Certificate.read(who.certificate).der, read_key(who.key))
-        names = "trunk-1", "x" * 99, *"abcde", SITE
-        await taken(node, *(signed(LeftOut(node.first, name), *key) for name in names))
-        assert node.copy.queue.jobs[0].left_out == {*"abc", SITE}
-
-
 def test_a_job_that_is_cancelled_while_a_site_keeps_failing_says_that_it_was_cancelled(
     lonely: Lonelies,
 ) -> None:
@@ -215,7 +181,7 @@ def test_a_cancelled_job_keeps_its_final_snapshot_however_slowly_it_is_scored(
         node = lonely("trunk-0")
         await node.hears(OPERATOR, Cancelled(node.first, 0))
         ended = await steward._Watch(node.copy, operator, node.first).until_ended()
-        assert (ended.failure, ended.final_position) == (CANCELLED, 9)
+        assert (ended.failure, ended.has_final_snapshot) == (CANCELLED, True)
         assert not status.may_change_best
 
 
@@ -236,14 +202,14 @@ def test_a_cancellation_ends_the_pause_of_a_job_that_has_stopped_by_itself(
 def test_only_its_log_says_whether_a_job_that_was_tried_again_has_finished(
     lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, earlier: str, is_cancelled: bool
 ) -> None:
-    monkeypatch.setattr(steward._Watch, "_end_of_log", mock.AsyncMock(return_value=9))
+    monkeypatch.setattr(steward._Watch, "_may_close", mock.AsyncMock(return_value=True))
 
     @played
     async def _() -> None:
         node = lonely("trunk-0")
-        await node.hears("trunk-0", Ended(node.first, 0, earlier, (SITE,)))
+        await node.hears_it_end(node.first, earlier)
         await node.hears(OPERATOR, Offer(node.first, 1, None))
-        await node.hears("trunk-0", Began(node.first, 1, 1))
+        await node.hears_it_open(node.first)
         last = ready(stopped=True, cancelled=is_cancelled, finished=True, may_change_best=False)
         ended, _ = await watched(node, last)
         assert ended.failure == (CANCELLED if is_cancelled else "")
@@ -277,5 +243,5 @@ def test_a_kit_that_is_older_than_an_admission_counts_that_site(lonely: Lonelies
     @played
     async def _() -> None:
         node = lonely("trunk-0")
-        await node.hears("trunk-0", Ended(node.first, 0, "", staying, 9, (SITE, ADMITTED)))
+        await node.hears_it_end(node.first, "", staying, known=(SITE, ADMITTED))
         assert next(shown.listed(node.copy, {})).endswith(f"{len(staying)} of 2 sites")

@@ -24,8 +24,7 @@ from splitledger.config.timing import (
     RETRY_S,
 )
 from splitledger.errors import LostStartError
-from splitledger.identity.certificates import Certificate
-from splitledger.identity.credentials import Credentials, read_key
+from splitledger.identity.credentials import Credentials
 from splitledger.installation import code, upgrade
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
@@ -41,12 +40,9 @@ from splitledger.protocol.notices import (
     Enrolled,
     Inheritance,
     Kept,
-    Notice,
     Revoke,
     ServerReport,
-    Statement,
     ZonesNamed,
-    signed,
 )
 from splitledger.protocol.ports import LedgerUnavailableError
 from splitledger.protocol.queue import Queued
@@ -63,7 +59,7 @@ class Server(Party):
         super().__init__(copy, contacts, log_format)
         self._door, self._inboxes = door, f"@splitledger-{secrets.token_hex(8)}"
         self._revocations, bookmarks = door.trust.revocations, BookmarkFile(copy.kit.queue)
-        self._scribe = Scribe(self._name, copy, bookmarks, contacts.hear, self._sign, self._waits)
+        self._scribe = Scribe(self._name, copy, bookmarks, contacts.hear, copy.sign, self._waits)
         self._desk, self._wishes = Desk(copy, self._scribe, self._waits, self._has_log), Wishes()
         self._ends: dict[str, LogEnd] = {}  # of this server's log of each closed job
         self._was_whole: dict[str, bool] = {}  # as each closed job's last process was told
@@ -91,10 +87,6 @@ class Server(Party):
         until_s = now_s() + 2 * QUEUE_GOSSIP_S
         while not self._scribe.is_in_touch and now_s() < until_s:
             await asyncio.sleep(RETRY_S)
-
-    def _sign(self, statement: Statement) -> Notice:
-        own = Certificate.read(self._copy.credentials.certificate)
-        return signed(statement, own.der, read_key(self._copy.credentials.key_of(own)))
 
     def running_label(self) -> str | None:
         return job.label if (job := self._copy.queue.running) else None

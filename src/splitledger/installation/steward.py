@@ -287,7 +287,7 @@ class _Watch:
 
 
 def _progress_in(status: Status) -> tuple[int, int]:
-    return status.generation.number, status.position
+    return status.generation.number, status.durable
 
 
 def _ended(

@@ -50,6 +50,8 @@ class Oracle:
 
     def bootstrapped(self, trimmed: int, carried: list[bytes]) -> None:
         self.world.require(trimmed + len(carried) >= self.position, "ledger: entries are lost")
+        # Carried entries are one value, which only the next bootstrap can leave behind.
+        self.trimmed_to = max(self.trimmed_to, trimmed + len(carried))
         for position, entry in enumerate(carried, trimmed + 1):
             if position > self.position:
                 self.landed(position, entry)

@@ -29,6 +29,9 @@ from splitledger.ledger.layout import Bootstrap
 from splitledger.protocol.generations import AWAITED_RECOVERY, AWAITED_RECOVERY_WITHOUT, Generation
 
 QUORUM = 3  # of the members: so many disks hold a commit, and so many are read by a bootstrap
+# Release 0.2.0 began at 1, and no longer kept the first job's ledger once that job had finished. A
+# disk that still has it must not outrank a ledger that has since begun afresh.
+FIRST_EPOCH = 1 << 20
 _SOUND_DISKS = 2  # any two that have forgotten nothing hold every commit between them
 
 
@@ -108,7 +111,7 @@ def decide(disks: Mapping[str, Found], generation: Generation) -> BootstrapFrom 
     elif remembering < _SOUND_DISKS and any(copy.position > generation.start for copy in copies):
         loss = "the disks of several members are empty or damaged"
     else:
-        epoch = 1 + max(disk.epoch for disk in disks.values())
+        epoch = 1 + (max(disk.epoch for disk in disks.values()) or FIRST_EPOCH - 1)
         bootstrap = Bootstrap(generation.number, epoch, best.trimmed, best.position)
         return BootstrapFrom(bootstrap, best.entries)
     awaited = AWAITED_RECOVERY_WITHOUT.format(absent) if absent else AWAITED_RECOVERY
