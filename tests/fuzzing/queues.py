@@ -30,7 +30,6 @@ from splitledger.protocol import notices as said
 from splitledger.protocol.alliance import Record
 from splitledger.protocol.entries import encode
 from splitledger.protocol.notices import Notice, Plan, Statement
-from splitledger.protocol.queue import Queued
 from splitledger.protocol.steps import Blob
 from tests.fuzzing.mutation import Mutator
 
@@ -102,7 +101,7 @@ class Thefts:
 
     def _offer(self, copy: Copy, plan: Plan) -> Iterator[bytes]:
         is_site = copy.config.name == _SITE
-        seal = copy.seal(Queued(plan.run, plan.job, plan), "approved") if is_site else bytes(16)
+        seal = copy.answers.seal(plan.run, plan, "approved") if is_site else bytes(16)
         offer = self._signed(said.Offer(plan.run, copy.queue.next_attempt, plan), OPERATOR)
         answer = self._signed(said.Answer(plan.run, "approved", seal), _SITE)
         return map(encode, (offer, answer))

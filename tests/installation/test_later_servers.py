@@ -24,9 +24,9 @@ def test_a_closed_job_is_checked_at_the_later_servers(lonely: Lonelies, which: s
         await node.hears_that_first_has_finished()
         if which == "declined":
             job = await node.hears_of_an_offer()
-            for says in "approved", "declined":
-                await node.answers(job, says)
+            await node.answers(job, "approved")
             await node.hears_it_open(job.run)
+            await node.answers(job, "declined")
             await node.hears_it_end(job.run)
             lay_out(copy, copy.job(job.run))
         await node.hears("trunk-2", Enrolled(node.first, "later:7000"))

@@ -56,6 +56,11 @@ def closing_of(server: Server, duty: duties.Duty) -> Closing | None:
     return msgspec.json.decode(server._arguments(duty)[1], type=Share).closing
 
 
+async def dismissed(node: Lonely, server: str, has_left: bool) -> None:
+    turn = node.copy.queue.dismissals
+    await node.hears(OPERATOR, Dismissed(node.first, server, has_left, turn=turn))
+
+
 async def model_in(state: Path, run: str) -> Path:
     async with own_records(make_folder(state), f"a trunk server of run {run}", Waits()):
         (model := make_folder(state / "snapshots") / "0.safetensors").touch()
@@ -113,7 +118,7 @@ def test_a_server_keeps_every_closed_job_and_runs_only_those_that_have_it(lonely
         other = await node.hears_it_end(other.run, "broken")
         assert [each.name for each in server._kept()] == ["first", job.name, other.name]
         assert [*lay_out(node.copy, other).servers] == [*SERVERS]
-        await node.hears(OPERATOR, Dismissed(node.first, "trunk-2", has_left=True))
+        await dismissed(node, "trunk-2", has_left=True)
         assert not server._kept()
 
 
@@ -133,14 +138,14 @@ def test_a_job_is_listed_while_one_machine_holds_it_and_again_when_a_server_is_t
         assert not await listed_once_checked()
         server._scribe._absent |= {"trunk-2", "trunk-3"}
         assert not await listed_once_checked()
-        await node.hears(OPERATOR, Dismissed(node.first, "trunk-1", has_left=False))
+        await dismissed(node, "trunk-1", has_left=False)
         assert "checked and repaired: first" in server._describe_repairs()
         assert "a second machine" in await listed_once_checked()
         for name in SERVERS[2:]:  # by operators who did not know of each other
-            await node.hears(OPERATOR, Dismissed(node.first, name, has_left=False))
+            await dismissed(node, name, has_left=False)
         assert node.copy.staying == [*SERVERS] and not node.copy.can_spare(["trunk-1"])
         for name in SERVERS[1:]:
-            await node.hears(OPERATOR, Dismissed(node.first, name, has_left=True))
+            await dismissed(node, name, has_left=True)
         assert "a second machine" in await listed_once_checked()
 
 
@@ -238,7 +243,7 @@ def test_a_job_that_is_left_with_one_machine_while_it_waits_takes_in_the_later_s
             await node.hears_it_open(job.run)
             await node.hears_it_end(job.run, "broken")
             job = await node.hears(OPERATOR, Offer(job.run, job.attempt + 1, job.plan))
-        await node.hears(OPERATOR, Dismissed(node.first, "trunk-0", has_left=True))
+        await dismissed(node, "trunk-0", has_left=True)
         job = await node.hears_it_open(job.run)
         assert (job.run, job.attempt, False) in [duty[:3] for duty in server_of(node)._duties()]
         assert "trunk-2" in lay_out(node.copy, job).servers
@@ -248,7 +253,7 @@ def test_a_job_that_is_left_with_one_machine_while_it_waits_takes_in_the_later_s
         assert not node.copy.runs_on(job, "trunk-3")
         assert node.copy.runs_on(node.copy.queue.jobs[0], "trunk-99")
         for server in "trunk-1", "trunk-2":
-            await node.hears(OPERATOR, Dismissed(node.first, server, has_left=True))
+            await dismissed(node, server, has_left=True)
             assert node.copy.runs_on(job, "trunk-3")
 
 
@@ -298,7 +303,7 @@ def test_a_job_that_was_removed_long_ago_keeps_no_full_server_from_deleting_anot
     async def _() -> None:
         node = lonely("trunk-0")
         await remove(node, await finished(node))
-        await node.hears(OPERATOR, Dismissed(node.first, "trunk-3", has_left=True))
+        await dismissed(node, "trunk-3", has_left=True)
         job = await finished(node)
         model = await model_in(Path(lay_out(node.copy, job).state), job.run)
         if is_edited:  # so that this job's own node file is out of date too

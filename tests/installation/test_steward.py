@@ -83,6 +83,7 @@ def test_a_job_fails_when_the_last_hospital_that_is_not_retired_declines(
             text, servers = "studies = [64, 64]\ntrunk_servers = 2", node.copy.config.servers
             plan = Plan(node.first, "second", text, "stand-in", {}, dict([*servers.items()][:2]))
             await node.hears(OPERATOR, Offer(plan.run, 1, plan))
+            node.copy.job(plan.run).approved.add(ADMITTED)  # which has no kit to sign with
             await node.hears_it_open(plan.run)
         await node.hears(SITE, Answer(node.copy.queue.running.run, "declined", bytes(16)))
         status = training(SITE, ADMITTED)

@@ -12,7 +12,7 @@ from unittest import mock
 import pytest
 
 from splitledger.config.timing import LOSS_NOTICED_S
-from splitledger.errors import BadInputError, ClosedError, FatalError
+from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.authorities import Authorities
 from splitledger.operations import recovery
 from splitledger.protocol.generations import (
@@ -75,15 +75,14 @@ class Alliance:
         self.servers = {f"trunk-{number}": server for number, server in enumerate(servers)}
         self.network = mock.Mock(servers=self.servers)
         self.generation, self.declared, self.took_s = PRESENT, [], 0.0
-        self.generation_file = folder / "generation-later"
+        self.generation_file = folder / "generation"
         self._folder, self._hearing = mock.Mock(authorities=folder), []
 
     def recover(self, *without: str, start_s: float = 0, **accepted: int) -> object:
         world = World(0)
         process = Process(world, "operator")
-        self._folder.node.return_value.credentials = "credentials"
         stand_ins = dict.fromkeys(["Operator", "Authorities"], lambda *_: self)
-        with mock.patch.multiple(recovery, Credentials=mock.Mock(), **stand_ins):
+        with mock.patch.multiple(recovery, RunFolder=mock.Mock(), **stand_ins):
             work = recovery.recover_ledger(self._folder, [*without], start_s, **accepted)
             task = process.create_task(work)
             world.run(lambda: task.done() or world.now_s > 1000)
@@ -275,24 +274,11 @@ def test_a_log_that_is_lost_as_the_old_ledger_ends_is_not_cut_off(tmp_path: Path
     assert [each.is_ending for each in alliance.declared] == [True]
 
 
-def test_a_job_that_has_ended_says_nothing_of_the_running_jobs_ledger(tmp_path: Path) -> None:
-    alliance = Alliance(tmp_path, *(Server("abc", "", ready=True, closed=True) for _ in range(2)))
-    with pytest.raises(ClosedError, match="jobs/NAME"):
-        alliance.recover()
-    assert not alliance.declared
-
-
-def test_a_job_is_not_said_to_have_ended_because_one_server_has_missed_its_retry(tmp_path) -> None:
-    stale, current = Server("a", "", ready=True, closed=True), Server("abc", "", ready=True)
-    with pytest.raises(FatalError, match="closed at trunk-0 and open at the other"):
-        Alliance(tmp_path, stale, current).recover()
-
-
-def test_an_old_folder_is_told_which_file_has_a_later_jobs_generation(tmp_path: Path) -> None:
+def test_an_old_folder_is_told_which_file_has_the_generation(tmp_path: Path) -> None:
     alliance = Alliance(tmp_path, Server("abc"), Server("abc", generation=Generation((2, 3))))
-    with pytest.raises(FatalError, match="generation-later") as refused:
+    with pytest.raises(FatalError, match="old copy") as refused:
         alliance.recover()
-    assert str(Authorities(tmp_path, "later").generation_file) in str(refused.value)
+    assert str(Authorities(tmp_path).generation_file) in str(refused.value)
 
 
 def test_a_ledger_is_not_said_to_work_because_the_servers_of_its_log_have_left(tmp_path) -> None:

@@ -13,7 +13,7 @@ from splitledger.ledger.layout import Bootstrap
 from splitledger.ledger.member import etcd, process
 from splitledger.ledger.member.backup import Backup
 from splitledger.ledger.member.disk import Disk
-from splitledger.ledger.member.rules import BootstrapFrom, Copy, Found, Wait, decide
+from splitledger.ledger.member.rules import FIRST_EPOCH, BootstrapFrom, Copy, Found, Wait, decide
 from splitledger.protocol.entries import encode
 from splitledger.protocol.generations import AWAITED_RECOVERY, FIRST_GENERATION, Generation
 from splitledger.protocol.steps import digest
@@ -43,7 +43,7 @@ def test_two_members_wait_for_a_third_however_well_they_agree() -> None:
 
 
 def test_three_empty_disks_begin_a_run() -> None:
-    assert verdict(EMPTY, EMPTY, EMPTY) == BootstrapFrom(Bootstrap(0, 1, 0, 0), [])
+    assert verdict(EMPTY, EMPTY, EMPTY) == BootstrapFrom(Bootstrap(0, FIRST_EPOCH, 0, 0), [])
 
 
 def test_a_commit_is_found_beside_a_disk_that_lacks_it_and_one_that_has_lost_it() -> None:
@@ -77,6 +77,11 @@ def test_a_later_term_goes_before_a_longer_log_and_a_later_epoch_before_both() -
 def test_positions_go_on_where_they_were() -> None:
     bootstrap, carried = verdict(disk("abcd", trimmed=3), disk("abc"), disk("abc", trimmed=1))
     assert (bootstrap.trimmed, bootstrap.position, carried) == (3, 4, [b"d"])
+
+
+def test_a_disk_of_release_0_2_0_never_outranks_a_ledger_that_began_afresh() -> None:
+    epoch = verdict(EMPTY, EMPTY, EMPTY).bootstrap.epoch
+    assert chosen(disk("xyz", epoch=5), disk("ab", epoch), disk("ab", epoch)) == "ab"
 
 
 def test_the_epoch_is_above_that_of_a_cluster_which_left_no_copy() -> None:
@@ -120,7 +125,7 @@ def test_no_log_is_bootstrapped_that_ends_before_a_noted_position(reached, allow
 
 def test_a_new_generation_begins_empty_where_the_last_was_cut_off() -> None:
     later = Generation(ends=(90, 70))
-    assert verdict(EMPTY, EMPTY, EMPTY, generation=later) == (Bootstrap(2, 1, 70, 70), [])
+    assert verdict(EMPTY, EMPTY, EMPTY, generation=later) == (Bootstrap(2, FIRST_EPOCH, 70, 70), [])
 
 
 def test_a_generation_starts_at_the_last_of_its_cuts() -> None:

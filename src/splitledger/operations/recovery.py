@@ -115,7 +115,7 @@ class _Recovery:
         if any(status.generation.number > old.number for status in statuses.values()):
             raise FatalError(
                 "The servers know of a later recovery than this folder does, so the folder may be "
-                "an old copy. Copy the file `generation` from a server's credentials for this job "
+                "an old copy. Copy the file `generation` from a server's credentials "
                 f"to {self._authorities.generation_file}."
             )
         if not await self._is_needed(old):

@@ -189,7 +189,9 @@ class Keeper:
         )
 
     async def _read_closed(self, closing: Closing) -> None:
-        if closing.is_in_the_ledger and not self.archive.generation.is_ending:
+        if self._ports.generation.is_ending:  # `recover` measures the log, which must stand still
+            await self._reader.run()
+        if closing.is_in_the_ledger:
             await self._reader.read_the_rest(closing.end)
         # To ask a server is to start it. If each then asked the others, none could ever end.
         await self._reader.run_closed(closing.end, closing.reached, not closing.is_whole)

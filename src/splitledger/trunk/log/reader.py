@@ -154,8 +154,6 @@ class LogReader:
             """Scores may follow the final snapshot, and without `end` only `reached` shows it."""
             return self._state.finished and (end > 0 or self._state.position >= reached)
 
-        if self._generation.is_ending:  # so `recover` is measuring the log, which must stand still
-            await self.run()
         self._halt("the job is closed")
         self._closed_at = end
         await self._copy_from_peers(end, "a trunk server that has this finished job's log")
