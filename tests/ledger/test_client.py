@@ -58,9 +58,7 @@ async def test_a_server_of_another_generation_takes_nothing_from_the_ledger(tmp_
         rig.clients.append(stray)
         await append(ledger := rig.client(), b"before")
         for call in stray.append(b"stray"), anext(stray.follow(0)), stray.trim(1):
-            with pytest.raises(
-                LedgerUnavailableError, match="is of another generation"
-            ):
+            with pytest.raises(LedgerUnavailableError, match="is of another generation"):
                 await call
         log = await read(ledger, 0, await append(ledger, b"after"))
         assert b"before" in log and b"stray" not in log
