@@ -21,6 +21,7 @@ from splitledger.cli import alliance as commands
 from splitledger.concurrency import Waits, race, stop
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
+from splitledger.config.timing import LOOK_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity import authorities, revocations
 from splitledger.identity.authorities import Authorities
@@ -40,9 +41,10 @@ from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.steps import Blob, StepId
 from splitledger.transport.door import Door
 from splitledger.transport.network import TlsNetwork
-from splitledger.transport.upkeep import keep_up, watch
+from splitledger.transport.upkeep import watch
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger
+from tests.installation.lonely import extend
 
 THIEF, SERVERS = "operator-two", ("trunk-0", "trunk-1")
 
@@ -96,6 +98,12 @@ class Alliance:
             await asyncio.sleep(0.05)
 
 
+async def keep_telling(member: TlsNetwork) -> None:
+    while True:
+        await member.swap_lists_with_all()
+        await asyncio.sleep(LOOK_S)
+
+
 def test_a_server_that_missed_a_revocation_takes_no_order_from_the_thief(tmp_path: Path) -> None:
     (alliance := Alliance(tmp_path)).revoke("trunk-1")
 
@@ -133,7 +141,7 @@ def test_a_lone_server_takes_orders_once_it_has_had_the_members_lists(tmp_path: 
         async with alliance.running("trunk-0"):
             assert not await alliance.takes(THIEF, Propose(Pause(0)))
             with alliance.network_of("ledger-0") as one, alliance.network_of("ledger-1") as other:
-                members = keep_up(one, Waits()), keep_up(other, Waits())
+                members = keep_telling(one), keep_telling(other)
                 await race(alliance.until_taken("operator", Propose(Pause(0))), *members)
             assert not await alliance.takes(THIEF, Propose(Pause(0)))
 
@@ -154,7 +162,7 @@ def test_servers_that_missed_a_revocation_do_nothing_final_for_the_thief(
             await alliance.until_taken("operator", Propose(Pause(0)))
             assert not await alliance.takes(THIEF, Propose(order))
             with alliance.network_of("ledger-0") as one, alliance.network_of("ledger-1") as other:
-                members = keep_up(one, Waits()), keep_up(other, Waits())
+                members = keep_telling(one), keep_telling(other)
                 await race(alliance.until_taken("operator", Propose(order)), *members)
             assert not await alliance.takes(THIEF, Propose(order))
 
@@ -320,7 +328,7 @@ def test_revoke_finds_in_the_queue_a_certificate_that_the_folder_lacks(
         return {name: name != node for name in self.network.servers}
 
     async def compare_with_all(contacts: Contacts) -> list[str]:
-        await contacts._copy.take([notice])
+        await extend(folder, contacts._copy, notice)
         return [*SERVERS]
 
     with Kits(tmp_path, "studies = [64]", "trunk_servers = 3") as kits:
@@ -350,7 +358,7 @@ def test_nor_need_the_folder_know_any_certificate_of_the_node(tmp_path: Path, mo
         return dict.fromkeys(self.network.servers, True)
 
     async def compare_with_all(contacts: Contacts) -> list[str]:
-        await contacts._copy.take([signed(serving, unknown.der, read_key(lost.key))])
+        await extend(folder, contacts._copy, signed(serving, unknown.der, read_key(lost.key)))
         return [*SERVERS]
 
     with Kits(tmp_path, "studies = [64]", "trunk_servers = 3") as kits:
@@ -373,7 +381,7 @@ def test_nor_need_the_folder_know_the_nodes_name(tmp_path, monkeypatch, is_in_th
         return dict.fromkeys(self.network.servers, True)
 
     async def compare_with_all(contacts: Contacts) -> list[str]:
-        await contacts._copy.take([notice] * is_in_the_queue)
+        await extend(backup, contacts._copy, *[notice] * is_in_the_queue)
         return [*SERVERS]
 
     with Kits(tmp_path, "studies = [64]", "trunk_servers = 3") as kits:
@@ -406,9 +414,9 @@ def test_a_second_signature_does_not_make_the_newest_certificate_an_older_one(tm
     twin = b"\x30\x82" + len(body).to_bytes(2) + body
     copy = Copy(folder.node_file("operator"))
     said = Serving(copy.config.run, 1, bytes(16), (), False, bytes(16))
-    asyncio.run(copy.take([signed(said, twin, read_key(own.key))]))
+    asyncio.run(extend(folder, copy, signed(said, twin, read_key(own.key))))
     issued = issuers.issued("hospital-0")
-    assert copy.held and not commands._also_doomed(folder, "hospital-0", issued, True)
+    assert copy.queue.servings and not commands._also_doomed(folder, "hospital-0", issued, True)
 
 
 @pytest.mark.parametrize("is_renewed", [False, True])
@@ -419,7 +427,7 @@ def test_a_backup_with_one_certificate_revokes_it_if_the_queue_has_a_newer(
         return dict.fromkeys(self.network.servers, True)
 
     async def compare_with_all(contacts: Contacts) -> list[str]:
-        await contacts._copy.take([notice] * is_renewed)
+        await extend(folder, contacts._copy, *[notice] * is_renewed)
         return [*SERVERS]
 
     with Kits(tmp_path, "studies = [64]", "trunk_servers = 3") as kits:

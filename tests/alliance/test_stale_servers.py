@@ -8,12 +8,14 @@ from contextlib import closing, nullcontext
 from pathlib import Path
 from unittest import mock
 
+import msgspec
 import pytest
 
 from splitledger.audit.sources.servers import TrunkServers
 from splitledger.concurrency import Waits
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job, Start
+from splitledger.config.zones import NO_ZONES
 from splitledger.errors import FatalError
 from splitledger.hospital.state import HospitalState
 from splitledger.installation import offers
@@ -22,12 +24,14 @@ from splitledger.operations.operator import Operator
 from splitledger.process import dying_with_us
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import TRUNK
+from splitledger.protocol.generations import FIRST_GENERATION
 from splitledger.protocol.messages import Snapshots
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.results.trunks import NoServerError, OverTheWire
 from splitledger.storage.files import part_path
 from splitledger.storage.records import SqliteRecords
+from splitledger.trunk.share import Closing, Share
 from tests.alliance.kits import Kits
 from tests.clusters import SPLITLEDGER, splitledger, wait_until
 
@@ -211,7 +215,10 @@ def test_a_failed_job_on_real_servers_is_evaluated_only_while_enough_say_so(tmp_
 
         def keep_closed(server: str) -> None:
             """Starts it as `serve` does for a job that has failed."""
-            words = [*SPLITLEDGER, "trunk", kits.kit(server), "--closed-at", "0"]
+            kit, closed = RunFolder(kits.kit(server)), Closing(0, 0, [], is_whole=False)
+            listen, queue = kit.node(server).listen, str(kit.queue)
+            share = Share(listen, queue, NO_ZONES, 0, FIRST_GENERATION, [], 0, closed)
+            words = [*SPLITLEDGER, "trunk", kit.root, "--share", msgspec.json.encode(share)]
             process = kits.enter_context(subprocess.Popen(words, preexec_fn=dying_with_us()))
             kits.callback(process.kill)
             wait_until(lambda: f"{server}: ready" in status())

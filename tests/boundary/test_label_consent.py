@@ -16,13 +16,12 @@ from splitledger.config.versions import FIRST
 from splitledger.console.terminal.jobs import in_full
 from splitledger.errors import BadInputError
 from splitledger.hospital.label_consent import label_refusal, note_asked
-from splitledger.identity.certificates import Certificate
-from splitledger.identity.credentials import Credentials, read_key
 from splitledger.installation import consent
 from splitledger.installation.copy import Copy
-from splitledger.protocol.notices import Offer, Plan, signed
+from splitledger.protocol.notices import Offer, Plan
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger
+from tests.installation.lonely import extend, signed_by
 
 SITE, KEY = "hospital-0", "allow_unprotected_labels"
 
@@ -94,11 +93,9 @@ def test_a_history_that_follows_the_question_is_no_consent(kit: RunFolder, epsil
 def test_an_offer_is_refused_until_the_policy_accepts_it(real: Kits, kit: RunFolder, claim) -> None:
     has_trained(kit)  # in the first job, which must not count for another
     copy = Copy(kit.node_file(SITE))
-    operator = Credentials(RunFolder(real.root).credentials("operator"))
     plan = Plan(copy.config.run, "next", f"studies = [64]\n{claim}", "stand-in", {}, {})
     offer = Offer(plan.run, copy.queue.next_attempt, plan)
-    signer = Certificate.read(operator.certificate).der, read_key(operator.key)
-    asyncio.run(copy.take([signed(offer, *signer)]))
+    asyncio.run(extend(home := RunFolder(real.root), copy, signed_by(home, "operator", offer)))
     job = copy.job(plan.run)
 
     assert KEY in "".join(in_full(copy, job, {}))

@@ -2,7 +2,6 @@
 
 import asyncio
 import errno
-import io
 import os
 import threading
 import weakref
@@ -10,7 +9,6 @@ from unittest import mock
 
 import pytest
 
-from splitledger.installation import children
 from splitledger.process import ThreadWorkers
 from splitledger.threads import Threads
 
@@ -77,20 +75,3 @@ def test_one_thread_works_in_order_whatever_its_calls_raise() -> None:
 
     done: list[int] = []
     assert [*map(type, asyncio.run(work()))][1:3] == [RuntimeError, ValueError] and done == [1, 2]
-
-
-def test_a_jobs_log_is_copied_on_after_a_read_that_fails(capfd: pytest.CaptureFixture[str]) -> None:
-    reads = [b"first\n", OSError(errno.EIO, "failed"), b"error: second\n", b""]
-
-    class Pipe(io.RawIOBase):
-        def readable(self) -> bool:
-            return True
-
-        def readinto(self, buffer) -> int:
-            if isinstance(read := reads.pop(0), OSError):
-                raise read
-            buffer[: len(read)] = read
-            return len(read)
-
-    children._pass_on(io.BufferedReader(Pipe()), last := [])
-    assert last == ["error: second"] and capfd.readouterr().err == "first\nerror: second\n"

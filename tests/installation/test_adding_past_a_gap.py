@@ -16,7 +16,7 @@ from splitledger.operations import orders
 from splitledger.operations.operator import Operator
 from splitledger.protocol.messages import Propose
 from splitledger.protocol.notices import Dismissed, LeftOut
-from tests.installation.test_duties import SERVERS, alliance, ready
+from tests.installation.lonely import SERVERS, alliance, extend, ready, signed_by
 
 __all__ = ["alliance"]  # a fixture
 
@@ -30,7 +30,7 @@ def test_only_a_server_that_has_not_left_need_be_added(
     home, status = shutil.copytree(alliance.root, tmp_path / "alliance"), ready(position=9)
     copy = commands.open_copy(home, OPERATOR)
     dismissed = Dismissed(copy.config.run, "trunk-2", has_left=True)
-    asyncio.run(copy.say(commands.authorities_of(copy).warrant(dismissed)))
+    asyncio.run(extend(alliance, copy, signed_by(alliance, OPERATOR, dismissed)))
     monkeypatch.setattr(Operator, "inspect", mock.AsyncMock(return_value=status))
     monkeypatch.setattr(Operator, "ask", ask)
     with pytest.raises(BadInputError, match="must be named trunk-3"):
@@ -44,7 +44,7 @@ def test_it_first_asks_which_have_left(
     alliance: RunFolder, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     copy = commands.open_copy(home := shutil.copytree(alliance.root, tmp_path / "old"), OPERATOR)
-    asyncio.run(copy.say(LeftOut(copy.config.run, "hospital-0")))
+    asyncio.run(extend(alliance, copy, copy.sign(LeftOut(copy.config.run, "hospital-0"))))
     monkeypatch.setattr(Contacts, "compare_with_all", mock.AsyncMock(side_effect=EOFError))
     monkeypatch.setattr(orders, "give", mock.Mock())
     with pytest.raises(EOFError):

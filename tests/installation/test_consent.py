@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import shutil
 from pathlib import Path
 from unittest import mock
 
@@ -14,15 +13,19 @@ from splitledger.config.job import MEMBERS
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.errors import BadInputError
-from splitledger.identity.certificates import Certificate
-from splitledger.identity.credentials import Credentials, read_key
 from splitledger.installation import commands, consent
-from splitledger.installation.copy import Copy
 from splitledger.installation.folders import folder_of, lay_out
 from splitledger.operations.provision import provision
-from splitledger.protocol.notices import Began, CodeFile, Ended, Offer, Plan, Statement, signed
+from splitledger.protocol.notices import (
+    Close,
+    CodeFile,
+    Offer,
+    Plan,
+    Statement,
+)
 from splitledger.protocol.queue import Queued
 from tests.clusters import write_job
+from tests.installation.lonely import Lonely
 
 FOUNDER, LATECOMER = "hospital-0", "hospital-1"
 
@@ -40,17 +43,15 @@ def alliance(tmp_path_factory: pytest.TempPathFactory) -> RunFolder:
 
 
 class Site:
+    """A `Lonely` node, for tests that have no event loop."""
+
     def __init__(self, alliance: RunFolder, home: Path, name: str = FOUNDER) -> None:
-        self._alliance = alliance
-        kit = RunFolder(shutil.copytree(alliance.kit(name).root, home / name))
-        self.copy = Copy(kit.node_file(name))
+        self.node = Lonely(alliance, home, name)
+        self.copy = self.node.copy
+        self.node.contacts.close()
 
     def hears(self, author: str, statement: Statement) -> Queued:
-        kit = self._alliance if author == OPERATOR else self._alliance.kit(author)
-        who = Credentials(kit.credentials(author))
-        notice = signed(statement, Certificate.read(who.certificate).der, read_key(who.key))
-        asyncio.run(self.copy.take([notice]))
-        return self.copy.queue.by_run[statement.run]
+        return asyncio.run(self.node.hears(author, statement))
 
     def is_offered(
         self, epsilon: float | None, *findings: str, more: str = "", **files: CodeFile
@@ -63,7 +64,7 @@ class Site:
 
     def says(self, job: Queued, *answers: str) -> Queued:
         for each in answers:
-            asyncio.run(self.copy.say(consent.answer(self.copy, job, each)))
+            asyncio.run(self.node.answers(job, each))
         return self.copy.queue.by_run[job.run]
 
     def accepts(self, job: Queued, total: float | None) -> bool:
@@ -93,9 +94,10 @@ def site(alliance: RunFolder, tmp_path: Path) -> Site:
 def test_an_approved_job_counts_unless_the_site_withdrew_in_time(
     site, answers, trace, total
 ) -> None:
-    earlier = site.says(site.is_offered(2), *answers)
+    earlier = site.is_offered(2)
     if trace == "began":
-        site.hears("trunk-0", Began(earlier.run, earlier.attempt, 1))
+        asyncio.run(site.node.hears_it_open(earlier.run))
+    earlier = site.says(earlier, *answers)
     if trace == "history":
         (history := lay_out(site.copy, earlier).history_path).parent.mkdir(exist_ok=True)
         history.touch()
@@ -153,7 +155,7 @@ def test_the_first_job_counts_unless_it_ended_before_the_site_came(
 ) -> None:
     site = Site(alliance, tmp_path, name)
     if known is not None:
-        site.hears("trunk-0", Ended(site.copy.config.run, 0, "", (), 9 * bool(known), known))
+        site.hears("trunk-0", Close(site.copy.config.run, 0, "", (), bool(known), known))
     if has_history:
         (history := site.copy.config.history_path).parent.mkdir(exist_ok=True)
         history.touch()
@@ -163,7 +165,7 @@ def test_the_first_job_counts_unless_it_ended_before_the_site_came(
 
 def test_a_failed_first_job_counts_although_its_log_lacks_the_site(alliance, tmp_path) -> None:
     site = Site(alliance, tmp_path, LATECOMER)
-    site.hears("trunk-0", Ended(site.copy.config.run, 0, "broken", (), known=(FOUNDER,)))
+    site.hears("trunk-0", Close(site.copy.config.run, 0, "broken", (), known=(FOUNDER,)))
     assert consent.spent(site.copy, consent.approved_jobs(site.copy)) == {"all labels": 1}
 
 
@@ -226,9 +228,9 @@ def test_a_site_approves_an_ended_job_only_to_rebuild_its_own_model(
 ) -> None:
     """Its disk is new, and a thief's answer has replaced its own at the servers."""
     job = site.is_offered(1)
-    site.hears("trunk-0", Ended(job.run, job.attempt, "stopped", hospitals, final_position))
+    asyncio.run(site.node.hears_it_end(job.run, "stopped", hospitals, final_position > 0))
     monkeypatch.setattr(commands, "up_to_date", lambda _: contextlib.nullcontext(mock.AsyncMock()))
-    monkeypatch.setattr(commands, "say", lambda copy, _, answer: copy.say(answer))
+    monkeypatch.setattr(commands, "say", mock.AsyncMock())
     monkeypatch.setattr(commands.code, "require_as_claimed", mock.Mock())
     with contextlib.nullcontext() if may_approve else pytest.raises(BadInputError, match="failed"):
         asyncio.run(commands.approve(site.copy, job.name, None))

@@ -3,14 +3,15 @@
 import shutil
 from pathlib import Path
 
-import msgspec
 from msgspec.structs import replace
 
 from splitledger.audit.replay.command import Replayed, replay
 from splitledger.audit.verify.command import verify
-from splitledger.config.folder import RunFolder
+from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.installation.copy import Copy
+from splitledger.protocol.alliance import Record, chain_after
 from splitledger.protocol.entries import encode
-from splitledger.protocol.notices import Dismissed, Notice
+from splitledger.protocol.notices import decode_notice
 from splitledger.storage.files import part_path
 from splitledger.storage.records import records_path
 from tests.audit.forger import with_flipped_bit
@@ -83,12 +84,12 @@ def test_an_earlier_job_passes_its_checks_without_a_drained_servers_disk(tmp_pat
 
     folder = copy("forged")
     shutil.rmtree(folder.state("trunk-2"))
-    for path in folder.queue.glob("*.notice"):
-        notice = msgspec.msgpack.decode(path.read_bytes(), type=Notice)
-        if isinstance(said := notice.statement, Dismissed) and said.has_left:
-            forged = Notice(replace(said, server="trunk-2"), notice.certificate, notice.proof)
-            path.with_name("forged.notice").write_bytes(encode(forged))
-            true = path
+    own = Copy(folder.node_file(OPERATOR))
+    logged = [decode_notice(record.notice) for record in own.queue.records]
+    at = next(at for at, each in enumerate(logged) if getattr(each.statement, "has_left", False))
+    forged = replace(logged[at], statement=replace(logged[at].statement, server="trunk-2", turn=2))
+    record = Record(own.queue.records[-1].position + 1, encode(forged))
+    own._path(own.count + 1).write_bytes(encode((chain_after(own.chain, [record]), record)))
     assert "at trunk-2, is missing" in problems(folder)
-    true.unlink()
+    own._path(at + 1).unlink()
     assert "at trunk-1, is missing" in problems(folder)

@@ -14,22 +14,22 @@ from splitledger.concurrency import Waits, now_s, race
 from splitledger.config.folder import OPERATOR
 from splitledger.config.job import Data
 from splitledger.data import sides
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, LostStartError
 from splitledger.hospital.keeping import keep_model, records_of
 from splitledger.hospital.mirror import Mirror
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
-from splitledger.installation import consent, folders, serving
-from splitledger.installation.duties import Duty, LostStartError
+from splitledger.installation import folders
+from splitledger.installation import site as sites
+from splitledger.installation.duties import Duty
 from splitledger.installation.folders import folder_of, is_mirrored, lay_out
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import encode
-from splitledger.protocol.notices import Began, Ended, Inheritance, Offer, Plan
+from splitledger.protocol.notices import Ended, Inheritance, Offer, Plan
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.steps import Blob, private_digest
 from splitledger.storage.files import make_folder, part_path
-from tests.installation.test_duties import SITE, Lonelies, Lonely, alliance, lonely, played
-from tests.installation.test_unfinished_jobs import node
+from tests.installation.lonely import SITE, Lonelies, Lonely, alliance, lonely, node, played
 
 __all__ = ["alliance", "lonely", "node"]  # fixtures
 
@@ -48,16 +48,16 @@ async def heir_of(node: Lonely, run: str, has_finished: bool = True) -> Queued:
     text = "studies = [64]\ntrunk_servers = 1"
     plan = Plan(node.first, f"heir-{attempt}", text, "stand-in", {}, servers, start)
     heir = await node.hears(OPERATOR, Offer(plan.run, attempt, plan))
-    await node.copy.say(consent.answer(node.copy, heir, "approved"))
-    heir = await node.hears("trunk-0", Began(heir.run, attempt, node.copy.queue.next_place))
+    await node.answers(heir, "approved")
+    heir = await node.hears_it_open(heir.run)
     if has_finished:
-        heir = await node.hears("trunk-0", Ended(heir.run, attempt, "", (SITE,), final_position=9))
+        heir = await node.hears_it_end(heir.run, "", (SITE,))
     return heir
 
 
 async def mirrored_heir(node: Lonely) -> tuple[Queued, Path]:
     """Of a job that the site was retired from. Also returns its folder of credentials."""
-    await node.hears("trunk-0", Ended(node.first, 0, "", (), final_position=9))
+    await node.hears_it_end(node.first, "", ())
     config = lay_out(node.copy, heir := await heir_of(node, node.first))
     credentials = Path(config.credentials)
     make_folder(Path(config.state))
@@ -72,14 +72,14 @@ async def mirrored_heir(node: Lonely) -> tuple[Queued, Path]:
     return heir, credentials
 
 
-async def inherits(site: serving._Site, job: Queued) -> str:
+async def inherits(site: sites.Site, job: Queued) -> str:
     assert job.plan and job.plan.start
     heir = Credentials(Path(lay_out(site._copy, job).credentials))
     return await site._inherit(Duty(job.run, job.attempt, job.is_over), job.plan.start, heir)
 
 
-def site_of(node: Lonely) -> serving._Site:
-    return serving._Site(node.copy, node.contacts, "text", None)
+def site_of(node: Lonely) -> sites.Site:
+    return node.as_site()
 
 
 @pytest.mark.parametrize("is_damaged", [False, True])
@@ -203,10 +203,10 @@ async def heir_without_a_part(node: Lonely, has_trained: bool) -> tuple[Queued, 
     for each in plan, replace(plan, name="heir", start=start):
         attempt = node.copy.queue.next_attempt
         job = await node.hears(OPERATOR, Offer(each.run, attempt, each))
-        await node.copy.say(consent.answer(node.copy, job, "approved"))
-        job = await node.hears("trunk-0", Began(job.run, attempt, node.copy.queue.next_place))
+        await node.answers(job, "approved")
+        job = await node.hears_it_open(job.run)
         if each is plan:
-            job = await node.hears("trunk-0", Ended(job.run, attempt, "", (), final_position=9))
+            job = await node.hears_it_end(job.run, "", ())
         jobs.append(job)
     return jobs[0], jobs[1]
 
@@ -229,7 +229,7 @@ def test_a_finished_job_is_rebuilt_without_it_but_no_later_one_begins(lonely: Lo
     @played
     async def _() -> None:
         _, heir = await heir_without_a_part(node := lonely(SITE), has_trained=True)
-        heir = await node.hears("trunk-0", Ended(heir.run, heir.attempt, "", (SITE,), 9))
+        heir = await node.hears_it_end(heir.run, "", (SITE,))
         assert await inherits(site_of(node), heir) == ""
 
         own = folder_of(node.copy, heir).credentials(SITE)
@@ -237,7 +237,7 @@ def test_a_finished_job_is_rebuilt_without_it_but_no_later_one_begins(lonely: Lo
         make_folder(Path(lay_out(node.copy, heir).state))
         plan = replace(heir.plan, name="later", start=replace(heir.plan.start, run=heir.run))
         with pytest.raises(LostStartError):
-            later, site = await node.hears(OPERATOR, Offer(plan.run, 9, plan)), site_of(node)
+            later, site = await node.hears_of(plan), site_of(node)
             while await inherits(site, later):
                 await site._note_whole(Duty(heir.run, heir.attempt))
 
@@ -247,7 +247,7 @@ def test_nor_are_its_held_out_studies_listed(lonely: Lonelies, has_trained: bool
     async def offered() -> Path:
         _, heir = await heir_without_a_part(node := lonely(SITE), has_trained)
         plan = replace(heir.plan, name="offered")
-        lay_out(node.copy, job := await node.hears(OPERATOR, Offer(plan.run, 9, plan)))
+        lay_out(node.copy, job := await node.hears_of(plan))
         return folder_of(node.copy, job).root
 
     refusal = pytest.raises(BadInputError, match="has trained the weights")
@@ -271,7 +271,8 @@ def test_nor_are_those_of_a_job_whose_own_record_is_lost(lonely: Lonelies) -> No
 def test_a_site_that_has_never_started_may_list_the_first_jobs_studies(lonely: Lonelies) -> None:
     @played
     async def _() -> None:
-        await (node := lonely(SITE)).hears("trunk-0", Began(node.first, 0, 0))
+        node = lonely(SITE)
+        await node.hears_it_open(node.first)
         with mock.patch.object(Data, "is_real", True):
             folders.require_record(node.copy.kit.root)
 

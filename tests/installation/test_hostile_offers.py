@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import shutil
 import sys
 import types
 from pathlib import Path
@@ -21,17 +20,15 @@ from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
 from splitledger.console.terminal.jobs import in_full
 from splitledger.errors import BadInputError
-from splitledger.identity.authorities import Authorities
-from splitledger.installation import commands, consent, serving
+from splitledger.installation import commands, consent
+from splitledger.installation import site as sites
 from splitledger.installation.contacts import Contacts
-from splitledger.installation.copy import Copy
 from splitledger.installation.folders import folder_of, lay_out
 from splitledger.monitoring import logs
 from splitledger.protocol.entries import encode
 from splitledger.protocol.notices import (
-    Began,
+    Close,
     CodeFile,
-    LeftOut,
     Offer,
     Plan,
     Removed,
@@ -39,6 +36,7 @@ from splitledger.protocol.notices import (
 )
 from splitledger.protocol.queue import Queued
 from tests.clusters import splitledger
+from tests.installation.lonely import extend
 from tests.installation.test_consent import Site, alliance, site
 
 __all__ = ["alliance", "site"]  # fixtures
@@ -156,7 +154,7 @@ def test_a_site_keeps_no_code_that_nobody_there_has_asked_for(
 
     async def serve() -> None:
         with Contacts(site.copy, site.copy.config.queue_egress_path) as contacts:
-            serving_site = serving._Site(site.copy, contacts, "text", None)
+            serving_site = sites.Site(site.copy, contacts, "text", None)
             await serving_site._fetch_code()
             await serving_site._fetch_code()
         await commands.look(site.copy)
@@ -175,26 +173,8 @@ def test_an_offer_that_cannot_be_handled_is_ignored(site: Site, value: str) -> N
     assert [job.name for job in site.copy.queue.jobs] == ["first"]
 
 
-def revoke(site: Site, alliance: RunFolder, home: Path, name: str) -> None:
-    authorities = Authorities(shutil.copytree(alliance.authorities, home / "authorities"))
-    authorities.revoke(name, authorities.issued(name))
-    authorities.introduce(site.copy.credentials)
-    site.copy = Copy(site.copy.node_file)
-
-
-def test_the_queue_goes_on_whatever_a_revoked_server_has_signed(site: Site, alliance, tmp_path):
-    site.hears("trunk-0", Began(site.copy.config.run, 0, place=2**31 - 1))
-    revoke(site, alliance, tmp_path, "trunk-0")
-    assert site.copy.queue.next_place < 2**31
-
-
-def test_a_revoked_operators_notice_gives_way(site: Site, alliance, tmp_path) -> None:
-    assert site.hears(OPERATOR, LeftOut(offered(site, "").run, site.copy.config.name)).has_no_site
-    revoke(site, alliance, tmp_path, OPERATOR)
-    assert [job.has_no_site for job in site.copy.queue.jobs] == [False, False]
-
-
-def test_a_revoked_operators_removal_does_not_count(site: Site, alliance, tmp_path) -> None:
-    """A server that had missed the revocation hands it on. A thief can make no warrant."""
-    revoke(site, alliance, tmp_path, OPERATOR)
-    assert not site.hears(OPERATOR, Removed(site.copy.config.run, 0)).is_removed
+def test_an_operators_removal_without_a_warrant_does_not_count(site: Site, alliance) -> None:
+    site.hears("trunk-0", Close(site.copy.config.run, 0, "broken"))
+    stolen = commands.open_copy(alliance.root).sign(Removed(site.copy.config.run, 0))
+    asyncio.run(extend(alliance, site.copy, stolen))
+    assert not site.copy.queue.first.is_removed

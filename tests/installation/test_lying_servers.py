@@ -14,10 +14,10 @@ from splitledger.config.files import read_toml, write_toml
 from splitledger.config.node import NodeConfig, load_node
 from splitledger.config.policy import Policy
 from splitledger.errors import FatalError
-from splitledger.installation import serving
-from splitledger.installation.children import Exit
+from splitledger.installation import site as sites
 from splitledger.installation.duties import Duty
 from splitledger.learning import numerics
+from splitledger.outcomes import Outcome
 from splitledger.protocol.entries import Evaluation
 from splitledger.results.evaluation import command
 from splitledger.results.trunks import OverTheWire
@@ -55,14 +55,14 @@ def test_serve_shares_one_evaluation_however_often_it_has_to_try(
     monkeypatch.setattr(command.site, "evaluate", mock.AsyncMock(return_value=evaluated))
     monkeypatch.setattr(command.alliance, "shareable", mock.Mock(side_effect=evaluations))
 
-    async def run_command(*words: object, is_quiet: bool) -> Exit:
+    async def run_command(*words: object, is_quiet: bool) -> Outcome:
         with pytest.raises(FatalError):
             await asyncio.to_thread(app, [*map(str, words)])
-        return Exit(0, "")
+        return Outcome("done")
 
-    monkeypatch.setattr(serving, "run_command", run_command)
+    monkeypatch.setattr(sites, "run_command", run_command)
     Path(copy.config.state).mkdir(parents=True)
     for _ in evaluations:  # as after a restart
-        served = serving._Site(copy, mock.AsyncMock(), "text", None)
+        served = sites.Site(copy, mock.AsyncMock(), "text", None)
         asyncio.run(served._finish(Duty(copy.config.run, 0), is_retired=False))
     assert [call.args[0].snapshot for call in trunk.share.call_args_list] == [0, 0, 0]

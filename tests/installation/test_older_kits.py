@@ -9,7 +9,7 @@ from splitledger.errors import BadInputError
 from splitledger.installation import offers
 from splitledger.protocol.notices import Dismissed, Enrolled, Offer
 from tests.clusters import write_job
-from tests.installation.test_duties import SERVERS, Lonelies, alliance, lonely, played
+from tests.installation.lonely import SERVERS, Lonelies, alliance, lonely, played
 
 __all__ = ["alliance", "lonely"]  # fixtures
 

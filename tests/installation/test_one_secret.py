@@ -10,12 +10,14 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.store import Store
-from splitledger.installation import commands, consent, duties, serving
-from splitledger.installation.children import Exit
+from splitledger.installation import commands, consent, duties
+from splitledger.installation import site as sites
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.duties import Duty
-from splitledger.protocol.notices import Began, Notice, Serving
-from tests.installation.test_duties import SITE, Lonelies, Lonely, alliance, lonely, played
+from splitledger.outcomes import Outcome, outcome_of
+from splitledger.protocol.notices import Notice, Serving
+from splitledger.storage.queue_log import notices_in
+from tests.installation.lonely import SITE, Lonelies, Lonely, alliance, extend, lonely, played
 
 __all__ = ["alliance", "lonely"]  # fixtures
 
@@ -26,26 +28,26 @@ def everything_else_is_ready(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(duties.Party, "_prepare", mock.AsyncMock(return_value=""))
 
 
-async def two_jobs(node: Lonely) -> tuple[serving._Site, Duty, Duty]:
+async def two_jobs(node: Lonely) -> tuple[sites.Site, Duty, Duty]:
     """The first has finished, and its state folder is empty. The second has just begun."""
     await node.hears_that_first_has_finished()
     job = await node.hears_of_an_offer()
-    await node.copy.say(consent.answer(node.copy, job, "approved"))
-    await node.hears("trunk-0", Began(job.run, job.attempt, node.copy.queue.next_place))
-    site = serving._Site(node.copy, node.contacts, "text", None)
+    await node.answers(job, "approved")
+    await node.hears_it_open(job.run)
+    site = node.as_site()
     return site, Duty(node.first, 0, is_closed=True), Duty(job.run, job.attempt)
 
 
-def refusal() -> Exit:
+def refusal() -> Outcome:
     with pytest.raises(FatalError) as refused:
         Store.require_own_key(mock.Mock(), b"another key")
-    return Exit(1, str(refused.value))
+    return outcome_of(refused.value, 1, str(refused.value))
 
 
 def test_no_job_is_begun_with_a_secret_that_an_earlier_job_has_refused(
     lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    ends = mock.AsyncMock(side_effect=[refusal(), Exit(0, ""), Exit(0, "")])
+    ends = mock.AsyncMock(side_effect=[refusal(), Outcome("done"), Outcome("done")])
     monkeypatch.setattr(duties, "run_command", ends)
 
     @played
@@ -55,7 +57,7 @@ def test_no_job_is_begun_with_a_secret_that_an_earlier_job_has_refused(
         assert "job first with a different secret" in (await site._run_once(second)).error
         assert ends.call_count == 1
         await site._run_once(first)  # a server may have lied
-        assert await site._run_once(second) == Exit(0, "")
+        assert await site._run_once(second) == Outcome("done")
 
 
 def test_no_job_is_begun_with_a_secret_that_is_yet_to_be_refused(
@@ -76,8 +78,8 @@ def test_no_job_is_begun_with_a_secret_that_is_yet_to_be_refused(
 
 async def what_it_says_once_it_has_joined(node: Lonely) -> list[Notice]:
     node.copy.credentials.note_joined()
-    await serving._Site(node.copy, node.contacts, "text", None)._announce()
-    return [*node.copy.held.values()]
+    await node.as_site()._announce()
+    return notices_in(node.copy.queue)
 
 
 @pytest.mark.parametrize("has_new_secret", [True, False])
@@ -90,7 +92,7 @@ def test_the_queue_tells_a_hospital_on_a_new_machine_whether_it_has_its_own_secr
         with new.contacts:
             if has_new_secret:
                 new.copy.credentials.secret_file.write_text("ab" * 32)
-            await new.copy.take(await what_it_says_once_it_has_joined(lonely(SITE)))
+            await extend(alliance, new.copy, *await what_it_says_once_it_has_joined(lonely(SITE)))
             site, _, second = await two_jobs(new)
             third, policy = await new.hears_of_an_offer(), Policy(answer_automatically=True)
 

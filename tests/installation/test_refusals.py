@@ -1,4 +1,4 @@
-"""What the queue refuses, and what a site's policy answers. Only two trunk servers run."""
+"""What the queue refuses, and what a site's policy answers. No hospital trains."""
 
 import asyncio
 import contextlib
@@ -32,11 +32,15 @@ from tests.installation.served import OWN_NETWORK, Served
 STUDIES = "studies = { charite = 64, mercy = 64 }"
 
 
+def serve_the_core(kits: Served) -> None:
+    kits.serve(*kits.job.servers, *kits.job.members[:3])
+    wait_until(lambda: splitledger("status", kits.root, status=None).stdout.count(": ready") > 1)
+
+
 @pytest.fixture(scope="module")
 def kits(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Served]:
     with Served(tmp_path_factory.mktemp("served"), STUDIES, "trunk_servers = 2") as kits:
-        kits.serve(*kits.job.servers)
-        wait_until(lambda: all(map(kits.waiting, kits.job.servers)))  # for the ledger
+        serve_the_core(kits)
         kits.submit("offered", STUDIES, OWN_NETWORK)
         yield kits
 
@@ -136,18 +140,6 @@ def test_two_spellings_of_a_finding_cannot_each_be_given_noise() -> None:
         Data(findings=("Pleural_Effusion", "pleural effusion"))
 
 
-def test_a_command_that_reached_too_few_servers_fails_again(tmp_path: Path) -> None:
-    with Served(tmp_path, STUDIES, "trunk_servers = 2") as kits:
-        kits.serve(*kits.job.servers)
-        wait_until(lambda: all(map(kits.waiting, kits.job.servers)))
-        kits.submit("second", STUDIES, approved_by=("mercy",))
-        kits.kill("trunk-1")
-        for command in "leave-out", "leave-out", "cancel", "cancel", "retry", "retry":
-            sites = ["charite"] if command == "leave-out" else []
-            said = splitledger(command, kits.root, "second", *sites, status=1).stderr
-            assert "only trunk-0 has stored it" in said
-
-
 def test_a_finding_that_the_policy_does_not_name_is_left_to_a_person(kits: Served) -> None:
     policy = Policy(answer_automatically=True, findings=("effusion", "mass"))
     for name, finding in ("listed", "mass"), ("unlisted", "age"):
@@ -166,8 +158,8 @@ def test_a_policy_answers_within_the_sites_privacy(tmp_path: Path) -> None:
         path = RunFolder(kits.kit("mercy")).node_file("mercy")
         policy = Policy(answer_automatically=True, max_total_label_epsilon=4)
         write_toml(path, replace(read_toml(path, NodeConfig), policy=policy))
-        kits.serve(*kits.job.servers, "mercy")
-        wait_until(lambda: all(map(kits.waiting, kits.job.servers)))
+        kits.serve("mercy")
+        serve_the_core(kits)
         kits.submit("unknown", STUDIES, OWN_NETWORK, private(1))
         kits.submit("within", STUDIES, private(2))
         wait_until(lambda: kits.shown("within")["hospitals"])

@@ -32,22 +32,6 @@ def test_a_job_that_is_submitted_again_keeps_its_servers(site: Site, tmp_path: P
         assert offers.read_job(site.copy, path, name, tmp_path)[0].trunk_servers == servers
 
 
-@pytest.mark.parametrize("has_heard_all", [False, True])
-def test_nobody_is_left_out_for_an_answer_that_a_silent_server_may_have(
-    site: Site, monkeypatch, has_heard_all: bool
-) -> None:
-    site.says(offer(site, "studies = [64, 64]\ntrunk_servers = 1"), "approved")
-    contacts = mock.Mock(has_heard_all=has_heard_all, silent=["trunk-1", "trunk-2"])
-    monkeypatch.setattr(commands, "up_to_date", lambda _: contextlib.nullcontext(contacts))
-    monkeypatch.setattr(commands, "say", mock.AsyncMock())
-    if has_heard_all:
-        assert asyncio.run(commands.leave_out(site.copy, "second", [])) == [LATECOMER]
-    else:
-        with pytest.raises(FatalError, match="trunk-1, trunk-2"):
-            asyncio.run(commands.leave_out(site.copy, "second", []))
-    assert asyncio.run(commands.leave_out(site.copy, "second", [LATECOMER])) == [LATECOMER]
-
-
 @pytest.mark.parametrize("latecomer", ["enrolled", "unknown", "retired", "admitted"])
 def test_only_a_hospital_that_is_in_the_log_spares_the_founder(
     alliance: RunFolder, monkeypatch, latecomer: str

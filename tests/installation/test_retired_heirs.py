@@ -9,28 +9,33 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.config.folder import RunFolder
 from splitledger.config.policy import Policy
 from splitledger.data import sides
 from splitledger.errors import BadInputError
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.installation import commands, consent
-from splitledger.installation.contacts import Contacts
 from splitledger.installation.folders import folder_of, mirror_of
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Recompute
-from splitledger.protocol.notices import Ended, Offer
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.queue import Queued
 from splitledger.storage.files import make_folder, part_path
 from splitledger.trunk.passes.serving import Passes
 from tests.clusters import splitledger, wait_until
+from tests.installation.lonely import (
+    SITE,
+    Lonelies,
+    Lonely,
+    alliance,
+    lonely,
+    node,
+    played,
+)
 from tests.installation.served import Served
-from tests.installation.test_duties import SERVERS, SITE, Lonelies, Lonely, alliance, lonely, played
 from tests.installation.test_heirs import PAPERS, heir_of, inherits, site_of
-from tests.installation.test_unfinished_jobs import node
 
 __all__ = ["alliance", "lonely", "node"]  # fixtures
 
@@ -70,9 +75,9 @@ def test_a_retired_hospital_needs_only_its_credentials_for_the_next_job(tmp_path
 
 
 async def heir_of_a_job_that_it_left(node: Lonely, has_declined: bool) -> Queued:
-    first = await node.hears("trunk-0", Ended(node.first, 0, "", (), final_position=9))
+    first = await node.hears_it_end(node.first, "", ())
     if has_declined:
-        await node.copy.say(consent.answer(node.copy, first, "declined"))
+        await node.answers(first, "declined")
     return await heir_of(node, node.first)
 
 
@@ -166,15 +171,15 @@ def test_the_copies_of_an_earlier_release_are_sealed_even_after_a_kill(lonely: L
 def test_a_site_needs_a_second_copy_to_approve_a_job_that_starts_from_its_model(
     lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, has: str
 ) -> None:
-    monkeypatch.setattr(Contacts, "compare_with_all", mock.AsyncMock(return_value=[*SERVERS]))
-    monkeypatch.setattr(Contacts, "with_each", mock.AsyncMock(return_value=[*SERVERS]))
+    monkeypatch.setattr(commands, "_catch_up", mock.AsyncMock())
+    monkeypatch.setattr(commands, "say", mock.AsyncMock())
     monkeypatch.setattr(Credentials, "is_of_a_trial", lambda _: False)
 
     @played
     async def _() -> None:
         approved = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=True)
         plan, copy = replace(approved.plan, name="another"), node.copy
-        heir = await node.hears(OPERATOR, Offer(plan.run, 9, plan))
+        heir = await node.hears_of(plan)
         policy = Policy(answer_automatically=True, allow_unprotected_labels=True)
         monkeypatch.setattr(commands, "policy_of", lambda _: policy)
         assert not consent.may_approve(copy, heir, policy)

@@ -13,11 +13,14 @@ import pytest
 from splitledger.config.folder import RunFolder
 from splitledger.errors import FatalError
 from splitledger.identity.authorities import Authorities
-from splitledger.installation import consent, duties, serving
-from splitledger.installation.children import Exit
+from splitledger.installation import duties
+from splitledger.installation import site as sites
 from splitledger.installation.contacts import Contacts
+from splitledger.outcomes import Outcome
 from splitledger.protocol.notices import Serving
-from tests.installation.test_duties import SIGNER, SITE, Lonely, alliance, fenced_by, played
+from splitledger.storage.queue_log import notices_in
+from tests.installation.lonely import SITE, Lonely, alliance, extend, played
+from tests.installation.test_duties import SIGNER, fenced_by
 
 __all__ = ["alliance"]  # a fixture
 
@@ -27,20 +30,22 @@ Twins = tuple[Lonely, Lonely]
 @pytest.fixture
 def twins(alliance: RunFolder, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Twins]:
     monkeypatch.setattr(Contacts, "has_heard_all", True)
+    monkeypatch.setattr("splitledger.installation.twins.LOOK_S", 0)
     old, new = (Lonely(alliance, tmp_path / machine, SITE) for machine in ("old", "new"))
     with old.contacts, new.contacts:
         yield old, new
 
 
-async def started(node: Lonely) -> serving._Site:
-    site = serving._Site(node.copy, node.contacts, "text", None)
-    assert site._announce in site._chores()
-    await site._announce()
+async def started(node: Lonely) -> sites.Site:
+    site = node.as_site()
+    assert site._twins.announce in site._chores()
+    await site._twins.announce()
     return site
 
 
 async def tell(hearer: Lonely, teller: Lonely) -> None:
-    await hearer.copy.take([*teller.copy.held.values()])
+    for notice in notices_in(teller.copy.queue):
+        await extend(hearer._alliance, hearer.copy, notice)
 
 
 @pytest.mark.parametrize("starts", [1, 5])
@@ -52,13 +57,13 @@ def test_an_older_copy_that_was_cut_off_joins_no_later_job(
     async def _() -> None:
         (old, new), has_joined = twins, asyncio.Event()
 
-        async def process(duty: duties.Duty) -> Exit:
+        async def process(duty: duties.Duty) -> Outcome:
             assert duty.run == old.first, "It throws the newer copy out of the next job."
             has_joined.set()
             return await asyncio.Future()
 
         older = await started(old)
-        older_turn = older._serving().turn
+        older_turn = older._twins.serving().turn
         monkeypatch.setattr(older, "_until_prepared", mock.AsyncMock())
         monkeypatch.setattr(older, "_run_process", process)
         if was_training:
@@ -68,20 +73,20 @@ def test_an_older_copy_that_was_cut_off_joins_no_later_job(
         for _ in range(starts):
             newer = await started(new)
         old.copy.credentials.note_joined()  # so it speaks again, while nobody can hear it
-        await older._announce()
+        await older._twins.announce()
         await new.hears_that_first_has_finished()
         job = await new.hears_that_a_job_has_begun()
-        await new.copy.say(consent.answer(new.copy, job, "approved"))
+        await new.answers(job, "approved")
         await tell(new, old)
         await tell(old, new)
-        await newer._announce()
+        await newer._twins.announce()
         await older._see_to_duties()
         with pytest.raises(FatalError, match="has taken over"):
             await asyncio.gather(*older._children.values())
         with pytest.raises(FatalError, match="has taken over"):
-            await older._announce()
-        assert older._replaced_note.exists() and not newer._replaced_note.exists()
-        assert older_turn < newer._serving().turn
+            await older._twins.announce()
+        assert older._twins._replaced_note.exists() and not newer._twins._replaced_note.exists()
+        assert older_turn < newer._twins.serving().turn
 
 
 def test_a_new_copy_that_starts_before_it_can_reach_a_server_still_takes_over(twins: Twins) -> None:
@@ -93,10 +98,10 @@ def test_a_new_copy_that_starts_before_it_can_reach_a_server_still_takes_over(tw
             await started(new)
             newer = await started(new)
         await tell(new, old)
-        await newer._announce()
+        await newer._twins.announce()
         await tell(old, new)
         with pytest.raises(FatalError, match="has taken over"):
-            await older._announce()
+            await older._twins.announce()
 
 
 def test_an_old_copy_that_was_restarted_while_it_was_cut_off_stops_too(twins: Twins) -> None:
@@ -105,13 +110,13 @@ def test_an_old_copy_that_was_restarted_while_it_was_cut_off_stops_too(twins: Tw
         old, new = twins
         with mock.patch.object(Contacts, "has_heard_all", False):
             older = await started(old)
-        older._began_s -= 60
+        older._twins._began_s -= 60
         newer = await started(new)
         await tell(old, new)
         with pytest.raises(FatalError, match="has taken over"):
-            await older._announce()
+            await older._twins.announce()
         await tell(new, old)
-        await newer._announce()
+        await newer._twins.announce()
 
 
 @pytest.mark.parametrize("has_its_disk", [False, True])
@@ -121,10 +126,10 @@ def test_a_lone_copy_goes_on_after_its_clock_was_ahead(twins: Twins, has_its_dis
         with mock.patch("time.time", return_value=time.time() + (-10 if has_its_disk else 3600)):
             await started(twins[0])
         node = twins[0] if has_its_disk else twins[1]
-        site = serving._Site(node.copy, node.contacts, "text", None)
-        site._began_s -= 60
+        site = node.as_site()
+        site._twins._began_s -= 60
         await tell(node, twins[0])
-        await site._announce()
+        await site._twins.announce()
 
 
 def test_a_start_in_the_future_stops_no_copy_when_that_time_has_come(twins: Twins) -> None:
@@ -133,12 +138,12 @@ def test_a_start_in_the_future_stops_no_copy_when_that_time_has_come(twins: Twin
         old, new = twins
         with mock.patch("time.time", return_value=(ahead_s := time.time() + 3600)):
             await started(old)
-        site = serving._Site(new.copy, new.contacts, "text", None)
+        site = new.as_site()
         await tell(new, old)
-        site._stop_if_replaced()
-        site._began_s -= 7200
+        site._twins.stop_if_replaced()
+        site._twins._began_s -= 7200
         with mock.patch("time.time", return_value=ahead_s + 3600):
-            await site._announce()
+            await site._twins.announce()
 
 
 def test_a_renewed_certificate_signs_the_notice_again(twins: Twins, alliance: RunFolder) -> None:
@@ -150,8 +155,8 @@ def test_a_renewed_certificate_signs_the_notice_again(twins: Twins, alliance: Ru
         issuers = shutil.copytree(alliance.authorities, node.copy.kit.root.with_name("issuers"))
         own.install(Authorities(issuers).sign(SITE, own.request(SITE)))
         for _ in range(2):
-            await site._announce()
-        assert node.copy.count == len({each.certificate for each in node.copy.held.values()}) == 2
+            await site._twins.announce()
+        assert node.copy.count - 1 == len(node.copy.queue.servings) == 2
 
 
 def test_one_of_two_copies_that_start_together_goes_on(twins: Twins) -> None:
@@ -163,8 +168,8 @@ def test_one_of_two_copies_that_start_together_goes_on(twins: Twins) -> None:
             await tell(*reversed(twins))
             for site in sites:
                 with contextlib.suppress(FatalError):
-                    await site._announce()
-        assert sum(site._replaced_note.exists() for site in sites) == 1
+                    await site._twins.announce()
+        assert sum(site._twins._replaced_note.exists() for site in sites) == 1
 
 
 def test_neither_a_notice_that_was_held_back_nor_a_thiefs_stops_the_only_copy(twins: Twins) -> None:
@@ -176,9 +181,9 @@ def test_neither_a_notice_that_was_held_back_nor_a_thiefs_stops_the_only_copy(tw
         site = await started(restored)
         await tell(restored, old)
         await restored.hears(
-            SITE, Serving(old.first, 9, bytes(16), (site._process,), True, bytes(16))
+            SITE, Serving(old.first, 9, bytes(16), (site._twins._process,), True, bytes(16))
         )
-        await site._announce()
+        await site._twins.announce()
         assert site._arguments(duties.Duty(old.first, 0)) == ["--served", 4]
 
 
@@ -189,4 +194,4 @@ def test_a_copy_joins_again_if_an_older_one_joins_before_it_hears_that_it_is_rep
     """A process under `start` has the turn 0."""
     own, other = (turn.to_bytes(3) + b"s" * 13 for turn in (2, others))
     end = fenced_by(lambda nonce: SIGNER.nonce_after(1, nonce, other), own)
-    assert end.error.startswith(serving._REPLACED) == stops
+    assert (end.kind == "replaced") == stops

@@ -8,44 +8,32 @@ import pytest
 from msgspec.structs import replace
 
 from splitledger.concurrency import Waits
-from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import OPERATOR
-from splitledger.config.node import NodeConfig
 from splitledger.config.scans import Scans
 from splitledger.hospital.keeping import keep_model, keep_unfinished, records_of
 from splitledger.hospital.state import HospitalState
-from splitledger.installation import duties, serving
-from splitledger.installation.copy import Copy
+from splitledger.installation import duties
+from splitledger.installation import site as sites
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import encode
-from splitledger.protocol.notices import Ended, Offer, SiteReport
+from splitledger.protocol.notices import Offer, SiteReport
 from splitledger.protocol.queue import CANCELLED
 from splitledger.protocol.steps import private_digest
-from splitledger.storage.files import make_folder, part_path
-from tests.installation.test_duties import SITE, Lonelies, Lonely, alliance, lonely, played
+from splitledger.storage.files import part_path
+from tests.installation.lonely import SITE, Lonely, alliance, lonely, node, played
 
-__all__ = ["alliance", "lonely"]  # fixtures
-
-
-@pytest.fixture
-def node(lonely: Lonelies, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Lonely:
-    monkeypatch.setattr(duties, "LOOK_S", 0)
-    node = lonely(SITE)
-    own = read_toml(path := node.copy.node_file, NodeConfig)
-    write_toml(path, replace(own, mirror=str(make_folder(tmp_path / "share"))))
-    node.copy = Copy(path)
-    return node
+__all__ = ["alliance", "lonely", "node"]  # fixtures
 
 
 async def stops(node: Lonely, is_retried: bool) -> None:
-    await node.hears("trunk-0", Ended(node.first, 0, CANCELLED, (SITE,)))
+    await node.hears_it_end(node.first, CANCELLED, (SITE,))
     if is_retried:
         await node.hears(OPERATOR, Offer(node.first, 1, None))
 
 
-async def checked(node: Lonely) -> serving._Site:
+async def checked(node: Lonely) -> sites.Site:
     """A `serve` that has just started."""
-    site = serving._Site(node.copy, node.contacts, "text", None)
+    site = node.as_site()
     await site._scrub()
     return site
 
@@ -82,9 +70,9 @@ def test_a_mirror_that_is_away_is_not_called_whole_and_fails_no_job(node: Lonely
         shutil.rmtree(node.copy.config.mirror)
         await stops(node, is_retried=True)
         [duty] = (site := await checked(node))._duties()
-        status, error = await site._run_once(duty)
-        assert status == 1 and "cannot use its mirror" in error
-        await site._report(duty, error)
+        outcome = await site._run_once(duty)
+        assert outcome.status == 1 and "cannot use its mirror" in outcome.words
+        await site._report(duty, outcome.words)
         assert not node.copy.queue.jobs[0].sites
 
 
@@ -94,6 +82,7 @@ def test_a_job_that_was_kept_unfinished_is_completed_once_it_has_finished(node: 
         await stops(node, is_retried=False)
         site = await checked(node)
         await site._finish(*site._duties(), is_retired=False)
+        await node.hears(OPERATOR, Offer(node.first, 1, None))
         await node.hears_that_first_has_finished()
         await site._scrub()
         assert site._arguments(*site._duties()) == ["--ended"]
@@ -102,8 +91,8 @@ def test_a_job_that_was_kept_unfinished_is_completed_once_it_has_finished(node: 
 def test_a_site_that_is_done_keeps_its_mirror_while_the_job_waits_for_another(node: Lonely) -> None:
     @played
     async def _() -> None:
-        await node.copy.say(SiteReport(node.first, 0, 0, "done"))
-        site = serving._Site(node.copy, node.contacts, "text", None)
+        await node.says(SiteReport(node.first, 0, 0, "done"))
+        site = node.as_site()
         assert not site._duties()
         await site._check_mirrors()
         assert site._duties() == [duties.Duty(node.first, 0, is_closed=True)]
@@ -112,7 +101,7 @@ def test_a_site_that_is_done_keeps_its_mirror_while_the_job_waits_for_another(no
 def test_an_admitted_site_keeps_a_failed_job_whose_end_names_only_founders(node: Lonely) -> None:
     @played
     async def _() -> None:
-        job = await node.hears("trunk-0", Ended(node.first, 0, "a library is missing", ()))
+        job = await node.hears_it_end(node.first, "a library is missing", ())
         job.job = replace(job.job, studies={"founder": 64}).grown({SITE: 64})
         site = await checked(node)
         assert site._arguments(*site._duties()) == ["--unfinished"]

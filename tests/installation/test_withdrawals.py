@@ -1,29 +1,180 @@
-"""A hospital with an old disk trains in no job that it may since have declined."""
+"""A hospital trains in no job that it has declined, whatever its disk or the servers say."""
 
 import asyncio
+import shutil
 from pathlib import Path
 from unittest import mock
 
-from splitledger.config.folder import RunFolder
-from splitledger.installation import consent, serving
+import pytest
+
+from splitledger.config.policy import Policy
+from splitledger.errors import BadInputError, FatalError
+from splitledger.installation import commands, consent
+from splitledger.installation import site as sites
+from splitledger.installation.contacts import Contacts
+from splitledger.installation.copy import Copy
 from splitledger.installation.duties import Duty
-from tests.installation.test_consent import Site, alliance
+from splitledger.protocol.notices import Inheritance, Plan
+from splitledger.protocol.queue import Queued
+from splitledger.protocol.steps import Blob
+from tests.installation.lonely import (
+    SERVERS,
+    SITE,
+    Desks,
+    Lonelies,
+    Lonely,
+    alliance,
+    desks,
+    lonely,
+    played,
+)
 
-__all__ = ["alliance"]  # a fixture
+__all__ = ["alliance", "desks", "lonely"]  # fixtures
 
 
-def test_a_site_starts_no_job_until_it_would_have_heard_of_its_withdrawal(
-    alliance: RunFolder, tmp_path: Path
+async def awaited_by(node: Lonely) -> str:
+    """Returns what a new start of `serve` waits for, before it trains in the running job."""
+    node.copy = copy = Copy(node.copy.node_file)
+    with Contacts(copy, copy.config.answers_egress_path) as node.contacts:
+        await (site := node.as_site())._start_up()
+        return await site._prepare(Duty(copy.queue.running.run, copy.queue.running.attempt))
+
+
+@pytest.mark.parametrize(
+    ("down", "cut_off", "awaited"),
+    [(SERVERS[:2], (), ""), (SERVERS[:3], (), "trunk-0, trunk-1"), ((), SERVERS[:3], "the ledger")],
+)
+def test_a_site_starts_no_job_until_two_machines_have_read_the_ledger_for_it(
+    lonely: Lonelies, desks: Desks, down: tuple[str], cut_off: tuple[str], awaited: str
 ) -> None:
-    copy, contacts = Site(alliance, tmp_path).copy, mock.Mock(silent=["trunk-1", "trunk-2"])
-    contacts.fetch_code = mock.AsyncMock(return_value=True)
-    site, job = serving._Site(copy, contacts, "text", None), copy.queue.running
+    desks.down, desks.cut_off = {*down}, {*cut_off}
+    words = asyncio.run(awaited_by(lonely(SITE)))
+    assert words.startswith(awaited) and bool(words) == bool(awaited)
 
-    def awaited(has_heard_all: bool) -> str:
-        contacts.has_heard_all = has_heard_all
-        return asyncio.run(site._prepare(Duty(job.run, job.attempt)))
 
-    assert "trunk-1, trunk-2" in awaited(has_heard_all=False)
-    assert not awaited(has_heard_all=True)
-    asyncio.run(copy.say(consent.answer(copy, job, "declined")))
-    assert awaited(has_heard_all=True)
+@pytest.mark.parametrize("restored", ["a used kit", "a kit before any start"])
+@pytest.mark.parametrize("liar", SERVERS[1:])
+def test_a_lying_server_hides_no_withdrawal_from_a_site_with_an_old_disk(
+    lonely: Lonelies, desks: Desks, tmp_path: Path, restored: str, liar: str
+) -> None:
+    """Only the liar and trunk-0 answer the command, and trunk-0 is down later."""
+
+    @played
+    async def _() -> None:
+        kit = (node := lonely(SITE)).copy.kit.root
+        assert restored != "a used kit" or not await awaited_by(node)
+        backup = shutil.copytree(kit, tmp_path / "backup")
+        desks.down = {*SERVERS[1:]} - {liar}
+        await commands.decline(node.copy, "first")
+        shutil.rmtree(kit)
+        backup.rename(kit)
+        lies = desks.nodes[liar].copy
+        lies.take(0, lies.queue.records[:-1])
+        desks.down, desks.lying = {"trunk-0"}, {liar}
+        assert await awaited_by(node) and SITE in node.copy.queue.first.declined
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_decline_stops_the_site_before_any_server_has_answered(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, has_ended: bool
+) -> None:
+    async def hang(*_: object) -> None:
+        is_hanging.set()
+        await asyncio.Future()
+
+    is_hanging = asyncio.Event()
+    monkeypatch.setattr(Contacts, "compare_with_all", hang)
+
+    @played
+    async def _() -> None:
+        site = (node := lonely(SITE)).as_site()
+        if has_ended:  # by a liar's word
+            await node.hears_that_first_has_finished()
+            site._lacking[node.first] = 1.0
+        with mock.patch.object(site, "_do", lambda _: asyncio.sleep(3600)):
+            await site._see_to_duties()
+            [process] = site._children.values()
+            command = asyncio.create_task(commands.decline(Copy(node.copy.node_file), "first"))
+            await is_hanging.wait()
+            await site._see_to_duties()
+        assert process.cancelled() and not site._takes_part_in(node.copy.queue.first)
+        command.cancel()
+
+
+def test_serve_hands_in_a_withdrawal_once_the_ledger_is_back(
+    lonely: Lonelies, desks: Desks
+) -> None:
+    @played
+    async def _() -> None:
+        node, desks.cut_off = lonely(SITE), {*SERVERS}
+        with pytest.raises(FatalError, match="recorded here"):
+            await commands.decline(node.copy, "first")
+        desks.cut_off.clear()
+        with Contacts(node.copy, node.copy.config.answers_egress_path) as node.contacts:
+            await node.as_site()._hand_in_answers()
+        assert SITE in desks.nodes["trunk-0"].copy.queue.first.declined
+
+
+def test_a_site_scores_no_job_that_is_said_to_have_ended_before_it_has_heard_the_servers(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(sites, "policy_of", lambda _: Policy(share_scores=True))
+
+    @played
+    async def _() -> None:
+        await (node := lonely(SITE)).hears_that_first_has_finished()
+        site, refill = node.as_site(), Duty(node.first, 0, is_closed=True)
+        node.contacts.waiting["trunk-0"], node.contacts.current = "", {"trunk-0"}
+        assert "trunk-1, trunk-2, trunk-3" in await site._prepare(refill)
+        node.contacts.current.add("trunk-1")
+        assert not await site._prepare(refill)
+
+
+async def hears_of_an_heir(node: Lonely) -> Queued:
+    await node.hears_that_first_has_finished()
+    start = Inheritance(node.first, 0, Blob("state", "1", bytes(16)), {SITE: bytes(16)})
+    return await node.hears_of(
+        Plan(node.first, "heir", "studies = [64]", "stand-in", {}, {}, start)
+    )
+
+
+def test_a_site_that_declines_a_finished_job_approves_none_that_starts_from_it(
+    lonely: Lonelies, desks: Desks
+) -> None:
+    @played
+    async def _() -> None:
+        node, heir = lonely(SITE), await desks.all(hears_of_an_heir)
+        await commands.decline(node.copy, "first")
+        with pytest.raises(BadInputError, match="has declined"):
+            consent.require_acceptable(node.copy, heir, Policy())
+        site = node.as_site()
+        assert [site._keeping(job).is_unfinished for job in site._kept()] == [True]
+
+
+@pytest.mark.parametrize("first_is", ["the command", "the command, unfinished", "the policy"])
+def test_nor_does_the_policy_approve_such_a_job_while_the_command_declines(
+    lonely: Lonelies, desks: Desks, monkeypatch: pytest.MonkeyPatch, first_is: str
+) -> None:
+    policy = Policy(model_code=("stand-in",), answer_automatically=True)
+    monkeypatch.setattr(sites, "policy_of", lambda _: policy)
+
+    @played
+    async def _() -> None:
+        node, run = lonely(SITE), (await desks.all(hears_of_an_heir)).run
+        await commands.look(node.copy)
+        site, commands_own = node.as_site(), Copy(node.copy.node_file)
+        if first_is == "the policy":
+            await site._answer()
+            await commands.decline(commands_own, "first")  # which the heir no longer needs
+            assert commands_own.job(run).takes_part(SITE)
+            return
+        if first_is == "the command":
+            await commands.decline(commands_own, "first")
+        else:
+            with commands._in_touch(commands_own):
+                await site._answer()
+                commands_own.record(consent.answer(node.copy, node.copy.queue.first, "declined"))
+        for _ in range(2):
+            await site._answer()
+        heir = node.copy.job(run)
+        assert (heir.approved, heir.declined) == (set(), {SITE})

@@ -1,6 +1,5 @@
 """A hospital whose studies have rightly changed can still be restored."""
 
-import asyncio
 import json
 import shutil
 import signal
@@ -17,8 +16,6 @@ from splitledger.data import sides
 from splitledger.data.images import read_scan
 from splitledger.data.opening import open_held, open_unchanged
 from splitledger.identity.credentials import Credentials
-from splitledger.installation.copy import Copy
-from splitledger.protocol.notices import Serving
 from splitledger.results import predict
 from splitledger.storage.files import part_path
 from tests.alliance.kits import Kits
@@ -211,7 +208,7 @@ def test_preflight_reads_the_scans_as_the_hospital_will(kit: RunFolder, is_serve
     kit.node_file(NAME).write_text(written.replace("[scans]", "[scans]\nwindow = [50, 200]"))
     shutil.rmtree(kit.queue)  # which only `start` and `serve` keep
     if is_served:
-        copy = Copy(kit.node_file(NAME))
-        asyncio.run(copy.say(copy.sealed(Serving(copy.config.run, 1, bytes(16), (), True))))
+        kit.queue.mkdir()
+        (kit.queue / "00000001.record").touch()
     data = json.loads(splitledger("preflight", kit.root, "--json", status=None).stdout)["data"]
     assert (data["verdict"] != "failed" and "changed" not in data["words"]) == is_served, data
