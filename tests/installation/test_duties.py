@@ -160,8 +160,6 @@ def test_errors_that_are_slow_to_come_count_unless_steps_are_saved_between_them(
         assert (mock.call(duty, "late") in member._report.call_args_list) != saves_steps
 
 
-
-
 @pytest.mark.parametrize("shortfall", ["", "two machines are not known to hold the log"])
 def test_an_operator_is_shown_the_repair_of_the_running_job(
     alliance: RunFolder, monkeypatch: pytest.MonkeyPatch, shortfall: str

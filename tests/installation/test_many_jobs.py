@@ -9,7 +9,6 @@ import pytest
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import MEMBERS
 from splitledger.identity.credentials import Credentials
-from splitledger.process import waiting_for
 from tests.clusters import splitledger, wait_until
 from tests.installation.served import OWN_NETWORK, Served
 
@@ -59,7 +58,7 @@ def test_three_jobs_through_two_blackouts_and_lost_disks(tmp_path: Path) -> None
         refused = splitledger("remove", kits.root, "first", "--yes", status=2)
         assert "Remove job third first" in refused.stderr
         splitledger("remove", kits.root, "second", "--yes")
-        for node in "trunk-0", "ledger-0":
+        for node in kits.job.servers:
             state = RunFolder(kits.folder("second", node)).state(node)
             wait_until(lambda state=state: not any(state.iterdir()))
         assert any(RunFolder(kits.folder("second", "charite")).state("charite").iterdir())
@@ -113,7 +112,7 @@ def test_a_job_that_fails_or_is_cancelled_makes_way_for_the_next(tmp_path: Path)
         assert "revoked" in refused.stderr
 
 
-@pytest.mark.parametrize("way_on", ["backups", "recover"])
+@pytest.mark.parametrize("way_on", ["members replaced in turn", "recover"])
 def test_a_job_whose_code_has_broken_is_repaired_and_never_begins_afresh(
     tmp_path: Path, way_on: str
 ) -> None:
@@ -138,31 +137,22 @@ def test_a_job_whose_code_has_broken_is_repaired_and_never_begins_afresh(
             shutil.rmtree(state)
             kits.serve(server)
             wait_until(lambda state=state: (state / "whole").exists())
-        backups = [kits.folder("long", server) / "ledger-backups" for server in kits.job.servers]
-        wait_until(lambda: all((folder / m).exists() for folder in backups for m in MEMBERS))
-        kits.kill()
-        for member in MEMBERS:
-            shutil.rmtree(kits.folder("long", member))
-        for folder in backups:
-            folder.rename(folder.with_name("away"))
-        for server in kits.job.servers:
-            (kits.folder("long", server) / "broken").unlink()
-        kits.serve()
-        wait_until(lambda: not splitledger("retry", kits.root, "long", status=None).returncode)
-        for member in MEMBERS:
-            wait_until(lambda member=member: "the log had reached" in kits.said_by(member))
-        for server in kits.job.servers:
-            state = RunFolder(kits.folder("long", server)).state(server)
-            wait_until(lambda state=state: "the ledger" in waiting_for(state))
         if way_on == "recover":
+            kits.kill()
+            for member in MEMBERS:
+                shutil.rmtree(kits.kit(member) / "nodes")
+            kits.serve()
+            for member in MEMBERS:
+                wait_until(lambda member=member: "the log had reached" in kits.said_by(member))
             splitledger("recover", kits.folder("long"))
         else:
-            kits.kill(*MEMBERS)
-            for folder in backups:
-                shutil.copytree(folder.with_name("away"), folder, dirs_exist_ok=True)
             for member in MEMBERS:
-                shutil.rmtree(kits.folder("long", member))
-            kits.serve(*MEMBERS)
+                votes = kits.said_by(member).count("voting")
+                kits.replace_disk(member)
+                wait_until(lambda m=member, votes=votes: kits.said_by(m).count("voting") > votes)
+        for server in kits.job.servers:
+            (kits.folder("long", server) / "broken").unlink()
+        splitledger("retry", kits.root, "long")
         wait_until(lambda: history.read_text().count('"saved"') > told + 10)
         assert "has a final snapshot" in splitledger("cancel", kits.root, "long").stdout
         assert history.read_text().count('"saved"') >= told > 0

@@ -23,6 +23,7 @@ from splitledger.config.versions import FIRST
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import numerics
 from splitledger.monitoring.logs import LogFormat, start_logging
+from splitledger.storage.files import make_folder
 
 app = typer.Typer()
 Format = Annotated[
@@ -54,6 +55,7 @@ def start(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) -> 
 
 def _serve(kit: Path, form: LogFormat, metrics_file: Path | None, is_for_one_job: bool) -> None:
     if (role := _role_in(kit, metrics_file)) == "ledger":  # which is the same for every job
+        make_folder(RunFolder(Path(load_kit(kit).job).parent).queue)  # for the servers' addresses
         return ledger(kit, form)
     with _started(role, kit, form):
         numerics.pin()
