@@ -112,7 +112,8 @@ class Lonely:
             await self.hears("trunk-0", Close(other.run, other.turn, gives_way=True))
         for site in (job := self.copy.job(run)).unanswered:
             await self.hears(site, Answer(run, "approved", bytes(16)))
-        assert (job := await self.hears("trunk-0", Open(run, job.attempt, job.turn + 1))).is_open
+        job = await self.hears("trunk-0", Open(run, job.attempt, job.turn + 1))
+        assert job.is_open
         return job
 
     async def hears_it_end(

@@ -229,7 +229,7 @@ def test_a_drain_waits_for_the_server_to_start_a_job_that_has_just_begun(
 ) -> None:
     monkeypatch.setattr(leaving, "LOOK_S", 0)
     monkeypatch.setattr(leaving, "_until_repaired", mock.AsyncMock())
-    monkeypatch.setattr(leaving.commands, "say", mock.AsyncMock())
+    monkeypatch.setattr(leaving, "_dismiss", mock.AsyncMock())
     monkeypatch.setattr(leaving.orders, "until_drained", until_drained := mock.AsyncMock())
     (status := ready()).roster = Roster({name: Place() for name in SERVERS[:3]}, 3)
     started = dict.fromkeys(SERVERS[:3], status)
@@ -265,7 +265,7 @@ def test_a_drain_waits_for_a_running_job_that_the_server_is_not_in(
     monkeypatch.setattr(leaving, "_until_repaired", repaired := mock.AsyncMock())
     monkeypatch.setattr(leaving, "_begin_to_drain", drained := mock.AsyncMock())
     monkeypatch.setattr(leaving.orders, "until_drained", mock.AsyncMock())
-    monkeypatch.setattr(leaving.commands, "say", mock.AsyncMock())
+    monkeypatch.setattr(leaving, "_dismiss", mock.AsyncMock())
     monkeypatch.setattr(leaving.commands, "running_repair", running_repair)
     monkeypatch.setattr(leaving.Operator, "newest", mock.AsyncMock(return_value=status))
 
@@ -297,7 +297,7 @@ def test_a_drain_looks_at_the_running_job_again_after_the_closed_jobs_are_repair
     monkeypatch.setattr(leaving.commands, "authorities_of", mock.Mock())
     monkeypatch.setattr(leaving, "_begin_to_drain", mock.AsyncMock())
     monkeypatch.setattr(leaving.orders, "until_drained", noting("drained"))
-    monkeypatch.setattr(leaving.commands, "say", mock.AsyncMock())
+    monkeypatch.setattr(leaving, "_dismiss", mock.AsyncMock())
     monkeypatch.setattr(leaving.Operator, "newest", mock.AsyncMock(return_value=status))
 
     @played

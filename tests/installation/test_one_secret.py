@@ -54,7 +54,7 @@ def test_no_job_is_begun_with_a_secret_that_an_earlier_job_has_refused(
     async def _() -> None:
         site, first, second = await two_jobs(lonely(SITE))
         await site._run_once(first)
-        assert "job first with a different secret" in (await site._run_once(second)).error
+        assert "job first with a different secret" in (await site._run_once(second)).words
         assert ends.call_count == 1
         await site._run_once(first)  # a server may have lied
         assert await site._run_once(second) == Outcome("done")
@@ -78,7 +78,7 @@ def test_no_job_is_begun_with_a_secret_that_is_yet_to_be_refused(
 
 async def what_it_says_once_it_has_joined(node: Lonely) -> list[Notice]:
     node.copy.credentials.note_joined()
-    await node.as_site()._announce()
+    await node.as_site()._twins.announce()
     return notices_in(node.copy.queue)
 
 

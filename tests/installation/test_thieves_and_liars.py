@@ -105,7 +105,7 @@ def test_a_site_that_refills_a_falsely_ended_job_trains_when_it_goes_on(lonely: 
     @played
     async def _() -> None:
         site = (node := lonely(SITE)).as_site()
-        await node.hears_that_first_has_finished()
+        await node.hears_it_end(node.first, "a thief says so")
         site._lacking[node.first] = 1.0
         [refill] = site._duties()
         await node.hears(OPERATOR, Offer(node.first, 1, None))

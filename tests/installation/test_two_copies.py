@@ -162,14 +162,15 @@ def test_a_renewed_certificate_signs_the_notice_again(twins: Twins, alliance: Ru
 def test_one_of_two_copies_that_start_together_goes_on(twins: Twins) -> None:
     @played
     async def _() -> None:
-        sites = [await started(node) for node in twins]
+        both = [await started(node) for node in twins]
+        twins[1].copy.take(0, twins[0].copy.queue.records)  # whose notice came first
         for _ in range(3):
             await tell(*twins)
             await tell(*reversed(twins))
-            for site in sites:
+            for site in both:
                 with contextlib.suppress(FatalError):
                     await site._twins.announce()
-        assert sum(site._twins._replaced_note.exists() for site in sites) == 1
+        assert sum(site._twins._replaced_note.exists() for site in both) == 1
 
 
 def test_neither_a_notice_that_was_held_back_nor_a_thiefs_stops_the_only_copy(twins: Twins) -> None:
@@ -180,6 +181,7 @@ def test_neither_a_notice_that_was_held_back_nor_a_thiefs_stops_the_only_copy(tw
             await started(old)
         site = await started(restored)
         await tell(restored, old)
+        site._twins.stop_if_replaced()
         await restored.hears(
             SITE, Serving(old.first, 9, bytes(16), (site._twins._process,), True, bytes(16))
         )

@@ -22,12 +22,14 @@ from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import files_in, make_folder, write_durably
 from splitledger.storage.queue_log import loose_notices
 
+_Stored = tuple[Answer, Plan | None]  # every kit has the first job's plan
+
 
 class Answers:
     def __init__(self, queue_folder: Path, site: str, own: Credentials, first: Plan) -> None:
         self.plans: dict[Answer, Plan] = {}
         self._folder, self._site, self._own = queue_folder / "answers", site, own
-        self._stored: set[Path] = set()
+        self._first, self._stored = first, set[Path]()
         earlier = [each.statement for each in loose_notices(queue_folder)]
         offered = {each.run: each.plan for each in earlier if isinstance(each, Offer)}
         for answer in (each for each in earlier if isinstance(each, Answer)):
@@ -49,15 +51,16 @@ class Answers:
         for path in paths - self._stored:
             # A damaged file is merely missing, and is written again from the queue.
             with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, ValueError):
-                answer, plan = msgspec.msgpack.decode(path.read_bytes(), type=tuple[Answer, Plan])
-                self.add(answer, plan)
+                answer, plan = msgspec.msgpack.decode(path.read_bytes(), type=_Stored)
+                self.add(answer, plan := plan or self._first)
                 self._stored |= {path} if self.plans.get(answer) == plan else set()
 
     def store(self) -> None:
         for answer, plan in [*self.plans.items()]:
             if (path := self._folder / f"{answer.run}.{answer.says}.answer") not in self._stored:
                 make_folder(self._folder)
-                write_durably(path, encode((answer, plan)), is_shared=True)
+                stored: _Stored = answer, None if plan == self._first else plan
+                write_durably(path, encode(stored), is_shared=True)
                 self._stored = self._stored | {path}
 
     def view_of(self, queue: Alliance) -> Alliance:

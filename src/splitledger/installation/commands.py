@@ -371,7 +371,7 @@ async def retry(copy: Copy, name: str) -> Queued:
 
 async def _was_closed_by_a_thief(copy: Copy, job: Queued) -> bool:
     """Says whether the job's own log lacks the final snapshot that the queue was told of."""
-    if not copy.queue.revoked:
+    if job.closed_by not in copy.queue.revoked:
         return False
     with contextlib.closing(Operator(lay_out(copy, job))) as operator:
         try:

@@ -136,7 +136,8 @@ class Contacts(contextlib.ExitStack):
         if 2 * len(differing) > len(others):
             log.warning("The trunk servers' queue lacks some of what they have told this node.")
             self._copy.take(0, max(differing, key=differing.count))
-            await self.with_each(compare, [*others])
+            await self._save()
+            await self.with_each(compare, [name for name in others if others[name] is not None])
         return [server for server in self.network.servers if server in others]
 
     async def confirm(self) -> bool:
@@ -207,13 +208,16 @@ class Contacts(contextlib.ExitStack):
             return None
         if copy.queue.records[count : count + len(records)] != records:
             copy.take(count, records)
-            with contextlib.suppress(OSError):  # a full disk must not keep a node from the news
-                await copy.save()
+            await self._save()
         self.current |= {server} if news.is_current else set()
         self.is_left_open |= news.is_left_open
         for run in news.saved.keys() & copy.queue.by_run.keys():
             self.saved[run] = max(news.saved[run], self.saved.get(run, 0))
         return None
+
+    async def _save(self) -> None:
+        with contextlib.suppress(OSError):  # a full disk must not keep a node from the news
+            await self._copy.save()
 
     async def hear(
         self, server: str, may_wait: bool = False, reads_on: bool = False

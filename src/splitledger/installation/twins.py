@@ -23,8 +23,14 @@ class Twins:
         self._replaced_note = copy.kit.queue / "replaced"
         self._process, self._began_s = secrets.token_bytes(16), time.monotonic()
         self._not_newer = {self._process, *(each.process for each in copy.servings)}
+        self._servings: set[Serving] = set()
         self._mark = mark = Mark(copy.kit.queue / "mark", copy.credentials.queue_note)
         self._may_be_restored = mark.was_made and not mark.is_intact
+
+    def _heard(self) -> set[Serving]:
+        """Returns every start that it has heard of, though a thief's may since have replaced it."""
+        self._servings.update(self._copy.servings)
+        return self._servings
 
     def require_not_replaced(self) -> None:
         if self._replaced_note.exists():
@@ -47,7 +53,7 @@ class Twins:
 
         No clock can stop a copy for a notice that it had already, or for one from the future.
         """
-        for each in self._copy.servings:
+        for each in self._heard():
             # To a restored copy, a forerunner whose clock was ahead looks like a newer one.
             if each.started_s > time.time() or self._may_be_restored:
                 self._not_newer.add(each.process)
@@ -67,7 +73,7 @@ class Twins:
         copy = self._copy
         own = Serving(copy.config.run, 1, self._process, (), copy.has_joined)
         own = replace(own, started_s=self._started_s())
-        last = max(copy.servings, key=lambda e: (e.turn, e.has_joined, e.process), default=None)
+        last = max(self._heard(), key=lambda e: (e.turn, e.has_joined, e.process), default=None)
         if last and last.process == self._process:
             own = replace(last, has_joined=own.has_joined)
         elif last:
@@ -79,7 +85,7 @@ class Twins:
         """It listens first, or its notice could hide an older copy's without naming that copy."""
         self.stop_if_replaced()
         if self._contacts.has_heard_all:
-            self._not_newer |= {each.process for each in self._copy.servings}
+            self._not_newer |= {each.process for each in self._heard()}
             if not self._mark.is_intact:
                 await asyncio.to_thread(self._mark.make)
             self._may_be_restored = False
