@@ -97,7 +97,7 @@ class ManyJobs(Serving):
 
     def copy_of_the_queue(self) -> dict[str, bytes]:
         self.order("operator", "jobs", "--json", manners=_LAST)
-        return {path.name: path.read_bytes() for path in self.root.glob("jobs/.queue/*.notice")}
+        return {path.name: path.read_bytes() for path in self.root.glob("jobs/.queue/*.record")}
 
     @contextlib.contextmanager
     def behind(self, old: dict[str, bytes]) -> Iterator[None]:

@@ -251,9 +251,10 @@ class Serving(Kits):
 
     def _notices(self, server: str) -> list[list]:
         found = []
-        for path in self.kit(server).glob("jobs/.queue/*.notice"):
+        for path in self.kit(server).glob("jobs/.queue/*.record"):
             with contextlib.suppress(OSError, ValueError, TypeError, msgspec.DecodeError):
-                _, statement, signer, _ = msgspec.msgpack.decode(path.read_bytes())
+                _, (_, notice, _) = msgspec.msgpack.decode(path.read_bytes())
+                _, statement, signer, _ = msgspec.msgpack.decode(notice)
                 by = [site for site in self.job.hospitals if site.encode() in signer]
                 found.append([str(each) for each in (*statement[:3], *by)])
         return found

@@ -19,7 +19,7 @@ if os.path.exists("{broken}"):
     raise ImportError("a library is missing")
 """
 _OWN = '[network]\nbuild = "fragile:build"\npath = "code"\ncut = "sparse"'
-_REPAIR_S = 15.0  # a member compares its backup with the servers' every 5 s
+_REPAIR_S = 15.0  # for a member with a new disk to catch up
 
 
 def _job(epochs: int, *tables: str) -> str:

@@ -108,7 +108,7 @@ class Lonely:
 
     async def hears_it_open(self, run: str) -> Queued:
         """Any other job gives way. A site that has not answered is approved for, without a seal."""
-        if (other := self.copy.queue.running) and other.run != run:
+        for other in (each for each in self.copy.queue.open if each.run != run):
             await self.hears("trunk-0", Close(other.run, other.turn, gives_way=True))
         for site in (job := self.copy.job(run)).unanswered:
             await self.hears(site, Answer(run, "approved", bytes(16)))

@@ -33,11 +33,11 @@ __all__ = ["alliance", "desks", "lonely"]  # fixtures
 
 
 async def awaited_by(node: Lonely) -> str:
-    """Returns what a new start of `serve` waits for, before it trains in the running job."""
+    """Returns what a new start of `serve` waits for, before it trains in the first job."""
     node.copy = copy = Copy(node.copy.node_file)
     with Contacts(copy, copy.config.answers_egress_path) as node.contacts:
         await (site := node.as_site())._start_up()
-        return await site._prepare(Duty(copy.queue.running.run, copy.queue.running.attempt))
+        return await site._prepare(Duty(node.first, 0))
 
 
 @pytest.mark.parametrize(

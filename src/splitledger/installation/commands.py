@@ -148,20 +148,24 @@ async def look(copy: Copy, name: str | None = None) -> tuple[dict[str, int], dic
 
 
 async def running_repair(copy: Copy) -> dict[str, str]:
-    """What the running job lacks of being whole. Only an operator may have that counted."""
+    """Returns what each running job lacks of being whole. Only an operator may ask."""
     if role_of(copy.config.name) != "operator":
         return {}
-    if not (job := copy.queue.running):
+    if not copy.queue.open:
         overruled = copy.config.zones.overruled_by(copy.queue.zones)
         why = ZONES_NOT_IN_FORCE if copy.has_later_zones else overruled
         return {"the earlier jobs": why and f"zones, as {why}"}
+    return {f"job {job.name}": await _shortfall_of(copy, job) for job in copy.queue.open}
+
+
+async def _shortfall_of(copy: Copy, job: Queued) -> str:
     shortfall = "no count can be made, as no trunk server answers for it"
     config = lay_out(copy, job)
     with contextlib.closing(Operator(config)) as operator, contextlib.suppress(TimeoutError):
         async with asyncio.timeout(ORDER_PATIENCE_S):
             counted = await operator.counted(await operator.survey())
             shortfall = next((each.shortfall for each in counted.values() if each), shortfall)
-    return {f"job {job.name}": shortfall and f"enough replicas to be whole: {shortfall}"}
+    return shortfall and f"enough replicas to be whole: {shortfall}"
 
 
 async def _keep_start(copy: Copy, job: Queued) -> None:
@@ -413,7 +417,7 @@ async def revoke(place: Path, lists: Revoked) -> dict[str, bool] | None:
         if copy.servers.keys() - has_heard.keys():
             operator.network.learn(copy.servers)
             has_heard = await operator.revoke(lists)
-    if (job := copy.queue.running) and job.is_first and not all(has_heard.values()):
+    if copy.queue.first.is_open and not all(has_heard.values()):
         with contextlib.closing(Operator(copy.config)) as operator:  # some may run `trunk`
             has_heard |= {name: True for name, has in (await operator.revoke(lists)).items() if has}
     await asyncio.sleep(2 * LOOK_S)  # for the jobs' processes to read them

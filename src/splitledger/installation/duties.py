@@ -99,8 +99,7 @@ class Node:
         return [self._see_to_duties, self._tell_of_jobs]
 
     def _duties(self) -> list[Duty]:
-        job = self._copy.queue.running
-        return [Duty(job.run, job.attempt)] if job else []
+        raise NotImplementedError
 
     async def _prepare(self, duty: Duty) -> str:
         """Returns what has yet to come from another node, if anything."""
@@ -312,7 +311,7 @@ class Party(Node):
     async def _prepare(self, duty: Duty) -> str:
         job = self._job(duty)
         config, plan = lay_out(self._copy, job), job.plan
-        if job is self._copy.queue.running and job.run != self._begun[0]:
+        if job.is_open and job.run != self._begun[0]:
             self._begun = job.run, now_s()
         folder, heir = folder_of(self._copy, job).code, Credentials(Path(config.credentials))
         if not await self._contacts.fetch_code(plan, folder):
@@ -363,9 +362,9 @@ class Party(Node):
         """One at a time. Each has ever longer turns, so one that is beyond help holds up none."""
         sound = filter(self._can_refill, reversed(self._kept()))
         lacking = {job.run: job for job in sound if job.run in self._lacking}
-        running = self._copy.queue.running
-        if running and running.plan.start and running.plan.start.run in lacking:
-            return [lacking[running.plan.start.run]]
+        for start in (job.plan.start for job in self._copy.queue.open):
+            if start and start.run in lacking:
+                return [lacking[start.run]]
         run, until_s = self._turn
         if lacking and (run not in lacking or now_s() > until_s):
             run = min(lacking, key=self._lacking.__getitem__)

@@ -1,6 +1,6 @@
 """`drain` and `retire` for a trunk server of an installation, which leaves all its jobs at once.
 
-The running job's own log must let the server go first, since that job may be unable to spare it.
+Each running job's own log must let the server go first, since that job may be unable to spare it.
 The queue then says that the server is dismissed. Every closed job makes its replicas again without
 that server, and every later job retires it.
 """
@@ -23,6 +23,7 @@ from splitledger.installation.folders import lay_out
 from splitledger.operations import orders
 from splitledger.operations.operator import Operator
 from splitledger.protocol.notices import Dismissed
+from splitledger.protocol.queue import Queued
 
 log = logging.getLogger(__name__)
 
@@ -53,7 +54,7 @@ async def retire(copy: Copy, server: str) -> None:
             if (await operator.newest()).roster.stage_of(server) not in (None, "drained"):
                 await orders.retire(operator, server)
 
-        if copy.queue.running and not _can_spare(copy, server):  # which only a trial allows
+        if copy.queue.open and not _can_spare(copy, server):  # which only a trial allows
             await _order(copy, contacts, from_the_job)
             unit = copy.machines.unit
             log.warning("%s leaves only this job, as later jobs need a second %s.", server, unit)
@@ -117,17 +118,16 @@ async def _hand_over(
     has_begun: Callable[[], None],
 ) -> None:
     """The servers list only closed jobs, so a look counts only if no job has begun or ended."""
-    has_left, drained_at = server in copy.queue.gone, None
+    has_left, drained_at = server in copy.queue.gone, dict[str, object]()
 
     def standing() -> object:
-        return max(job.place for job in copy.queue.jobs), _running(copy)
+        return [(job.turn, job.is_open) for job in copy.queue.jobs if job.has_begun]
 
     async def is_in(operator: Operator) -> bool:
         return not has_left and (await operator.newest()).roster.counts(server)
 
     async def from_the_job(operator: Operator) -> None:
-        nonlocal drained_at
-        if drained_at == (now := standing()):
+        if drained_at.get(operator.run) == (now := standing()):
             return
         if not await is_in(operator):  # it may have been retired, or have kept the closed job
             await _until_whole(copy, awaited)
@@ -135,7 +135,7 @@ async def _hand_over(
             await _begin_to_drain(operator, server)
             has_begun()
             await orders.until_drained(operator, server, wait_s=None)
-            drained_at = now
+            drained_at[operator.run] = now
 
     while True:
         before = standing()
@@ -191,10 +191,19 @@ async def _order(
     order: Callable[[Operator], Awaitable[None]],
     patience_s: float | None = ORDER_PATIENCE_S,
 ) -> None:
-    """Gives it to the running job, if there is one, and for as long as that job runs."""
-    if (job := copy.queue.running) is None:
-        return
-    given_to = _running(copy)
+    """Gives it to each running job, for as long as that job runs."""
+    for job in copy.queue.open:
+        await _order_one(copy, contacts, job, order, patience_s)
+
+
+async def _order_one(
+    copy: Copy,
+    contacts: Contacts,
+    job: Queued,
+    order: Callable[[Operator], Awaitable[None]],
+    patience_s: float | None,
+) -> None:
+    turn = job.run, job.turn
 
     async def give() -> None:
         with contextlib.closing(Operator(lay_out(copy, job))) as operator:
@@ -205,7 +214,7 @@ async def _order(
                 await give()
 
     async def until_past() -> None:
-        while _running(copy) == given_to:
+        while turn in [(each.run, each.turn) for each in copy.queue.open]:
             await asyncio.sleep(2 * LOOK_S)
             await contacts.compare_with_all()
 
@@ -216,10 +225,6 @@ async def _order(
             f"Job {job.name} did not answer, so this command may or may not take effect. Check the "
             "job with `splitledger status`, or cancel it. It is safe to run the command again."
         ) from None
-
-
-def _running(copy: Copy) -> tuple[str, int] | None:
-    return (job.run, job.attempt) if (job := copy.queue.running) else None
 
 
 def _require_known(copy: Copy, server: str) -> None:

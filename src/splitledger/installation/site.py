@@ -1,7 +1,7 @@
 """A hospital's `serve`.
 
-It has a process for the running job, if it takes part in that, and for one closed job at a time of
-which it may lack something. It also answers jobs by its policy, and keeps its finished models.
+It has a process for the open job in which it takes part, and for one closed job at a time of which
+it may lack something. It also answers jobs by its policy, and keeps its finished models.
 """
 
 import asyncio
@@ -114,8 +114,8 @@ class Site(Party):
 
     def _kept(self) -> list[Queued]:
         """Also a job that has failed, or waits to go on, as its history may be pruned."""
-        running = self._copy.queue.running  # which may wait long for another site's last part
-        done = [running] if running and running.site_is(self._name, "done") else []
+        # An open job may wait long for another site's last part.
+        done = [job for job in self._copy.queue.open if job.site_is(self._name, "done")]
         # A removed job's model can no longer be rebuilt, so its two copies are all that there is.
         removed = (job for job in self._copy.queue.jobs if job.has_begun and job.is_removed)
         jobs = *(removed if self._copy.config.mirror else ()), *self._copy.queue.closed, *done
@@ -127,14 +127,14 @@ class Site(Party):
         It has declined the job after its end. Or the job has failed by the word of a server that
         had not read of its admission.
         """
-        if self._takes_part_in(job) or job is self._copy.queue.running:
+        if self._takes_part_in(job) or job.is_open:
             return False
         is_admitted = (name := self._name) in job.job.hospitals and name not in job.job.founding
         is_unknown = is_admitted and job.takes_part(name) and not job.has_final_snapshot
         return is_unknown or consent.has_withdrawn_late(job, name)
 
     def _keeping(self, job: Queued) -> Duty:
-        has_model = job.has_final_snapshot or job is self._copy.queue.running
+        has_model = job.has_final_snapshot or job.is_open
         only_copies = not has_model or job.is_removed or self._only_keeps(job)
         return Duty(job.run, job.attempt, is_unfinished=only_copies)
 
@@ -157,7 +157,7 @@ class Site(Party):
     def _duties(self) -> list[Duty]:
         if self.is_for_one_job:
             return [self._first_duty()]
-        running = filter(self._takes_part_in, filter(None, [self._copy.queue.running]))
+        running = filter(self._takes_part_in, self._copy.queue.open)
         undone = (job for job in running if not job.site_is(self._name, "done"))
         # A process that refills a job must never pass for one that trains, if the job goes on.
         refills = (self._keeping(job)._replace(is_closed=True) for job in self._to_refill())

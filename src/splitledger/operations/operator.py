@@ -44,7 +44,7 @@ class Operator:
         credentials = Credentials(Path(config.credentials))
         credentials.require_valid(config.name)
         self.network = TlsNetwork(credentials, config.servers, proxy=config.proxy, job=job)
-        self.zones = config.zones
+        self.run, self.zones = config.run, config.zones
         self._marking = asyncio.Lock()
         self._position = 0  # of the last status that it went by
 

@@ -88,9 +88,10 @@ class Following:
 
 
 def _shown_job(queue: Alliance) -> Queued:
-    """The one that has the machines, or else the last that has finished."""
+    """Returns the running job that was opened first, or else the last that has finished."""
     finished = (job for job in queue.jobs if job.has_final_snapshot and not job.is_removed)
-    return queue.running or max(finished, key=lambda job: job.place, default=queue.first)
+    last = max(finished, key=lambda job: job.place, default=queue.first)
+    return min(queue.open, key=lambda job: job.place, default=last)
 
 
 def queue_notices(queue: Alliance, overview: Overview, is_answered: bool) -> Iterator[Notice]:
@@ -104,6 +105,10 @@ def queue_notices(queue: Alliance, overview: Overview, is_answered: bool) -> Ite
         for job in others[:3]:
             awaited = f" for an answer from {some_of(job.unanswered)}" if job.unanswered else ""
             yield Notice(False, f"Job {job.name} is {queue.state_of(job)}{awaited}", see)
+    else:
+        for job in (each for each in others if each.is_open):
+            advice = f"To watch it, give the console the folder jobs/{job.name}."
+            yield Notice(False, f"Job {job.name} is running too", advice)
     latest = max((job for job in queue.jobs if job.has_begun), key=lambda job: job.place)
     if latest.failure and not (latest.is_cancelled or latest.is_removed):
         yield Notice(True, f"Job {latest.name} has failed, because {latest.failure}", see)
