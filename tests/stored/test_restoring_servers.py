@@ -100,7 +100,7 @@ def test_jobs_that_ran_after_the_backup_make_way_for_a_new_one(tmp_path: Path) -
         alliance.until_more_saved(SITES[0], "running")
 
         lose_and_restore(alliance)
-        (tmp_path / "alliance/jobs/.queue").rename(tmp_path / "queue-before-the-restore")
+        wait_until(lambda: not alliance.shown("ended"))
         for name in "ended", "running":
             asker.run("submit", "alliance", f"{name}.toml", "--name", name)
         wait_until(lambda: alliance.shown("ended").get("state") == "running")

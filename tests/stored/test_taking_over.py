@@ -14,7 +14,9 @@ from splitledger.installation.commands import open_copy
 from splitledger.installation.upgrade import adoption, holdings
 from splitledger.ledger.member.backup import Backup
 from splitledger.ledger.member.disk import Disk
+from splitledger.protocol.entries import encode
 from splitledger.protocol.notices import Adopted, Imported
+from splitledger.protocol.steps import digest
 from splitledger.protocol.turns import Turn
 from splitledger.storage.files import make_folder
 from splitledger.storage.records import record_files
@@ -65,7 +67,8 @@ def test_a_server_takes_over_only_what_enough_disks_show(tmp_path: Path) -> None
     backups = make_folder(unfinished_at(tmp_path, SERVERS[1]).root / "ledger-backups")
     for name in MEMBERS:  # which were replaced in turn while the job had stopped
         config = unfinished_at(tmp_path, name).node(name)
-        (backups / name).write_bytes(Backup(0, Disk(config, 0).read()).encoded())
+        content = encode(Backup(0, Disk(config, 0).read()))
+        (backups / name).write_bytes(digest(content) + content)
         shutil.rmtree(config.state)
     assert adopted(tmp_path, SERVERS, MEMBERS) == whole
 

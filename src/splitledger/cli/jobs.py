@@ -182,15 +182,12 @@ def remove(
         bool, typer.Option("--yes", help="Really delete the job. This cannot be undone.")
     ] = False,
 ) -> None:
-    """Delete a job that has ended from the trunk servers and the ledger, to free disk space."""
+    """Delete a job that has ended from the trunk servers, to free disk space."""
     from splitledger.installation import commands
 
     asyncio.run(commands.remove(commands.open_copy(root, "operator", "remove a job"), name, yes))
     if yes:
-        print(
-            f"Job {name} is removed. Its files are deleted as soon as every trunk server has "
-            "heard of that."
-        )
+        print(f"Job {name} is removed. Each trunk server deletes its files when it hears of that.")
     else:
         print(
             f"This would delete the log and the trunk of job {name} permanently. Nobody could then "

@@ -165,7 +165,7 @@ def _remarks(job: Queued) -> Iterator[str]:
     elif job.unanswered:
         yield f"The job is waiting for an answer from {_named(job.unanswered)}."
     if job.is_removed:
-        yield "The operator has removed the job from the trunk servers and the ledger."
+        yield "The operator has removed the job from the trunk servers."
     if declined := _declined(job):
         yield f"Declined by {_named(declined)}."
     if left_out := _left_out(job):
