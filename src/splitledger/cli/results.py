@@ -241,7 +241,7 @@ def describe(
         try:
             asyncio.run(commands.look(copy))
         except FatalError as error:  # the servers of a single job may be gone for good
-            if offered or copy.queue.jobs[1:]:
+            if offered or copy.known_jobs[1:]:
                 raise
             print(f"Warning: {error} This goes by the kit's own job.", file=sys.stderr)
         own = [each.job for each in copy.queue.jobs if name in each.job.hospitals]

@@ -1,24 +1,37 @@
 """An installation: nodes that are enrolled once, and run one job after another.
 
 A job is a run like any other, with its own folder, log and weights. `splitledger serve` is a small
-process at each node that starts that node's part of each job as its child. It imports no PyTorch
-and none of a job's code. `protocol/notices.py` and `protocol/queue.py` say what the queue is.
+process at each hospital and trunk server that starts that node's part of each job as its child. It
+imports no PyTorch and none of a job's code. `protocol/alliance.py` says what the queue is.
 
+At every node:
     copy.py      this node's copy of the queue
-    contacts.py  how copies are compared, and how a job's code is fetched
-    restores.py  whether a hospital's copy may have come from a backup
+    contacts.py  how it hears the queue from the servers, hands a notice in, and fetches code
     code.py      a job's code: what may be in it, and whether it is still what was offered
     folders.py   a job's folder in a kit, and the snapshot that the job starts from
-    keeping.py   whether the node still holds all of a job that has ended
-    backups.py   how the ledger of a job that has stopped outlasts the members' disks
+    serving.py   where `serve` and `start` begin
+    duties.py    keeping a process for each of the node's duties
     children.py  the process of one job at this node
-    duties.py    keeping a process for each of the node's duties, and all of a member's `serve`
-    serving.py   what a hospital and a trunk server do besides, and which duties they have
-    desk.py      what a trunk server answers about the queue
-    wishes.py    which closed jobs it opens for its callers
-    steward.py   how a trunk server begins a job, and finds that it has ended
-    consent.py   a site's answer to a job, and the label privacy that its jobs have spent
+    keeping.py   whether the node still holds all of a job that has ended
+
+At a hospital:
+    site.py      its `serve`
+    consent.py   its answer to a job, and the label privacy that its jobs have spent
+    answers.py   its own record of those answers
+    models.py    its finished models
+    twins.py     which of two copies of the hospital goes on
+    restores.py  whether its kit may have come from a backup
+
+At a trunk server:
+    server.py    its `serve`
+    scribe.py    how it reads the queue from the ledger, and adds to it
+    desk.py      what it answers about the queue
+    steward.py   how it opens and closes jobs
+    wishes.py    which closed jobs it starts for its callers
+    upgrade/     how it takes over the jobs of release 0.2.0
+
+For the commands:
+    commands.py  `submit`, and the others
     offers.py    from a job file to what the sites are offered
-    commands.py  `submit`, and the other commands
     leaving.py   how a trunk server leaves all the jobs
 """

@@ -205,7 +205,8 @@ def require_record(place: Path) -> None:
     job = copy.find(config.run)
     # Every kit has approved the first job, even one whose hospital has never started.
     is_new = job and job.is_first and not (job.ended or copy.has_joined or _has_joined(config))
-    may_have_trained = job and job.has_begun and job.is_approved_by(config.name) and not is_new
+    may_have_begun = job and (job.has_begun or job.run not in copy.queue.by_run)
+    may_have_trained = job and may_have_begun and job.is_approved_by(config.name) and not is_new
     # A start that failed leaves the same traces as a disk that was lost. Only the log knows which.
     if job and job.job.data.is_real and may_have_trained and not has_never_joined(config):
         raise BadInputError(
