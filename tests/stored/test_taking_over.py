@@ -6,8 +6,10 @@ import signal
 from pathlib import Path
 from unittest import mock
 
+import msgspec
 import pytest
 
+from splitledger.audit.disks import read_records
 from splitledger.config.folder import RunFolder
 from splitledger.installation import upgrade
 from splitledger.installation.commands import open_copy
@@ -39,6 +41,9 @@ def adopted(home: Path, servers: tuple[str, ...], members: tuple[str, ...]) -> A
     contacts.with_each, run = mock.AsyncMock(), unfinished_at(home, SERVERS[0]).node(SERVERS[0]).run
 
     async def carry(_: str, after: int, entries: list[bytes]) -> Turn:
+        rows = read_records(unfinished_at(home, SERVERS[0]).state(SERVERS[0])).items()
+        log = [msgspec.msgpack.decode(row)[1] for (table, _), row in rows if table == "log"]
+        assert log[after:] and entries[: len(log) - after] == log[after:]
         return Turn(0, after, after + len(entries), is_tail=True)
 
     async def take_over() -> Imported | str:

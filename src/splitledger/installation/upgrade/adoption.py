@@ -18,7 +18,7 @@ from splitledger.installation.folders import folder_of
 from splitledger.installation.upgrade.holdings import Gathered, StoredLog, gather, is_needed
 from splitledger.installation.upgrade.old_queue import Begun, OldQueue, notice_files
 from splitledger.ledger.member.rules import BootstrapFrom, Found, decide
-from splitledger.protocol.entries import encode
+from splitledger.protocol.entries import NO_OP, encode
 from splitledger.protocol.generations import Generation
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.notices import Adopted, Close, Imported
@@ -93,7 +93,9 @@ def _adopted(
         for member, found in gathered.disks.setdefault((run, generation.number), {}).items()
     }
     if isinstance(verdict := decide(disks, generation), BootstrapFrom):
-        return replace(adopted, end=verdict.bootstrap.position), verdict.carried
+        mark = f"{run}generation {generation.number}:".encode()  # without which an entry was void
+        tail = [each[len(mark) :] if each.startswith(mark) else NO_OP for each in verdict.carried]
+        return replace(adopted, end=verdict.bootstrap.position), tail
     # As for `recover`, every node that may have more of the log must have answered.
     if absent := [member for member in MEMBERS if member not in disks] or silent:
         raise _NotYetError(", ".join(absent))
