@@ -10,10 +10,13 @@ import pytest
 from splitledger.concurrency import Waits
 from splitledger.installation import steward
 from splitledger.installation.desk import Desk
-from splitledger.protocol.notices import Answer, Close
+from splitledger.protocol.alliance import Alliance
+from splitledger.protocol.notices import Answer, Close, Offer, Open
 from tests.installation.lonely import SITE, Lonelies, alliance, lonely, played
 from tests.installation.served import Served
 from tests.installation.test_steward import training
+from tests.notices import plan
+from tests.protocol.test_queue import FIRST_ENDS, answers, queue_of, say
 
 __all__ = ["alliance", "lonely"]  # fixtures
 
@@ -53,3 +56,40 @@ def test_a_job_keeps_its_turn_unless_its_hospital_is_absent(
         with contextlib.suppress(TimeoutError):
             close = await asyncio.wait_for(own._until_stalled(watch, 0), 0.3 if why else 30)
         assert close == (None if why else Close(node.first, 0, gives_way=True))
+
+
+def steward_of(queue: Alliance, monkeypatch: pytest.MonkeyPatch) -> steward.Steward:
+    monkeypatch.setattr(steward, "LOOK_S", 0)
+    monkeypatch.setattr(steward.Steward, "_in_line", lambda _: queue.in_line)
+    copy = mock.Mock(queue=queue, job=queue.by_run.get)
+    return steward.Steward(copy, mock.Mock(), mock.MagicMock(), mock.Mock(saved={}), False)
+
+
+def lined_up(**sites: str) -> Alliance:
+    """Returns a queue of jobs that are approved. The first is open. Each letter is a site."""
+    queue = queue_of(FIRST_ENDS)
+    for each in (plan(name, letters) for name, letters in sites.items()):
+        offer = Offer(each.run, queue.next_attempt, each)
+        say(queue, ("operator", offer), *answers(each, "approved", "approved"))
+    assert all(say(queue, ("trunk-0", Open(queue.in_line[0].run, 1, 1))))
+    return queue
+
+
+@pytest.mark.parametrize(("most_jobs", "name"), [(None, None), (1, None), (2, "apart")])
+def test_a_job_opens_beside_another_only_if_that_has_room_and_no_earlier_job_is_held_up(
+    monkeypatch: pytest.MonkeyPatch, most_jobs: int | None, name: str | None
+) -> None:
+    own = steward_of(queue := lined_up(one="a", large="ab", small="b", apart="c"), monkeypatch)
+    own._most_jobs = {queue.open[0].run: most_jobs} if most_jobs else {}
+    assert getattr(own._next_job(), "name", None) == name
+
+
+def test_a_job_whose_share_of_memory_is_too_small_waits_until_it_is_alone(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    own = steward_of(queue := lined_up(one="a", other="b"), monkeypatch)
+    say(queue, ("trunk-0", Open(run := queue.ready[0].run, 2, 1)))
+    close = asyncio.run(own._keep_telling(mock.Mock(run=run, now=training("b", most_jobs=1))))
+    assert all(say(queue, ("trunk-0", close))) and not queue.ready
+    say(queue, ("trunk-0", Close(queue.open[0].run, 1, "broken")))
+    assert [job.name for job in queue.ready] == ["other"]

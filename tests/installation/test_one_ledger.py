@@ -1,7 +1,10 @@
 """One ledger serves all the jobs, on real processes."""
 
+import contextlib
 import shutil
 from pathlib import Path
+
+import psutil
 
 from tests.clusters import splitledger, wait_until
 from tests.installation.served import OWN_NETWORK, Served
@@ -38,3 +41,34 @@ def test_a_lost_ledger_is_recovered_during_a_later_job_and_between_jobs(tmp_path
         wait_until(lambda: "waiting for" not in splitledger("jobs", kits.root).stdout)
         for name in "first", "long", "heir":
             kits.check(name, SITE)
+
+
+def test_jobs_of_different_hospitals_train_side_by_side_and_one_outlives_the_other(
+    tmp_path: Path,
+) -> None:
+    def until_right_trains() -> None:
+        kits.until_saved("right", kits.until("right", "running")["saved_steps"] + 20)
+
+    with Served(tmp_path, "studies = [32, 32]", "trunk_servers = 2", OWN_NETWORK) as kits:
+        kits.serve()
+        for name, site in zip(("left", "right"), kits.job.hospitals, strict=True):
+            kits.submit(name, f"studies = {{ {site} = 64 }}", *ENDLESS[1:], approved_by=(site,))
+        kits.submit("both", "studies = [32, 32]", OWN_NETWORK, approved_by=(*kits.job.hospitals,))
+        until_right_trains()
+        until_it_trains(kits, "left")
+        assert "takes 1/2 of its memory" in kits.said_by("trunk-0")
+
+        for server in kits.job.servers:
+            (kits.folder("left", server) / "broken").touch()
+            for child in psutil.Process(kits.processes[server].pid).children():
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    if "/jobs/left/" in " ".join(child.cmdline()):
+                        child.kill()
+        kits.until("left", "failed")
+        until_right_trains()
+        assert kits.shown("both")["state"] == "waiting"
+        splitledger("stop", kits.folder("right"))
+        kits.until("both", "finished")
+        wait_until(lambda: "waiting for" not in splitledger("jobs", kits.root).stdout)
+        assert kits.shown("left")["saved_steps"] >= told(kits, "left")
+        kits.check("right", kits.job.hospitals[1])

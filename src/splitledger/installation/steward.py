@@ -8,6 +8,8 @@ sites that still have work do. That destroys nothing, and `splitledger retry` ta
 
 A job that only absent sites could advance *gives up its turn* if another job is ready. It does not
 fail: it waits again, and goes on by itself when its turn comes.
+
+Jobs with different hospitals are open side by side, as long as each has memory enough in its share.
 """
 
 import asyncio
@@ -55,6 +57,9 @@ class Steward:
     _contacts: Contacts
     _is_for_one_job: bool  # as under `start`, which knows only the first job, and leaves it open
 
+    def __post_init__(self) -> None:
+        self._most_jobs: dict[str, int] = {}  # as each open job's process here has said, by run
+
     async def keep_jobs_going(self) -> None:
         watches: dict[tuple[str, int], asyncio.Task[None]] = {}  # by run and turn
         turns = collections.Counter[tuple[str, int]]()  # that each attempt at a job has had
@@ -70,7 +75,7 @@ class Steward:
                     attempt = opened[key].run, opened[key].attempt
                     watches[key] = asyncio.create_task(self._see_out(*key, turns[attempt]))
                     turns[attempt] += 1
-                if job := self._next_of([] if queue.open else queue.ready):
+                if job := self._next_job():
                     await self._scribe.say(Open(job.run, job.attempt, job.turn + 1))
                 await asyncio.sleep(QUEUE_LOOK_S)
         finally:
@@ -79,11 +84,17 @@ class Steward:
     def _knows(self, job: Queued) -> bool:
         return job.is_first or not self._is_for_one_job
 
-    def _next_of(self, jobs: list[Queued]) -> Queued | None:
-        """Returns the first of them that this server would open, if any."""
-        known = filter(self._knows, jobs)
-        here = (job for job in known if code.is_here(job.plan, folder_of(self._copy, job).code))
-        return next(here, None)
+    def _in_line(self) -> list[Queued]:
+        """Returns the jobs that wait only for their turn, and whose code is here."""
+        known = filter(self._knows, self._copy.queue.in_line)
+        return [job for job in known if code.is_here(job.plan, folder_of(self._copy, job).code)]
+
+    def _next_job(self) -> Queued | None:
+        """No job passes one that it would hold up, or small jobs could starve a large one."""
+        opened, line = self._copy.queue.open, self._in_line()
+        has_room = all(self._most_jobs.get(job.run, 0) > len(opened) for job in opened)
+        free = (job for n, job in enumerate(line) if not any(map(job.excludes, opened + line[:n])))
+        return next(free, None) if has_room else None
 
     async def _see_out(self, run: str, turn: int, earlier_turns: int) -> None:
         copy, desk = self._copy, self._desk
@@ -100,8 +111,10 @@ class Steward:
         finally:
             desk.saved.pop(run, None)
             desk.awaited.pop(run, None)
+            self._most_jobs.pop(run, None)
 
     async def _keep_telling(self, watch: "_Watch") -> Close:
+        """Passes on what the job's process says. Returns if the job came last, and has no room."""
         copy, desk, run, saved = self._copy, self._desk, watch.run, self._contacts.saved
         while True:
             await asyncio.sleep(LOOK_S)
@@ -112,6 +125,10 @@ class Steward:
             desk.saved[run], saved[run] = status.saved, max(status.saved, saved.get(run, 0))
             desk.is_left_open = self._is_for_one_job and status.finished and not _failure_in(status)
             job, count = copy.job(run), len(status.roster.places)
+            self._most_jobs[run] = status.most_jobs
+            if sum(each.place <= job.place for each in copy.queue.open) > status.most_jobs:
+                log.info("job %s has too little memory beside the other jobs, and waits", job.name)
+                return Close(run, job.turn, saved=status.saved, gives_way=True, runs_alone=True)
             if count > len(job.roster) and not _to_add(copy, job, status):
                 await self._scribe.say(Grown(run, count))
 
@@ -135,9 +152,13 @@ class Steward:
                 continue
             # A job that retires its absent sites ends by itself, but only if it keeps its turn.
             is_retiring = now_s() < since_s + 2 * (job.job.retire_after_s or 0)
-            if not is_retiring and self._next_of(self._copy.queue.in_line):
+            if not is_retiring and self._holds_up_another(job, status):
                 log.info("job %s gives up its turn, and waits for %s", job.name, ", ".join(needed))
                 return Close(job.run, job.turn, saved=status.saved, gives_way=True)
+
+    def _holds_up_another(self, job: Queued, status: Status) -> bool:
+        is_full = status.most_jobs <= len(self._copy.queue.open)
+        return any(is_full or job.excludes(other) for other in self._in_line())
 
 
 async def is_kept(copy: Copy, job: Queued, generation: Generation) -> bool:

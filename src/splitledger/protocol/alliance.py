@@ -118,9 +118,9 @@ class Alliance:
 
     @property
     def ready(self) -> list[Queued]:
-        """The jobs that could be opened now. A hospital takes part in one job at a time."""
+        """The jobs that could be opened now."""
         opened = self.open
-        return [job for job in self.in_line if not any(map(job.overlaps, opened))]
+        return [job for job in self.in_line if not any(map(job.excludes, opened))]
 
     @property
     def planned(self) -> dict[str, str]:
@@ -320,6 +320,7 @@ class Alliance:
                 job.turns.append(Turn(position, job.end))
             case Close():
                 job.saved = max(job.saved, statement.saved)
+                job.runs_alone |= statement.runs_alone
                 job.ended, job.closed_by = None if statement.gives_way else statement, signer.serial
             case Kept():
                 job.turns = []

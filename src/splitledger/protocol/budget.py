@@ -62,6 +62,11 @@ def holds_a_pass(budget_bytes: int, pass_bytes: int, weights_bytes: int, rounds_
     return pass_bytes <= (budget_bytes if is_small else left_bytes)
 
 
+def most_shares(budget_bytes: int, pass_bytes: int, weights_bytes: int, rounds_bytes: int) -> int:
+    """Returns among how many jobs a server can be divided, with two passes left for this one."""
+    return max(1, budget_bytes // budget_for(2 * pass_bytes, weights_bytes, rounds_bytes))
+
+
 def budget_for(passes_bytes: int, weights_bytes: int, rounds_bytes: int) -> int:
     """A budget of which rounds leave so much for passes."""
     needed_bytes = rounds_bytes + for_rounds(weights_bytes)
@@ -101,6 +106,7 @@ class Budget:
     site_share: float
     in_flight: int
     pass_bytes: int = 0  # of a full batch
+    most_shares: int = field(default=0, kw_only=True)
     waiting: list[Claim] = field(default_factory=list)
     held: list[Claim] = field(default_factory=list)
     peak_bytes: int = 0

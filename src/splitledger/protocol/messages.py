@@ -605,6 +605,7 @@ class Status(Tagged, frozen=True, kw_only=True):
     to_be_pruned: int = 0  # the oldest version that the coordinator means to keep, once `finished`
     may_change_best: bool = False  # until a `StopWaiting`, even if every hospital has answered
     holds_one_step: bool = False  # its memory has no room for two
+    most_jobs: int = 0  # that may be open, for its share of memory to hold enough steps
     cancelled: bool = False  # which is why it has `stopped`
     coordinator: str = ""
     releases: dict[str, Sighting] = {}  # of this server, and of the nodes that have called it

@@ -222,6 +222,7 @@ class Close(Tagged, frozen=True):
     known: tuple[str, ...] = ()  # every site in its log, retired or not, if the server has read it
     saved: Number = 0  # steps, as far as the server has read
     gives_way: bool = False
+    runs_alone: bool = False  # from now on, as it has too little memory beside other jobs
 
 
 class Kept(Tagged, frozen=True):

@@ -48,6 +48,7 @@ class Queued:
     turn: int = 0  # the number of its last
     turns: list[Turn] = field(default_factory=list)  # that the ledger must still keep
     end: int = 0  # of its log, when it was last closed
+    runs_alone: bool = False  # as it has once had too little memory beside other jobs
     saved: int = 0  # steps, at least
     earlier_ends: tuple[int, ...] = ()  # of the generations of a ledger that it once had to itself
 
@@ -99,11 +100,20 @@ class Queued:
     def takes_part(self, site: str) -> bool:
         return self.is_approved_by(site) and not self.stays_away(site)
 
-    def overlaps(self, other: "Queued") -> bool:
-        """Says whether a hospital may be in both. Only its log knows those of the first job."""
+    @property
+    def needs_the_servers(self) -> bool:
+        """Whether it can share them with no other job.
+
+        Only its log knows the first job's hospitals. And a budget that was chosen for a large
+        network counts on a whole machine.
+        """
+        return self.is_first or self.runs_alone or bool(self.job.chosen.trunk_memory_mib)
+
+    def excludes(self, other: "Queued") -> bool:
+        """Says whether the two cannot be open together. A hospital is in one job at a time."""
         shared = (site for site in self.job.hospitals if site in other.job.hospitals)
-        is_known = not (self.is_first or other.is_first)
-        return not is_known or any(self.takes_part(s) and other.takes_part(s) for s in shared)
+        share_a_site = any(self.takes_part(site) and other.takes_part(site) for site in shared)
+        return share_a_site or self.needs_the_servers or other.needs_the_servers
 
     @property
     def has_no_site(self) -> bool:

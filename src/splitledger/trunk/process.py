@@ -13,6 +13,7 @@ from splitledger.concurrency import Waits, race
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig
+from splitledger.config.timing import LOOK_S
 from splitledger.errors import BadInputError, DrainedError, FatalError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials
@@ -109,7 +110,8 @@ async def run_server(config: NodeConfig, share: Share | None = None) -> None:
 
         def run(server: TrunkServer) -> Work:
             work = server.run_closed(closing) if closing else server.run()
-            return race(work, model.end_with_the_fork_server())
+            sharing = [_keep_sharing(server, share)] if share and not closing else []
+            return race(work, model.end_with_the_fork_server(), *sharing)
 
         rounds_bytes = beside_the_rounds(model.sizes)
         await _live(config, job, make, run, not closing, share, rounds_bytes)
@@ -129,6 +131,16 @@ async def run_server(config: NodeConfig, share: Share | None = None) -> None:
         make = functools.partial(Keeper, config.name, config.run, job, None)
         kept = closing or Closing(0, 0, (), is_whole=False)
         await _live(config, job, make, lambda it: it.run_closed(kept), is_open=False, share=share)
+
+
+async def _keep_sharing(server: TrunkServer, share: Share) -> None:
+    bookmarks, known = BookmarkFile(Path(share.queue)), 1
+    while True:
+        with contextlib.suppress(OSError, RuntimeError):  # the latter for want of a thread
+            if (count := max(1, len((await asyncio.to_thread(bookmarks.read)).open))) != known:
+                log.info("takes 1/%d of its memory and credits, by the number of open jobs", count)
+                server.share_with(known := count)
+        await asyncio.sleep(LOOK_S)
 
 
 def _window(config: NodeConfig, job: Job, ledger: EtcdLedger, share: Share | None) -> Window:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 
 from msgspec.structs import replace
 
@@ -14,7 +15,7 @@ from splitledger.config.timing import (
     RETRY_SOON_S,
 )
 from splitledger.protocol import messages
-from splitledger.protocol.budget import Budget, bytes_for_passes
+from splitledger.protocol.budget import Budget, bytes_for_passes, most_shares
 from splitledger.protocol.entries import (
     Add,
     Begin,
@@ -109,12 +110,12 @@ class TrunkServer(Keeper):
 
         # Steps.
         pass_bytes = model.held_bytes(job.batch_size)
-        limit_bytes = bytes_for_passes(
-            job.trunk_memory_mib << 20, pass_bytes, weights_bytes, ports.rounds_bytes
-        )
-        self._budget = Budget(limit_bytes, 1.0, job.in_flight, pass_bytes)
-        self._credits = credits
-        self._most_passes = limit_bytes // pass_bytes
+        self._needs = needs = pass_bytes, weights_bytes, ports.rounds_bytes
+        shares_at_most = most_shares(job.trunk_memory_mib << 20, *needs)
+        self._budget = Budget(0, 1.0, job.in_flight, pass_bytes, most_shares=shares_at_most)
+        self._all_credits = credits
+        self.share_with(open_jobs=1)
+        limit_bytes = self._budget.limit_bytes
         self._admission = admission = Admission(
             *(self._budget, job.usual_lease_s, lambda: peers.slowness, peers.is_for_the_slow),
             lambda: 0.5 if len(state.accounts) > 1 else 1.0,  # as a hospital may be admitted
@@ -154,6 +155,16 @@ class TrunkServer(Keeper):
             self._census.until_whole,
         )
         self._probes = Probes(terms)
+
+    def share_with(self, open_jobs: int) -> None:
+        """Takes an equal share of the server's credits, and that share of the job's memory.
+
+        Passes that it holds beyond a smaller share run to their end.
+        """
+        budget, share_bytes = self._budget, (self._job.trunk_memory_mib << 20) // open_jobs
+        budget.limit_bytes = bytes_for_passes(share_bytes, *self._needs)
+        self._credits = math.ceil(self._all_credits / open_jobs)
+        self._most_passes = budget.limit_bytes // budget.pass_bytes
 
     async def run(self) -> None:
         """Serves until it is cancelled, or raises `FatalError` or `DamagedError` in a group."""
