@@ -247,7 +247,7 @@ class Adopted(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_field
 
 
 class Imported(Tagged, frozen=True):
-    """The queue's first notice, with all that release 0.2.0 had queued. `run` is the first job's."""
+    """The queue's first notice, with what release 0.2.0 had queued. `run` is the first job's."""
 
     run: RunId
     notices: tuple[bytes, ...] = ()

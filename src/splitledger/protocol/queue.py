@@ -7,7 +7,7 @@ was offered to, and the log retires those that stay away.
 from dataclasses import dataclass, field
 from typing import Literal
 
-from splitledger.config.job import Job
+from splitledger.config.job import USUAL_MEMORY_MIB, Job
 from splitledger.protocol.notices import Answer, Close, Offer, Plan, ServerReport, SiteReport
 from splitledger.protocol.turns import Turn
 
@@ -107,7 +107,8 @@ class Queued:
         Only its log knows the first job's hospitals. And a budget that was chosen for a large
         network counts on a whole machine.
         """
-        return self.is_first or self.runs_alone or bool(self.job.chosen.trunk_memory_mib)
+        is_large = (self.job.chosen.trunk_memory_mib or 0) > USUAL_MEMORY_MIB
+        return self.is_first or self.runs_alone or is_large
 
     def excludes(self, other: "Queued") -> bool:
         """Says whether the two cannot be open together. A hospital is in one job at a time."""

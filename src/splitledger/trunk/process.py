@@ -1,5 +1,6 @@
 """What `splitledger trunk` runs: a trunk server on real sockets, disks and etcd."""
 
+import asyncio
 import contextlib
 import functools
 import logging
