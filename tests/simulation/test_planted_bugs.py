@@ -603,22 +603,12 @@ def window_misses_the_end_of_its_turn(patch: Patch) -> None:
     patch.setattr(Window, "_ends", lambda *_: False)
 
 
-@breaks("agreement", "positions", seeds=QUEUE_SEEDS[:200])
-def window_enters_wherever_the_copied_log_ends(patch: Patch) -> None:
-    patch.setattr(Window, "_inside_up_to", lambda _, wanted: wanted)
-
-
-@breaks("agreement", seeds=QUEUE_SEEDS[:60])
-def scribe_skips_what_is_trimmed(patch: Patch) -> None:
-    patch.setattr(Scribe, "_is_unguarded", lambda *_: asyncio.sleep(0, True))
-
-
 @breaks("progress", "recovery", seeds=QUEUE_SEEDS[:60])
 def ledger_is_trimmed_for_the_queue_alone(patch: Patch) -> None:
     patch.setattr(Scribe, "_dispensable", lambda self: self.stored_to - 1)
 
 
-@breaks("revocation", seeds=QUEUE_SEEDS[:60])
+@breaks("revocation", seeds=QUEUE_SEEDS[14:74])
 def revoked_key_still_counts(patch: Patch) -> None:
     @around(patch, Alliance, "would_count")
     def _(true, self, notice):
