@@ -22,7 +22,7 @@ from splitledger.installation.folders import folder_of
 from splitledger.installation.scribe import Scribe
 from splitledger.protocol.alliance import Record
 from splitledger.protocol.entries import encode
-from splitledger.protocol.generations import Generation
+from splitledger.protocol.generations import UNCUT, Generation
 from splitledger.protocol.messages import (
     MAX_WAITING_CHARACTERS,
     Addresses,
@@ -172,6 +172,8 @@ class Desk:
         waiting[name] = own[:MAX_WAITING_CHARACTERS]
         places = {s: Place("serving" if s in copy.servers else "retired") for s in copy.enrolled}
         here = (job for job in copy.queue.jobs if job.turns and self._has_log(job))
+        # Release 0.2.0 let a finished log go on past its end.
+        may_grow = {job.run for job in copy.queue.jobs if job.turns or job.has_final_snapshot}
         return Status(
             position=scribe.position,
             generation=scribe.generation,
@@ -183,6 +185,7 @@ class Desk:
             once_stored=scribe.once_stored,
             waiting={node: words for node, words in waiting.items() if words},
             logs={job.label: self.generation_of(job) for job in here},
+            ends={job.label: UNCUT if job.run in may_grow else job.end for job in copy.queue.jobs},
         )
 
     async def _move_code(self, channel: Channel, request: FetchCode | StoreCode) -> None:

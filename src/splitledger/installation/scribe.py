@@ -39,6 +39,7 @@ from splitledger.protocol.ports import (
 from splitledger.protocol.release import QUEUE
 from splitledger.protocol.steps import MOST_NUMBER
 from splitledger.protocol.turns import ARCHIVED, TAIL, TRIMMED, Turn, labelled, unlabelled
+from splitledger.storage.files import insist
 from splitledger.storage.queue_log import Bookmark
 from splitledger.trunk.log import reader
 
@@ -73,7 +74,7 @@ class Scribe:
         self._ledger: EtcdLedger | None = None  # unless it may no longer be read
         self._has_failed = False  # its last attempt to read the ledger to its end
         self._loss = ""  # why the ledger seems to be lost
-        self._read = Signal()
+        self._read, self._disk_waits = Signal(), Waits()
         self._archived: dict[str, int] = {}  # by run: how much of its log needs the ledger no more
         self._trimmed = 0  # as some server has announced
         self._heard: dict[str, QueueNews] = {}  # last, from each other server
@@ -126,7 +127,7 @@ class Scribe:
             return f"{AWAITED_RECOVERY}, because {self._loss}"
         if self.position < self.once_stored:
             return f"{AWAITED_LOG}. If all wait for that, use `splitledger recover`"
-        return "" if self.is_in_touch else "the ledger"
+        return self._disk_waits.describe() if self.is_in_touch else "the ledger"
 
     # Proposing.
 
@@ -302,16 +303,16 @@ class Scribe:
     async def _keep_storing(self) -> None:
         copy = self._copy
         while True:
-            turns = {job.run: job.turn for job in copy.queue.open}
-            mark = Bookmark(self.position, copy.chain, copy.queue.generation, turns)
-            try:
-                await copy.save()
-                if mark != self._stored:
-                    await self._bookmarks.write(mark)
-                    self._stored = mark
-            except OSError:  # which the desk tells of
-                await asyncio.sleep(LOOK_S)
+            await insist(self._store, self._disk_waits)
             await copy.changed.until(lambda: copy.chain != self._stored.chain, QUEUE_GOSSIP_S)
+
+    async def _store(self) -> None:
+        turns = {job.run: job.turn for job in self._copy.queue.open}
+        mark = Bookmark(self.position, self._copy.chain, self._copy.queue.generation, turns)
+        await self._copy.save()
+        if mark != self._stored:
+            await self._bookmarks.write(mark)
+            self._stored = mark
 
     def _dispensable(self) -> int:
         """Returns how much of the ledger neither the queue nor any job's log needs."""

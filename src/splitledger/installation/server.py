@@ -67,7 +67,8 @@ class Server(Party):
 
     async def run(self, *beside: Work) -> None:
         jobs = self._inboxes, self.open, self.running_label
-        await super().run(self._door.serve_jobs(self._desk.answer, *jobs), self._read(), *beside)
+        answering = self._door.serve_jobs(self._desk.answer, *jobs)
+        await super().run(answering, self._keep_doing(self._read), *beside)
 
     async def _read(self) -> None:
         """Has the scribe read each generation of the ledger."""

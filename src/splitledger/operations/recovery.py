@@ -36,6 +36,7 @@ from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.authorities import Authorities
 from splitledger.operations.operator import Operator
 from splitledger.protocol.generations import (
+    ANY_OTHER,
     AWAITED_LOG,
     AWAITED_RECOVERY,
     AWAITED_RECOVERY_WITHOUT,
@@ -273,9 +274,13 @@ class _ServedRecovery(_Recovery):
                 "server on it and run the command again. To lose the later jobs and answers for "
                 "good, add `--accept-loss-after 0`."
             )
-        cuts = {ending.number: {label: status.position for label, status in longest.items()}}
-        begun = await self._begin(Generation((*ending.ends, end), cuts=ending.cuts | cuts))
-        return max(longest.values(), key=lambda status: status.saved, default=begun)
+        cuts = {label: status.position for label, status in longest.items()}
+        if {*self._without} - {*MEMBERS}:  # which may have been in turns that no other knows of
+            cuts = {ANY_OTHER: 0} | next(iter(statuses.values())).ends | cuts
+        new = Generation((*ending.ends, end), cuts=ending.cuts | {ending.number: cuts})
+        begun = await self._begin(new)
+        of_jobs = (replace(of, generation=new.of_job(label)) for label, of in longest.items())
+        return max(of_jobs, key=lambda status: status.saved, default=begun)
 
     async def _measure(self, label: str, ending: Generation, serves: dict[str, Status]) -> Status:
         operator = self._operator_of(label)

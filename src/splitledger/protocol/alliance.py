@@ -382,7 +382,7 @@ class Alliance:
     def _recover(self, record: Record) -> None:
         """The new ledger has none of the old one's entries, so each open turn begins anew."""
         self.generation += 1
-        for job in (each for each in self.jobs if each.turns or each.label in record.cuts):
+        for job in (each for each in self.jobs if each.turns):
             job.end, job.saved = record.cuts.get(job.label, job.end), 0
             job.turns = [Turn(record.position, job.end)] if job.is_open else []
 

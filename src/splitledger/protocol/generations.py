@@ -20,7 +20,8 @@ AWAITED_RECOVERY = "the operator to run `splitledger recover`"
 AWAITED_RECOVERY_WITHOUT = "{0}, or the operator to run `splitledger recover --without {0}`"
 AWAITED_LOG = "another trunk server to copy the log from"  # which is a loss if all say it
 
-_UNCUT = MOST_NUMBER  # the end of a log of which the ledger had nothing when it was replaced
+UNCUT = MOST_NUMBER  # the end of a log of which the ledger had nothing when it was replaced
+ANY_OTHER = "*"  # among the cuts, in place of a label
 
 
 class Generation(msgspec.Struct, frozen=True):
@@ -36,7 +37,7 @@ class Generation(msgspec.Struct, frozen=True):
     @property
     def start(self) -> int:
         """The position after which this generation's own entries begin."""
-        return next((end for end in reversed(self.ends) if end != _UNCUT), 0)
+        return next((end for end in reversed(self.ends) if end != UNCUT), 0)
 
     @property
     def rank(self) -> tuple[int, bool]:
@@ -50,7 +51,8 @@ class Generation(msgspec.Struct, frozen=True):
     def of_job(self, label: str, earlier_ends: tuple[int, ...] = ()) -> "Generation":
         """Returns the generation of one job's log."""
         numbers = (number for number in range(self.number) if number in self.cuts or not label)
-        ends = (self.cuts_at(number).get(label, _UNCUT) for number in numbers)
+        cuts = map(self.cuts_at, numbers)
+        ends = (each.get(label, each.get(ANY_OTHER, UNCUT)) for each in cuts)
         return Generation((*earlier_ends, *ends), self.is_ending)
 
     def keeps(self, earlier: "Generation", position: int) -> bool:

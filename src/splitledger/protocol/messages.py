@@ -610,6 +610,7 @@ class Status(Tagged, frozen=True, kw_only=True):
     coordinator: str = ""
     releases: dict[str, Sighting] = {}  # of this server, and of the nodes that have called it
     logs: dict[str, Generation] = {}  # of a `serve`: the jobs that it has in the ledger, by label
+    ends: dict[str, int] = {}  # and where its queue says that the logs of the other jobs end
 
     def unmirrored(self, number: int) -> list[str]:
         """Returns the hospitals that could not rebuild a lost disk after pruning to a snapshot."""

@@ -340,19 +340,22 @@ class Story:
     async def _lose_the_ledger(self) -> None:
         oracle = self.oracle
         self.world.note("FAULT", "the ledger is lost")
+        without = await self._let_one_get_ahead() if self.chance.random() < 0.5 else []
         for member in self.members:
             member.go_down(power=True)
             member.disk.files.clear()
             noted = f"reached-{RUN}-{oracle.generation.number}"
             member.credentials[noted] = b"%d" % (oracle.position + 1)
             member.come_up()
+        for server in self.servers if without else ():
+            server.go_down(power=True) if server.name in without else server.come_up()
         await self._until_calm()
         await asyncio.sleep(4)
 
         def declare(generation: Generation) -> Generation:
             self.world.note("operator", generation)
             if not generation.is_ending:
-                self._require_no_loss(generation)
+                self._require_no_loss(generation, without)
                 self.world.seen["shared ledger recovered"] += 1
                 authorities.generation = generation
             return generation
@@ -360,16 +363,30 @@ class Story:
         authorities = SimpleNamespace(generation=oracle.generation, declare=declare)
         authorities.revoked = lambda: authorities.generation
         operators = lambda label: FakeOperator(self, label)  # noqa: E731
+        recovery = _ServedRecovery(operators(QUEUE), authorities, without, None, operators)
         try:
-            status = await _ServedRecovery(operators(QUEUE), authorities, [], None, operators).run(
-                9
-            )
+            status = await recovery.run(start_s=9)
             self.world.require(status, "recovery: it finds that the ledger works")
         except FatalError as error:
             self.world.require(False, f"recovery: {error}")
+        for server in (each for each in self.servers if each.name in without):
+            self._faults += 1
+            self.world.after(self.world.about(5), self._undo, map(Server.come_up, [server]))
 
-    def _require_no_loss(self, generation: Generation) -> None:
-        stored = {run: max(e.length_of(run) for e in self.servers) for run in self.oracle.logs}
+    async def _let_one_get_ahead(self) -> list[str]:
+        """Has one server go on alone, and returns its name, for `recover` to go without it."""
+        await self._until_calm()
+        if len(self.servers) < 3 or not self._has_caught_up():
+            return []
+        ahead, *others = self.chance.sample(self.servers, len(self.servers))
+        for server in others:
+            server.go_down(power=False)
+        await race(asyncio.sleep(6), self._keep_busy())
+        return [ahead.name]
+
+    def _require_no_loss(self, generation: Generation, without: list[str]) -> None:
+        heard = [server for server in self.servers if server.name not in without]
+        stored = {run: max(e.length_of(run) for e in heard) for run in self.oracle.logs}
         self.oracle.begin(generation)
         for job in (*self.oracle.queue.open, *self.oracle.queue.closed):
             is_kept = len(self.oracle.logs[job.run]) >= stored.get(job.run, 0)
