@@ -94,7 +94,7 @@ class Thefts:
         self._say(copy, *(said.Close(job.run, job.turn, "broken") for job in copy.queue.open))
         _read(copy, self._offer(copy, plan := self._plan("another")))
         self._say(copy, said.Open(plan.run, copy.job(plan.run).attempt, 1))
-        assert (job := copy.queue.running) and job.plan == plan and job.hospitals == [_SITE]
+        assert (job := copy.queue.open[0]) and job.plan == plan and job.hospitals == [_SITE]
 
     def _plan(self, name: str) -> Plan:
         return Plan(self._first, name, _JOB_FILE, "stand-in", {}, _SERVERS)

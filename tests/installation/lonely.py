@@ -32,6 +32,7 @@ from splitledger.protocol.notices import (
     Answer,
     Close,
     Imported,
+    Kept,
     Notice,
     Offer,
     Open,
@@ -126,7 +127,8 @@ class Lonely:
     ) -> Queued:
         turn = (await self.hears_it_open(run)).turn
         is_final = not failure if has_final_snapshot is None else has_final_snapshot
-        return await self.hears("trunk-0", Close(run, turn, failure, hospitals, is_final, known))
+        job = await self.hears("trunk-0", Close(run, turn, failure, hospitals, is_final, known))
+        return await self.hears("trunk-0", Kept(run, turn, job.end))
 
     async def hears_that_first_has_finished(self) -> None:
         await self.hears_it_end(self.first)

@@ -21,7 +21,16 @@ from splitledger.installation.folders import lay_out
 from splitledger.installation.server import Server
 from splitledger.protocol.entries import Add
 from splitledger.protocol.messages import QueueNews
-from splitledger.protocol.notices import Cancelled, Dismissed, Grown, Offer, Removed, holder_of
+from splitledger.protocol.notices import (
+    Cancelled,
+    Close,
+    Kept,
+    Dismissed,
+    Grown,
+    Offer,
+    Removed,
+    holder_of,
+)
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.queue import Queued
 from splitledger.storage import queue_log
@@ -363,3 +372,18 @@ def test_a_server_proposes_only_what_its_caller_has_signed_and_may_say(
         reason = "not-ready" if signer == caller == OPERATOR else "forbidden"  # as it has no ledger
         with pytest.raises(DeclinedError, match=reason):
             await server._desk.answer(mock.Mock(peer=caller, peer_serial=serial), signed[signer])
+
+
+def test_a_server_waits_for_its_own_process_when_it_counts_the_copies_of_a_closed_log(
+    lonely: Lonelies,
+) -> None:
+    """With two such jobs, that process had always ended again before it was next asked."""
+
+    @played
+    async def _() -> None:
+        server = server_of(node := lonely("trunk-0"))
+        job = await node.hears("trunk-0", Close(node.first, 0, "broken"))
+        assert server.open("trunk-0", "") and "the log of: first" in server._describe_repairs()
+        await node.hears("trunk-0", Kept(job.run, 0, job.end))
+        assert not server.open("trunk-0", "") and "the log of" not in server._describe_repairs()
+        assert server.open(SITE, "") and not server.open("ledger-0", "")

@@ -45,7 +45,7 @@ def training(*sites: str, **more: object) -> mock.Mock:
 
 async def watched(node: Lonely, *statuses: mock.Mock | None) -> tuple[Close | None, list[Order]]:
     """How the running job ends, if it does, and what the server proposes meanwhile."""
-    operator, ended, job = mock.AsyncMock(), None, node.copy.queue.running
+    operator, ended, job = mock.AsyncMock(), None, node.copy.queue.open[0]
     operator.inspect.side_effect = statuses
     with contextlib.suppress(StopAsyncIteration):
         ended = await steward._Watch(node.copy, operator, job.run).until_ended()
@@ -85,7 +85,7 @@ def test_a_job_fails_when_the_last_hospital_that_is_not_retired_declines(
             await node.hears(OPERATOR, Offer(plan.run, 1, plan))
             node.copy.job(plan.run).approved.add(ADMITTED)  # which has no kit to sign with
             await node.hears_it_open(plan.run)
-        await node.hears(SITE, Answer(node.copy.queue.running.run, "declined", bytes(16)))
+        await node.hears(SITE, Answer(node.copy.queue.open[0].run, "declined", bytes(16)))
         status = training(SITE, ADMITTED)
         assert await watched(node, status) == (None, [Retire(SITE)])
         status.retired = [ADMITTED]

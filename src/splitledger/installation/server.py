@@ -90,14 +90,15 @@ class Server(Party):
             await asyncio.sleep(RETRY_S)
 
     def running_label(self) -> str | None:
-        return job.label if (job := self._copy.queue.running) else None
+        return next((job.label for job in self._copy.queue.open), None)
 
     def open(self, caller: str, label: str) -> bool:
         """Somebody has asked for a job that has no process here. Returns whether one is coming."""
         run = label or self._copy.config.run
-        is_kept = any(job.run == run for job in self._kept())
-        is_needed = caller != self._name and role_of(caller) != "ledger"
-        if not (is_kept and is_needed) or self._is_failing(run):
+        job = next((job for job in self._kept() if job.run == run), None)
+        # Its own watch and the members may still call a job that has just been closed.
+        is_needed = job and (job.turns if caller == self._name else role_of(caller) != "ledger")
+        if not is_needed or self._is_failing(run):
             return False
         self._wishes.note(caller, run)
         return True
@@ -148,7 +149,6 @@ class Server(Party):
         for job in (each for each in self._kept() if each.turns):
             if self._scribe.is_in_touch:
                 kept = Kept(job.run, job.turn, job.end)
-                self._wishes.note(self._name, job.run)
                 if await is_kept(self._copy, job, self._desk.generation_of(job)):
                     await self._scribe.say(kept)
                 await asyncio.sleep(QUEUE_GOSSIP_S)
@@ -223,7 +223,9 @@ class Server(Party):
         is_alone = self._kept() and not self._copy.survive_a_loss(present)
         second = f"a trunk server {self._copy.machines.in_words('a second')}"
         alone = f"{second}, to hold the earlier jobs" if is_alone else ""
-        return "; ".join(filter(None, [super()._describe_repairs(), uncopied, alone]))
+        held = ", ".join(job.name for job in self._kept() if job.turns)
+        unstored = held and f"{second}, to store all the log of: {held}"
+        return "; ".join(filter(None, [super()._describe_repairs(), uncopied, alone or unstored]))
 
     def _not_begun(self) -> list[Queued]:
         offered = (job for job in self._copy.queue.jobs if not job.has_begun)

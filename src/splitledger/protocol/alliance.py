@@ -98,10 +98,6 @@ class Alliance:
         return [job for job in self.jobs if job.is_open]
 
     @property
-    def running(self) -> Queued | None:
-        return next(iter(self.open), None)
-
-    @property
     def closed(self) -> list[Queued]:
         """The jobs that have begun, and are neither open nor removed."""
         return [job for job in self.jobs if job.has_begun and not (job.is_open or job.is_removed)]
