@@ -1,8 +1,8 @@
-# Towards one log for the alliance
+# One log for the alliance
 
 A review of 0.2.0 sorted its 403 bug files by mechanism (model-labelled). 143 come of the queue being a second replicated
 store beside the ledger, 61 of rebuilding a finished model through its ancestors, and 12 of retiring a hospital for an
-absence that the servers infer. This file records the steps that stand alone, and the plan for the rest.
+absence that the servers infer. This file records the steps that stand alone, the one ledger, and jobs side by side.
 
 ## Absence retires nobody by default
 
@@ -76,65 +76,78 @@ took 72 MiB and 0.9 to 1.2% of a core at a member, and 1.7 to 2.1% at a server. 
 effect on the main job. The step adds more lines than it deletes, because `run` still needs nodes without a queue.
 
 **What failed.** A member with a new disk waited for two servers that might have its backup, so `recover` with one server
-hung. Under `start` it now waits only if the job has ever stopped. Under `serve` it still waits.
+hung. The one ledger has since made backups needless.
 
-## The plan for one ledger
+## One ledger
 
-None of this is built. It is to land whole, as two queues must never be in one release.
+**The problem.** Each job had an etcd of its own, so the list of jobs lived in a second store, without a vote. That store needed ranks,
+places, ceilings, doubt, five kinds of quorum, and backups of the ledgers of stopped jobs.
 
-### Entries
+**What was chosen.** The first job's ledger simply goes on, and holds the queue and every later job too.
+[The ledger's page](../docs/explanation/ledger.md#one-ledger-for-all-jobs) describes that, and [another file](taking-over.md) has the
+hospitals' side and the conversion of old kits. The rejected options were reasoned through, and not built.
 
-A ledger value becomes `(run, bytes)`, and an empty run means the alliance. A job's `State.read` gets only its own entries,
-so each job keeps its positions, its chain hash and its `records.sqlite`. A job's position is then no longer etcd's
-revision, so each archive stores the revision that it has reached, and trimming waits for the slowest open job.
-
-| Entry | Signed by | Replaces |
-|---|---|---|
-| `Offer`, `LeftOut`, `Cancelled`, `Removed` | an operator, with today's bytes and warrants | the same notices, and the final `Removed` |
-| `Answer`, `SiteReport`, `Serving` | a hospital, with today's seals | the same notices, without their turns |
-| `Open(run, attempt)` | a server | `Began`, places and `take_the_lead` |
-| `Close(run, attempt, why)`, where `why` is finished, failed, cancelled or gave way | a server | `Ended`, `Reached`, `Denied` and `_end_of_log` |
-| `ServerReport`, `Add`, `Drain`, `Retire`, zones | a server or an operator | `Enrolled`, `Grown`, `Dismissed` and `ZonesNamed` |
-| `Revoke(serials)` | the authority | all doubt: what a key signed before this entry counts, and nothing after it |
-| `Imported(state)` | the authority | nothing. It is the first entry after the migration. |
-
-The reader drops the entries of a job that is not open, so `Close` is the job's exact end. It copies each change of servers
-into every open job's log, and again at `Open`. `start` and `run` propose no `Close` for a finished job. Two things stay
-outside the ledger: `decline` writes a local file first, and revocation lists are still pushed directly.
-
-### Modules
-
-| New | Job |
+| Option for a job's positions | Verdict |
 |---|---|
-| `protocol/alliance.py` | The pure `Alliance.read`, which takes over `Queued`'s properties. |
-| `trunk/log/dealing.py` | Reads the ledger once, and gives each job a `Ledger` port of its own, so that `LogReader` hardly changes. |
-| `trunk/jobs.py` | One process: a `Keeper` for each job on demand, and a `TrunkServer` for each open one. It proposes `Open` and `Close` by the steward's rules. |
-| `installation/site.py` | `_Site` without gossip. Its child writes a typed result to a pipe. `models.py`, `consent.py` and `code.py` stay. |
-| `installation/upgrade/` | `splitledger upgrade`, with frozen copies of `belief.py` and of the reading half of `queue.py` and `copy.py`. |
+| A dealer counts each job's entries, as we had planned | Rejected. A server could then begin to read only at a checkpoint of the dealer, which would need storing, copying and recovering with each job's log. |
+| An etcd key for each job, whose version is the position | Rejected. The members would have to read, rank and carry several logs, and their rules are what we least want to change. |
+| A turn is a stretch of the ledger, in which other logs' entries are void | Chosen. A position is the ledger's plus a constant. `run` and its old folders are unchanged, and the members hardly change. Each of N open jobs pays about 30 bytes for every entry of the others. |
 
-Deleted: `backups.py`, `contacts.py`, `desk.py`, `keeping.py`, `leaving.py`, `restores.py`, `steward.py`, `wishes.py` and most
-of `duties.py` in `installation/`, and `ledger/member/backup.py`, `transport/door.py`, `storage/log_end.py`,
-`audit/installation.py`, `Closing` and the hidden options.
+| Option for a server's processes | Verdict |
+|---|---|
+| One process for all jobs, as we had planned | Rejected. A job that exhausts the memory would take the other jobs and the queue with it, and nobody would report that. `timing()` is global, and opening a closed log would hold the event loop of a job that trains. We guess that it would save 250 lines. |
+| `serve` passes each child its entries | Rejected. It adds a hop to every commit. |
+| Each child reads the ledger itself, through a window | Chosen. `serve` reads it too, so each server has one more watch. Eight hidden options became one typed `Share`. |
 
-### Migration
+| Option for the last entries of a job whose processes have all crashed | Verdict |
+|---|---|
+| No job opens until they are stored | Rejected. One broken job would stop the alliance. |
+| `serve` stores the whole ledger | Rejected. Every log would be stored twice, and `remove` would have to reach both. |
+| The ledger is not trimmed until a server says `Kept` | Chosen. `jobs` shows the wait, and `remove` ends it too. |
 
-`upgrade` runs with all nodes stopped, and writes only new files, so it can be repeated after a kill.
+Three rules follow from the children reading the ledger themselves:
 
-1. It reads the notices of every server that has not left. It refuses while an end is doubted or a removal is not final.
-2. For each job without a final snapshot, it picks the newest of the members' disks and backups by `member/rules.py`, and
-   appends that tail to the servers' logs. A job that has given up its turn is such a job, and so is one left open by `start`.
-3. It signs a new generation, whose first entry is `Imported`. A node changes over only when it holds that generation.
+- **A `Close` ends a turn whoever has signed it.** A child cannot know which keys the queue has revoked, and must agree with it. A `Close`
+  that does not count only makes the job wait again.
+- **A child enters an open turn only where `serve` or the child itself has read.** Its log may have been copied past the `Close`, and
+  the old constant would then fork the log. `serve` notes its position in a file for that.
+- **`recover` cuts each log by itself,** and signs the cuts with the generation. Padding the short logs up to one common end would have
+  needed the same signed numbers.
 
-The members' disks are on separate machines, so step 2 needs the members to answer, as for `recover`. This is the largest risk.
+A kit may have run `trunk` or release 0.2.0 before `serve`, and its ledger is then trimmed where no `serve` has read. Asking a quorum
+whether anything was there would stall an alliance whose dead servers are still in its node files. So `serve` announces each of its own
+trims in the ledger, and skips a trimmed stretch only if it finds no such entry.
 
-### Order of work, for three developers
+**What it costs.**
 
-| Stage | A: the protocol | B: the servers | C: hospitals and commands |
-|---|---|---|---|
-| 1, together | Fix the entries, the `Alliance` type and the typed result. | | |
-| 2 | `Alliance.read`, with the cases of `test_queue.py` and the theft schedules | `dealing.py` with one job, which must keep every seed and bit | The typed result and the local `decline`, which can land alone |
-| 3 | The simulator with several jobs, old disks, partitions, stolen keys and removal | `trunk/jobs.py`, with `timing()` made per job, and members that know no job | Commands through `as_of_now`, and `site.py` |
-| 4 | 20,000 seeds, and a test for each bug of the old queue | Deleting the queue | `upgrade`, on the stored kits, killed at every write |
+- No command changes the queue while two members are down.
+- It does not shorten the code, although we had expected 1,900 lines fewer. See the count below.
+- A server that falls behind the trimmed ledger takes the queue's order from one other server, as it takes a job's log. No notice can be
+  forged so, but a hostile server could leave some out. Deleting that server's `jobs/.queue` makes it copy again.
 
-Stages 3 and 4 stay on one branch. Several jobs at once come afterwards: `Open` then only needs the jobs' hospitals to
-differ, and each server divides its memory and credits between the open jobs.
+**What failed.**
+
+- A server asked its own process for a closed log without waiting for it to start. With two closed jobs it never got an answer, so it
+  never said `Kept`. No test failed: we saw it in the logs of a real run. `jobs` now shows that wait, so the tests wait for it.
+- `recover --without` at first left a closed job's log uncut. The missing server could have begun another turn of that job alone, and
+  would have kept those entries. We found that by reading, and the simulator now lets one server get ahead.
+- At first any finished job could be offered again, to undo a thief's `Close`. A stolen operator's key could then have made a finished job
+  fail. Now the key that closed it must have been revoked.
+- A server that died between announcing a trim and making it left the ledger long, in 3 of the first 240 seeds.
+- A member's disk from 0.2.0 could have outranked a ledger that began afresh, so a new ledger's epochs begin at 2^20.
+- The seeds catch three of five planted bugs. They did not catch a window that enters anywhere, or a `serve` that skips every trimmed
+  stretch, within about 60 seeds each. Those two guards have tests of their own.
+
+## Jobs side by side
+
+`Open` counts if no open job has one of the same hospitals. Each child reads the number of open jobs from the file of `serve`.
+
+| Option for the shares | Verdict |
+|---|---|
+| One budget and one scheduler for all jobs | Rejected. It needs one process, and one job's slow sites could hold the others' memory. |
+| Fixed shares, given when a job opens | Rejected. A job would have to restart to grow again. |
+| Each of N jobs takes 1/N of the credits and of its own budget | Chosen. An idle job's share is wasted until it gives up its turn. |
+
+A server opens a further job only if every open job's smaller share holds two passes. It cannot know that of the new job before its
+network is built. So that job gives way if it does not fit, and runs alone from then on. A job for which a large budget was chosen is not
+even tried, as building it could exhaust the machine. No job passes an earlier one that it would hold up.

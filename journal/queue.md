@@ -1,5 +1,7 @@
 # The queue of jobs
 
+Release 0.3 has replaced this design with [one log](one-log.md). The port, the jobs' folders and the notices' signatures remain.
+
 **The problem.** A run's ID was the name of its certificate authority, so every experiment needed new kits and certificates at every
 hospital. An alliance should be enrolled once. The list of its jobs then has to live somewhere that survives what a run survives,
 and all jobs have to share the same certificates and the one port that the hospitals' firewalls allow.

@@ -24,9 +24,9 @@ from splitledger.protocol.messages import QueueNews
 from splitledger.protocol.notices import (
     Cancelled,
     Close,
-    Kept,
     Dismissed,
     Grown,
+    Kept,
     Offer,
     Removed,
     holder_of,

@@ -112,9 +112,8 @@ CHECK_OWN_LOG_EVERY_S = 30.0
 
 # The queue of jobs.
 QUEUE_HOLD_S = 15.0  # a node is told that the queue has not changed after this long
-QUEUE_GOSSIP_S = 1.0  # a trunk server compares its copy with another's this often
+QUEUE_GOSSIP_S = 1.0  # a trunk server asks another how far it has read the queue this often
 DISK_TRIED_S = 5.0  # a trunk server's `serve` tries its disk this often
-BACKUPS_COMPARED_S = 5.0  # a member compares one stopped job's backup with the servers this often
 QUEUE_LOOK_S = 0.25
 QUEUE_PATIENCE_S = 20.0  # a command waits this long for the ledger to show or change the queue
 OPENING_S = 120.0  # for a server to start a closed job again

@@ -32,7 +32,7 @@ Reason = Literal[
     "pruned",  # it read a version of the trunk that is no longer kept
     "revoked",  # the certificate of whoever dialled. No step is refused in this word.
     "forked",  # the two ends have read different logs
-    "closed",  # the job has ended and another has the ledger, so its log takes no more entries
+    "closed",  # the job's turn in the ledger has ended, so its log takes no more entries
 ]
 
 
