@@ -13,8 +13,13 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from splitledger.config.files import Section, read_toml
+from splitledger.config.names import plain
 
 PATHS = ("folder", "labels", "path", "cache")
+
+Meaning = Literal["unknown", "absent", "present"]
+Choice = str | bool | int | float
+Choices = Choice | Annotated[tuple[Choice, ...], Meta(min_length=1)]
 
 
 class Scans(Section, frozen=True, kw_only=True):
@@ -34,7 +39,8 @@ class Scans(Section, frozen=True, kw_only=True):
     # patient on the same side, which makes the score too good. Turn it on only if each such study
     # is of another patient. See journal/reading-tables.md.
     one_study_per_patient: bool = False
-    uncertain: Literal["unknown", "absent", "present"] = "unknown"  # what a label of -1 means
+    only: dict[str, Choices] | None = None  # by column, what a row must have there to be read
+    uncertain: Meaning | dict[str, Meaning] = "unknown"  # what a label of -1 means, or by finding
     blank: Literal["unknown", "absent"] = "unknown"  # and an empty one
     # Leaves out the rows whose files are missing, so that the table needs no editing. The gain was
     # not measured. It is off because a wrong path would then drop studies instead of being an
@@ -48,11 +54,20 @@ class Scans(Section, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if (self.folder is None) == (self.dataset is None):
             raise ValueError("give either `folder` or `dataset`.")
+        if self.dataset and self.only:
+            raise ValueError("`only` chooses rows of a table. Let the `Dataset` choose its items.")
         if isinstance(self.window, tuple) and not -1e30 < self.window[0] < self.window[1] < 1e30:
             raise ValueError(
                 "`window` is the pixel value of black and then that of white. Put the lower value "
                 "first."
             )
+
+    def uncertain_of(self, finding: str) -> Meaning:
+        """Returns what a label of -1 means for this finding."""
+        if isinstance(self.uncertain, str):
+            return self.uncertain
+        by_name = {plain(name): meaning for name, meaning in self.uncertain.items()}
+        return by_name.get(plain(finding), "unknown")
 
     def within(self, folder: Path) -> "Scans":
         """With its paths taken as relative to `folder`."""
@@ -84,6 +99,6 @@ def scans_named(place: str, labels: Path | None, like: Scans | None = None) -> S
         return replace(scans, labels=str(labels.resolve()) if labels else scans.labels)
     like = replace(like or Scans(folder=place), cache=None)
     if re.fullmatch(r"\w+(\.\w+)*:\w+", place):
-        return replace(like, folder=None, dataset=place, path=str(Path.cwd()))
+        return replace(like, folder=None, only=None, dataset=place, path=str(Path.cwd()))
     given = replace(like, folder=place, labels=labels and str(labels), dataset=None)
     return given.within(Path.cwd())

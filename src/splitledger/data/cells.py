@@ -68,6 +68,17 @@ def side(cell: str) -> bool | None:
     return _IS_HELD_OUT.get(bare(cell))
 
 
+def says(cell: str, wanted: str) -> bool:
+    """Returns whether the cell is that word, that number, or that yes or no, in any spelling."""
+    if folded(cell).split() == folded(wanted).split():
+        return True
+    if number(wanted) is not None and number(cell) == number(wanted):
+        return True
+    # A lone F is more often a sex or a frontal view than it is "false".
+    is_truth = truth(wanted) is not None and "f" not in (folded(cell), folded(wanted))
+    return is_truth and truth(cell) == truth(wanted)
+
+
 def has_decimal_commas(column: Iterable[str]) -> bool:
     """Returns whether some cell has a comma that cannot be a separator of thousands."""
     texts = (folded(cell) for cell in column if "," in cell)

@@ -49,8 +49,9 @@ class Names:
             names -= doubts | {name for name in others if cells.is_blank(name, self._arithmetic)}
             is_blank, is_uncertain = not names, bool(doubts)
         if is_blank:
-            meaning = self._scans.uncertain if is_uncertain else self._scans.blank
-            return [MEANINGS[meaning]] * len(self._findings)
+            if is_uncertain:
+                return [MEANINGS[self._scans.uncertain_of(each)] for each in self._findings]
+            return [MEANINGS[self._scans.blank]] * len(self._findings)
         self._met |= names
         named = set(map(plain, names))
         return [float(plain(finding) in named) for finding in self._findings]

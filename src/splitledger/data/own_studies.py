@@ -42,7 +42,7 @@ class OwnStudies:
         self._job, self._hospital, self._wanted = job, hospital, wanted
         self._cache = Cache(scans.cache)
         self._window = (scans.window or ()) if scans.folder else None
-        self.origin, listed, problems, self.names = (
+        self.origin, listed, problems, self.names, _ = (
             sources.list_folder(scans, wanted)
             if scans.folder
             else sources.list_dataset(scans, hospital, wanted)

@@ -84,6 +84,7 @@ class Listing(NamedTuple):
     studies: list[Study]
     problems: list[str]
     names: Names
+    unchosen_rows: int = 0  # which `scans.only` has left out
 
 
 def list_folder(scans: Scans, wanted: Wanted) -> Listing:
@@ -114,7 +115,8 @@ def list_folder(scans: Scans, wanted: Wanted) -> Listing:
     if skipped:
         log.info("%s: skipped %d rows, whose files are missing", table.path, skipped)
     by_line = [f"line {line}, {problem}" for line, problem in sorted(problems)]
-    return Listing(str(table.path), studies, [*table.problems, *by_line], table.names)
+    every = [*table.problems, *by_line]
+    return Listing(str(table.path), studies, every, table.names, table.unchosen_rows)
 
 
 def _study_in(

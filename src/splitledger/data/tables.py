@@ -15,7 +15,7 @@ from pathlib import Path
 import numpy as np
 
 from splitledger.config.scans import Scans
-from splitledger.data import cells, patients
+from splitledger.data import cells, filters, patients
 from splitledger.data.names import MEANINGS, Names, require_no_identifier
 from splitledger.data.sheets import Row, Sheet
 from splitledger.data.spreadsheets import restored
@@ -65,6 +65,8 @@ class Table:
                 self.problems.append(f"line {line}: {row}")
             else:
                 self.rows.append((line, row))
+        self.rows = filters.chosen(self._sheet, every := self.rows, scans.only or {})
+        self.unchosen_rows = len(every) - len(self.rows)
         self._patient_column = self._column("patient_column")
         identifiers = self.file_column, self._patient_column, *_USUAL["patient_column"]
         require_no_identifier(self.path, findings, *identifiers)
@@ -74,6 +76,10 @@ class Table:
             self.mask_column = self._required("mask_column", "names each study's mask")
         elif scans.findings_column or not all(self._own_columns):
             self._names_column = self._column_of_names()
+        if isinstance(scans.uncertain, dict) and not self._names_column:
+            # A node file serves many jobs, so it may name findings that this job does not have.
+            for name in (name for name in scans.uncertain if not self._sheet.find([name])):
+                raise self._sheet.lacks(f"`{name}`", "Change `scans.uncertain`.")
         self.subgroup_columns = [self._sheet.find([column]) for column in by]
         if "" in self.subgroup_columns:
             raise self._sheet.lacks(f"`{by[self.subgroup_columns.index('')]}`", "Change `--by`.")
@@ -198,7 +204,7 @@ class Table:
             return MEANINGS[self._scans.blank] if is_yes_or_no else math.nan
         if is_yes_or_no:
             if (truth := cells.truth(cell)) is not None:
-                return MEANINGS[self._scans.uncertain] if truth < 0 else truth
+                return MEANINGS[self._scans.uncertain_of(column)] if truth < 0 else truth
         elif cells.is_ambiguous(cell, self._arithmetic >= 2 and self._has_decimal_commas(column)):
             raise ValueError(
                 f"`{column}` is {cell!r}, which may have decimals or thousands. Write the column's "

@@ -33,7 +33,7 @@ def describe(job: Job, name: str, scans: Scans | None, are_numbers: bool) -> dic
         )
     scans, task = scans.of(name), _ANY_NUMBERS if are_numbers else Findings()
     wanted = sources.Wanted(job.data.findings, task, _ANY_SHAPE, "", job.versions.arithmetic)
-    origin, studies, problems, names = sources.list_folder(scans, wanted)
+    origin, studies, problems, names, unchosen_rows = sources.list_folder(scans, wanted)
     names.check(origin)
     if problems:
         hint = "" if are_numbers else " If the findings are numbers, add `--numbers`."
@@ -45,6 +45,7 @@ def describe(job: Job, name: str, scans: Scans | None, are_numbers: bool) -> dic
     summed_up = _of_numbers if are_numbers else _of_answers
     return {
         "studies": len(studies),
+        **({"unchosen_rows": unchosen_rows} if scans.only else {}),
         "planned_studies": job.planned_of(name),
         "patients": len(by_patient.keys() - {None}),
         "studies_without_patient": by_patient[None],
@@ -61,6 +62,8 @@ def lines(name: str, counts: dict[str, Any]) -> Iterator[str]:
         f"They name {counts['patients']:,} patients, and {counts['studies_without_patient']:,} "
         "studies have no patient ID."
     )
+    if "unchosen_rows" in counts:
+        yield f"`scans.only` leaves out {counts['unchosen_rows']:,} rows of the table."
     rows = [[finding, *map(_spelt, own.values())] for finding, own in counts["findings"].items()]
     headings = map(str.capitalize, next(iter(counts["findings"].values())))
     yield from tables.aligned([["Finding", *headings], *rows])
