@@ -103,11 +103,12 @@ def _tried(job: Job, job_file: Path, folder: RunFolder) -> Job:
     from splitledger.crashes import in_child
     from splitledger.learning.network.building import listing_files
     from splitledger.learning.network.check import check_network
+    from splitledger.learning.network.lacking_files import require_files_listed
 
     def tried(job: Job) -> Job:
         listed = job if _is_the_folders(job_file, folder) else listing_files(job)
         check_network(listed)
-        return listed
+        return listed if listed is job else require_files_listed(listed)
 
     try:
         return in_child(tried, job)

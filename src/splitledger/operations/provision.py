@@ -164,6 +164,7 @@ def tried(job: Job, path: Path, machine: Machine | None, is_new: bool) -> Job:
         return job
     from splitledger.crashes import in_child
     from splitledger.learning.network.building import listing_files
+    from splitledger.learning.network.lacking_files import require_files_listed
     from splitledger.learning.trunk import sizes_of
     from splitledger.results.export import export_warning
     from splitledger.trunk.process import check_budget
@@ -178,6 +179,10 @@ def tried(job: Job, path: Path, machine: Machine | None, is_new: bool) -> Job:
             error,
         )
         return job
+    try:
+        in_child(require_files_listed, job)
+    except BadInputError as error:
+        raise BadInputError(f"{path}: {error}") from None
     if machine:
         job = sized(job, path, machine, is_shared=False, is_new=is_new)
         if is_new and (chosen := in_words(job)):

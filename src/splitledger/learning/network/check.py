@@ -30,7 +30,7 @@ from splitledger.learning.network.building import (
     network_of,
 )
 from splitledger.learning.network.check_task import check_task
-from splitledger.learning.network.own_files import files_read
+from splitledger.learning.network.own_files import files_read, how_to_list
 from splitledger.learning.network.parts import Part
 from splitledger.learning.network.shared_draws import require_no_shared_draw
 from splitledger.learning.network.sizes import require_same_calls
@@ -107,12 +107,7 @@ def check_last_batch(network: BuiltNetwork, hospital: str, studies: int) -> None
 
 def _check_files(choice: NetworkChoice) -> None:
     if unlisted := [name for name in files_read(choice) if name not in choice.files]:
-        table = ", ".join(f'"{name}" = ""' for name in [*choice.files, *unlisted])
-        raise fault(
-            choice,
-            f"it reads {', '.join(unlisted)}, which the code's digest does not cover. In the job "
-            f"file, write `files = {{ {table} }}` under `[network]`.",
-        )
+        raise fault(choice, how_to_list(choice, unlisted))
 
 
 def _check_initial_weights(network: BuiltNetwork, secret_bottom: Part) -> None:

@@ -85,6 +85,15 @@ def with_files(choice: NetworkChoice) -> NetworkChoice:
     return msgspec.structs.replace(choice, files=files)
 
 
+def how_to_list(choice: NetworkChoice, unlisted: list[str]) -> str:
+    """Returns the problem and its fix, for files that the build needs and the job lacks."""
+    table = ", ".join(f'"{name}" = ""' for name in [*choice.files, *unlisted])
+    return (
+        f"it reads {', '.join(unlisted)}, which the code's digest does not cover. In the job "
+        f"file, write `files = {{ {table} }}` under `[network]`."
+    )
+
+
 def _beside(folder: Path, paths: set[str]) -> Iterator[str]:
     for path in map(Path, map(os.path.abspath, paths)):
         # The file itself may be a link to elsewhere, and still lies here.
