@@ -64,13 +64,14 @@ def leakage(
         labels = attack_labels(victims) if isinstance(victims[0].task, Findings) else None
         status.update("attacking the scans")
         longest = max(victims, key=lambda victim: len(victim.overheard))
-        is_flat = len(network_of(longest.job).input_shape) == 3
+        network = network_of(longest.job)
+        is_flat = len(network.input_shape) == 3 and network.packing.is_plain
         scans = attack_scans(longest) if is_flat and not labels_only else None
     if not (labels or scans) or (pictures and not scans):
         raise BadInputError(
             "No attack suits this job and these options: splitledger can attack only yes-or-no "
-            "findings and 2D images. Assume that a trunk server can recover this job's scans and, "
-            "without `privacy.label_epsilon`, its labels: see docs/how-to/tasks.md."
+            "findings and lone 2D images. Assume that a trunk server can recover this job's scans "
+            "and, without `privacy.label_epsilon`, its labels: see docs/how-to/tasks.md."
         )
     found = describe(victims, labels, scans)
     if as_json:

@@ -210,6 +210,16 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
         if not self.studies:
             raise ValueError("`studies` names no hospital. Give each hospital's number of studies.")
         check_names("studies", self.studies)
+        if (self.network.views > 1 or self.network.variables) and not self.data.findings:
+            raise ValueError(
+                "`network.views` and `network.variables` are for your own scans. Add "
+                "`data.findings`."
+            )
+        if both := {*map(plain, self.network.variables or ())} & {*map(plain, self.data.findings)}:
+            raise ValueError(
+                f"`{min(both)}` is in both `network.variables` and `data.findings`, so the model "
+                "would be given its own answer. Remove it from one."
+            )
         if self.scans and not self.data.findings:
             raise ValueError("`[scans]` needs the job's `data.findings`. Name the findings there.")
         if self.staleness_steps < self.round_steps - 1:

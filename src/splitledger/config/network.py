@@ -1,14 +1,17 @@
 """The `[network]` table of a job: which network to train."""
 
+import re
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta
 
 from splitledger.config.files import Section
+from splitledger.config.names import plain
 
 STAND_IN = "splitledger.learning.stand_in:build"
 
 CutFormat = Literal["float32", "bfloat16", "int8", "sparse", "sparse-bfloat16", "sparse-int8"]
+Variable = tuple[float | str, ...]  # a number's lowest and highest value, or a list of categories
 
 
 class NetworkChoice(Section, frozen=True, kw_only=True):
@@ -19,6 +22,8 @@ class NetworkChoice(Section, frozen=True, kw_only=True):
     weights: str | None = None  # a file beside the code, from which a whole model starts
     # Each file beside the code that it reads, with its digest. `run` and `provision` fill this in.
     files: dict[str, str] = {}
+    views: Annotated[int, Meta(ge=1, le=64)] = 1  # the most pictures of one study
+    variables: dict[str, Variable] | None = None  # by the name of their column
     # How activations and their gradient travel. If it is not set, `BuiltNetwork` chooses a format
     # that rounds nothing. At 20 Mbit/s, float32 gave 0.14 steps a second, bfloat16 0.26 and int8
     # 0.54. Those two are off because they round: that cost at most 0.003 of AUROC in short jobs,
@@ -27,7 +32,29 @@ class NetworkChoice(Section, frozen=True, kw_only=True):
     cut: CutFormat | None = None
 
     def __post_init__(self) -> None:
+        _check_variables(self.variables or {})
         for key, names in {"files": [*self.files], "weights": [self.weights or ""]}.items():
             for name in names:
                 if name.startswith("/") or ".." in name.split("/") or "\0" in name:
                     raise ValueError(f"`{key}` has {name}. Give a path within the code's folder.")
+
+
+def range_of(variable: Variable) -> tuple[float, float] | None:
+    """Returns the lowest and highest value of a number, or None for any other variable."""
+    match variable:
+        case (int() | float() as lowest, int() | float() as highest):
+            return lowest, highest
+    return None
+
+
+def _check_variables(variables: dict[str, Variable]) -> None:
+    if len({re.sub(r"\W", "_", plain(name)) for name in variables} - {""}) < len(variables):
+        raise ValueError("`variables` repeats a name, or has an empty one. Rename that variable.")
+    for name, each in variables.items():
+        limits, words = range_of(each), {plain(word) for word in each if isinstance(word, str)}
+        is_range = limits and -1e30 < limits[0] < limits[1] < 1e30
+        if not (is_range or len(words - {""}) == len(each) >= 2):
+            raise ValueError(
+                f"`variables.{name}` must be a number's lowest and highest value, such as "
+                '[0, 120], or different categories in quotation marks, such as ["F", "M"].'
+            )

@@ -34,6 +34,7 @@ class Scans(Section, frozen=True, kw_only=True):
     findings_column: str | None = None  # which names a study's findings, with `|` between them
     other_findings: tuple[str, ...] = ()  # names in it that only resemble the job's findings
     mask_column: str | None = None
+    study_column: str | None = None  # which the views of one study share
     patient_column: str | None = None  # or the key in a dataset's items
     # Accepts studies that name no patient. It is off because nothing then keeps two studies of one
     # patient on the same side, which makes the score too good. Turn it on only if each such study

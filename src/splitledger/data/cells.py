@@ -90,6 +90,14 @@ def is_ambiguous(cell: str, commas_are_decimal: bool) -> bool:
     return ("." if commas_are_decimal else ",") in cell and bool(_THOUSANDS.fullmatch(folded(cell)))
 
 
+def require_unambiguous(column: str, cell: str, commas_are_decimal: bool) -> None:
+    if is_ambiguous(cell, commas_are_decimal):
+        raise ValueError(
+            f"`{column}` is {cell!r}, which may have decimals or thousands. Write the column's "
+            "numbers with a decimal point, and with nothing between the thousands."
+        )
+
+
 def number(cell: str) -> float | None:
     """Returns the number, which may have a decimal comma, or None if the cell holds no number."""
     text = folded(cell)

@@ -1,10 +1,10 @@
 """What a hospital's saved steps were computed from, so that a later change is noticed and named.
 
 A rebuild and a replay compute old steps again, and need the very same studies. For each place in
-the list to train on, the fingerprint has a digest of the decoded scan and one of the labels. So a
-file may be moved or have its header rewritten, and another decoder is noticed if it changes a bit.
-The digests are keyed by the hospital's secret, and lie with its credentials, as they must outlast
-its state.
+the list to train on, the fingerprint has a digest of the decoded views, and one of the labels and
+variables. So a file may be moved or have its header rewritten, and another decoder is noticed if it
+changes a bit. The digests are keyed by the hospital's secret, and lie with its credentials, as they
+must outlast its state.
 
 A study that no saved step has read may be corrected. Only the log knows which those are: the
 hospital's disk may be old or empty, and a step that was open when it stopped may yet be saved. So a
@@ -31,8 +31,10 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from splitledger.data.own_studies import OwnStudies
+from splitledger.data.sources import Study
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Batch, Indices, Studies
 from splitledger.protocol.accounts import Batches, recount_problem
@@ -68,14 +70,15 @@ class Fingerprint:
         self._now = [
             _Place(
                 study.name,
-                private_digest(secret, own.known[study.name].pixels),
-                private_digest(secret, study.labels.tobytes() or own.known[study.name].digest),
+                private_digest(secret, b"".join(own.known[v.name].pixels for v in study.views)),
+                private_digest(secret, _cells_of(study) or own.known[study.name].digest),
             )
             for study in own.training
         ]
         self._require_as_many()
+        cells = "labels or variables" if own.training[0].variables else "labels"
         pairs = enumerate(zip(self._kept, self._now, strict=False))
-        self.changes = {place: how for place, pair in pairs if (how := _change(*pair))}
+        self.changes = {place: how for place, pair in pairs if (how := _change(*pair, cells))}
         self.digest = private_digest(secret, b"".join(at.picture + at.labels for at in self._now))
         self._is_followed = self._may_recompute = False
         self._note = path.with_name(f"{path.stem}-saved")  # or the two would share a draft
@@ -197,6 +200,10 @@ class Fingerprint:
             raise BadInputError(self.listed(heading, changed))
 
 
+def _cells_of(study: Study) -> bytes:
+    return study.labels.tobytes() + np.array(study.variables, np.float32).tobytes()
+
+
 def _read(path: Path) -> list[_Place]:
     try:
         return msgspec.msgpack.decode(path.read_bytes(), type=list[_Place])
@@ -208,9 +215,11 @@ def _read(path: Path) -> list[_Place]:
         ) from None
 
 
-def _change(then: _Place, now: _Place) -> str | None:
+def _change(then: _Place, now: _Place, cells: str) -> str | None:
     if (then.picture, then.labels) == (now.picture, now.labels):
         return None
     if then.name != now.name:
         return f"{now.name}: has taken the place of {then.name}"
-    return f"{now.name}: has {'another picture' if then.picture != now.picture else 'other labels'}"
+    return (
+        f"{now.name}: has {'another picture' if then.picture != now.picture else f'other {cells}'}"
+    )

@@ -174,7 +174,8 @@ def open_own(job: Job, name: str, past: Past | None = None) -> "OwnStudies":
             "see docs/how-to/scans.md."
         )
     network = network_of(job, len(job.data.findings))
-    wanted = Wanted(job.data.findings, network.task, network.input_shape, code_digest(job.network))
+    shape, code = network.packing.view_shape(network.input_shape), code_digest(job.network)
+    wanted = Wanted(job.data.findings, network.task, shape, code, packing=network.packing)
     own = OwnStudies(job, name, job.scans.of(name), wanted, past)
     has = len(own.training)
     if has != job.counted.get(name, has):

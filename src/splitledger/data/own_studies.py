@@ -48,10 +48,11 @@ class OwnStudies:
             else sources.list_dataset(scans, hospital, wanted)
         )
         self.names.check(self.origin)
-        self.known: dict[str, Known] = {}  # by the study's name
-        problems += self._decode_all(listed, in_parallel=scans.folder is not None)
+        self.known: dict[str, Known] = {}  # by the name of a study, or of one of its further views
+        views = [view for study in listed for view in study.views]
+        problems += self._decode_all(views, in_parallel=scans.folder is not None)
         if not problems and wanted.arithmetic >= 2 and wanted.shape[0] == channels.COLOURS:
-            problems += channels.lacking({s.name: s.has_separate_channels() for s in listed})
+            problems += channels.lacking({s.name: s.has_separate_channels() for s in views})
         if problems:
             heading = f"{self.origin}: {len(problems):,} of {hospital}'s studies cannot be used."
             raise BadInputError("\n  ".join([heading, *some_of(problems, scans)]))
@@ -243,12 +244,9 @@ class OwnStudies:
             raise BadInputError(f"{self.origin}: no study is held out. {fix}")
 
     def _read(self, studies: list[Study], indices: Indices) -> Batch:
-        chosen, shape = [studies[index] for index in indices], self._wanted.shape
-        scans = [self._scan(study).reshape(-1, *shape[1:]) for study in chosen]
-        labels = [study.labels for study in chosen]
-        if self._wanted.has_masks:
-            scans, labels = [scan[:-1] for scan in scans], [scan[-1:] for scan in scans]
-        return Batch(np.stack([np.broadcast_to(scan, shape) for scan in scans]), np.stack(labels))
+        chosen = [studies[index] for index in indices]
+        pairs = [self._wanted.pair(each, [*map(self._scan, each.views)]) for each in chosen]
+        return Batch(*map(np.stack, zip(*pairs, strict=True)))
 
     def _scan(self, study: Study) -> Floats:
         key, known = self._key(study), self.known[study.name]

@@ -36,12 +36,12 @@ def is_nobody(given: str, arithmetic: int) -> bool:
     return bool(_NOBODY.fullmatch(cells.bare(given)) or _SENTINEL.fullmatch(cells.folded(given)))
 
 
-def require_whole(given: str) -> None:
+def require_whole(given: str, whose: str = "patient") -> None:
     """Raises `ValueError` if a spreadsheet has rounded the ID, as to `1.23457E+11`."""
     found = "+" in given and _SCIENTIFIC.fullmatch(cells.folded(given))
     if found and len(found[2] or "") < int(found[3]):
         raise ValueError(
-            f"a spreadsheet has rounded the patient's ID to {given!r}. Export the table again, "
+            f"a spreadsheet has rounded the {whose}'s ID to {given!r}. Export the table again, "
             "with that column as text."
         )
 

@@ -1,6 +1,7 @@
 """The two places that a hospital's own studies come from: a folder of files, and a `Dataset`.
 
-A mask is as large as a scan, so it is decoded and cached with its scan, as one more channel.
+A mask is as large as a scan, so it is decoded and cached with its scan, as one more channel. Each
+view of a study is decoded and cached by itself, and they are packed only when a batch is read.
 """
 
 import contextlib
@@ -17,14 +18,15 @@ import numpy as np
 
 from splitledger.config.scans import Scans
 from splitledger.config.versions import NEWEST
-from splitledger.data import channels, dicom, images, patients, pictures
-from splitledger.data.decoders import Decode, raise_if_passing, why
+from splitledger.data import channels, dicom, images, patients, pictures, variables
+from splitledger.data.decoders import Decode, decoded, raise_if_passing, why
 from splitledger.data.names import Names, require_no_identifier
 from splitledger.data.scan_folder import ScanFolder
 from splitledger.data.sheets import Row
 from splitledger.data.tables import Table
 from splitledger.errors import BadInputError
 from splitledger.learning.network.user_code import imported, own_modules
+from splitledger.learning.packing import PLAIN, Packing
 from splitledger.learning.studies import Floats, Shape
 from splitledger.learning.tasks.task import Task
 from splitledger.protocol.steps import digest
@@ -43,11 +45,12 @@ class Wanted(NamedTuple):
 
     findings: Sequence[str]
     task: Task
-    shape: Shape
+    shape: Shape  # of one view
     code: str = ""  # the digest of the network's, which may convert a mask in `Task.label`
     arithmetic: int = NEWEST.arithmetic  # the job's version
     is_for_a_test: bool = False  # of an exported model, whose labels the newest rules read
     by: Sequence[str] = ()  # the columns by which the studies form subgroups
+    packing: Packing = PLAIN
 
     @property
     def arithmetic_of_labels(self) -> int:
@@ -63,6 +66,13 @@ class Wanted(NamedTuple):
         except ValueError as error:
             raise BadInputError(str(error)) from None
 
+    def pair(self, study: "Study", views: Sequence[Floats]) -> tuple[Floats, Floats]:
+        """Returns the network's input and the labels, given the study's decoded views."""
+        views, labels = [view.reshape(-1, *self.shape[1:]) for view in views], study.labels
+        if self.has_masks:
+            views, labels = [views[0][:-1]], views[0][-1:]
+        return self.packing.pack(views, study.variables, self.shape), labels
+
 
 class Study(NamedTuple):
     name: str  # for the hospital's own people. It never leaves.
@@ -77,6 +87,17 @@ class Study(NamedTuple):
     is_by_place: bool = False  # its labels came without names, in the order of the job's findings
     has_separate_channels: Callable[[], bool | None] = lambda: None  # see `channels.lacking`
     subgroups: tuple[str, ...] = ()  # its cells in the columns of `Wanted.by`
+    further: tuple["Study", ...] = ()  # its views after the first, which the fields above describe
+    variables: tuple[float, ...] = ()  # as `variables.values_of` gives them
+
+    @property
+    def views(self) -> tuple["Study", ...]:
+        return self, *self.further
+
+    def decode_whole(self, wanted: Wanted) -> Decode:
+        """Returns a function that decodes all its views, and packs them with its variables."""
+        views = {view.name: view.decode for view in self.views}
+        return functools.partial(packed, views, self.variables, wanted.packing, wanted.shape)
 
 
 class Listing(NamedTuple):
@@ -87,10 +108,23 @@ class Listing(NamedTuple):
     unchosen_rows: int = 0  # which `scans.only` has left out
 
 
+def packed(
+    views: Mapping[str, Decode], values: Sequence[float], packing: Packing, shape: Shape
+) -> Floats:
+    """Decodes and packs one study. Raises `BadInputError`, which names the view at fault."""
+    scans = []
+    for name, scan in zip(views, decoded([*views.values()], in_parallel=False), strict=True):
+        if isinstance(scan, str):
+            raise BadInputError(f"{name}: {scan}")
+        scans.append(scan)
+    return packing.pack(scans, values, shape)
+
+
 def list_folder(scans: Scans, wanted: Wanted) -> Listing:
     """In the order of the files' names, so that sorting the rows changes nothing."""
-    table = Table(scans, wanted.findings, wanted.task, wanted.arithmetic_of_labels, wanted.by)
-    folder = ScanFolder(Path(str(scans.folder)), wanted.arithmetic_of_labels)
+    arithmetic, most = wanted.arithmetic_of_labels, wanted.packing.views
+    table = Table(scans, wanted.findings, wanted.task, arithmetic, wanted.by, wanted.packing)
+    folder = ScanFolder(Path(str(scans.folder)), arithmetic)
     files: dict[str, tuple[Path | None, list[Row]]] = {}
     lines: dict[str, int] = {}  # of each file's last row
     studies, problems, skipped = [], list[tuple[int, str]](), 0
@@ -106,17 +140,44 @@ def list_folder(scans: Scans, wanted: Wanted) -> Listing:
             files.setdefault(name, (path, []))[1].append(row)
             lines[name] = line
     table.require_names_mean_presence([rows for _, rows in files.values()])
+    by_study: dict[object, dict[str, Row]] = {}
     for name in sorted(files):
         path, rows = files[name]
         try:
-            studies.append(_study_in(name, path, table.merged(rows), table, folder, scans, wanted))
+            row = table.merged(rows)
+            by_study.setdefault(_key_of(name, path, row, table) if most > 1 else name, {})[name] = (
+                row
+            )
         except ValueError as error:
             problems.append((lines[name], f"{name}: {error}"))
+    for own in by_study.values():
+        name, views = min(own), []
+        try:
+            row = table.merged([*own.values()], "study")
+            for name in own:
+                views.append(_study_in(name, files[name][0], row, table, folder, scans, wanted))
+            studies.append(views[0]._replace(further=tuple(views[1:most])))
+        except ValueError as error:
+            problems.append((lines[name], f"{name}: {error}"))
+    if fuller := [min(own) for own in by_study.values() if len(own) > most]:
+        log.warning(
+            "%s: %d studies, such as that of %s, have more views than `network.views`. Only the "
+            "first %d by name are used. To choose others, set `scans.only`.",
+            *(table.path, len(fuller), fuller[0], most),
+        )
     if skipped:
         log.info("%s: skipped %d rows, whose files are missing", table.path, skipped)
     by_line = [f"line {line}, {problem}" for line, problem in sorted(problems)]
     every = [*table.problems, *by_line]
     return Listing(str(table.path), studies, every, table.names, table.unchosen_rows)
+
+
+def _key_of(name: str, path: Path | None, row: Row, table: Table) -> object:
+    """Returns what the views of one study share. Each patient's studies may be numbered from 1."""
+    if not (study := table.study(row, name)):
+        return name
+    cell, in_path = table.patient(row, name)
+    return patients.digest_of(cell or in_path or (dicom.patient_id(path) if path else "")), study
 
 
 def _study_in(
@@ -159,6 +220,7 @@ def _study_in(
         functools.partial(_digest_file, path),
         has_separate_channels=functools.partial(images.has_separate_channels, path),
         subgroups=tuple(row[column] for column in table.subgroup_columns),
+        variables=table.variables(row),
     )
 
 
@@ -190,33 +252,71 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
     studies, problems, names = [], [], Names(wanted.findings, scans, wanted.arithmetic_of_labels)
     for kind, is_held_out, dataset in datasets(scans, hospital, origin):
         for index in range(len(dataset)):
-            name, decode = f"{kind} {index}", functools.partial(_decoded, dataset, index, wanted)
+            name = f"{kind} {index}"
             try:
                 item = dataset[index]
                 labels, is_by_place = _labels_of(item, wanted, names)
-                if index < _ITEMS_READ_TWICE and decode().tobytes() != decode().tobytes():
-                    raise BadInputError(
-                        "it differs each time that it is read. Move the random transforms to the "
-                        "network's `augment`, where they can be replayed."
-                    )
+                study, *further = _views_in(name, dataset, index, item, wanted)
                 patient = _patient_of(item, scans.patient_column, wanted.arithmetic_of_labels)
                 cells = tuple(str(np.asarray(_field(item, key)).item()) for key in wanted.by)
-                study = Study(name, labels, is_held_out, decode, None, patient, subgroups=cells)
-                given = _with_four_axes(item, "image", wanted.shape)
-                if wanted.arithmetic >= 2:
-                    channels.require_enough(len(given), wanted.shape)
-                if len(given) == 1 or (given != given[:1]).any():
-                    study = study._replace(
-                        has_separate_channels=functools.partial(bool, len(given) > 1)
-                    )
-                digest_file = functools.partial(bytes, digest_picture(given))
-                studies.append(study._replace(digest_file=digest_file, is_by_place=is_by_place))
+                study = study._replace(labels=labels, is_by_place=is_by_place, subgroups=cells)
+                study = study._replace(further=tuple(further), variables=_variables(item, wanted))
+                studies.append(study._replace(is_held_out=is_held_out, patient=patient))
             except BadInputError as error:
                 problems.append(f"{name}: {error}")
             except Exception as error:
                 raise_if_passing(error)
                 problems.append(f"{name}: {why(error)}. Fix it, or leave it out.")
     return Listing(origin, studies, problems, names)
+
+
+def _views_in(name: str, dataset: Any, index: int, item: Any, wanted: Wanted) -> list[Study]:
+    """Returns an item's views, without labels. It has several if its image is a list."""
+    if wanted.packing.views == 1 or not isinstance(given := _field(item, "image"), list | tuple):
+        return [_view_in(name, dataset, index, item, wanted)]
+    if not 1 <= len(given) <= wanted.packing.views:
+        raise BadInputError(f"it has {len(given)} views. Give 1 to {wanted.packing.views}.")
+    names = [name, *(f"{name}, view {place}" for place in range(1, len(given)))]
+    return [
+        _view_in(names[place], _OneView(dataset, place), index, {"image": view}, wanted)
+        for place, view in enumerate(given)
+    ]
+
+
+def _view_in(name: str, dataset: Any, index: int, item: Any, wanted: Wanted) -> Study:
+    decode = functools.partial(_decoded, dataset, index, wanted)
+    if index < _ITEMS_READ_TWICE and decode().tobytes() != decode().tobytes():
+        raise BadInputError(
+            "it differs each time that it is read. Move the random transforms to the "
+            "network's `augment`, where they can be replayed."
+        )
+    given = _with_four_axes(item, "image", wanted.shape)
+    if wanted.arithmetic >= 2:
+        channels.require_enough(len(given), wanted.shape)
+    digest_file = functools.partial(bytes, digest_picture(given))
+    view = Study(name, np.empty(0, np.float32), None, decode, None, digest_file=digest_file)
+    if len(given) == 1 or (given != given[:1]).any():
+        return view._replace(has_separate_channels=functools.partial(bool, len(given) > 1))
+    return view
+
+
+@dataclass(frozen=True)
+class _OneView:
+    """A `Dataset` that has only one of the views of each of another's items."""
+
+    dataset: Any
+    place: int
+
+    def __getitem__(self, index: int) -> dict[str, Any]:
+        return {"image": _field(self.dataset[index], "image")[self.place]}
+
+
+def _variables(item: Any, wanted: Wanted) -> tuple[float, ...]:
+    given = {name: np.asarray(_field(item, name)).item() for name in wanted.packing.variables}
+    try:
+        return variables.values_of(wanted.packing, given)
+    except ValueError as error:
+        raise BadInputError(str(error)) from None
 
 
 def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool | None, Any]]:

@@ -101,8 +101,9 @@ class Relations:
     def linking_most(self) -> tuple[int, Study] | None:
         """How many studies such a group has, and one whose picture is its commonest."""
         for group in filter(self._is_most, self.groups):
-            copies = Counter(self._known[each.name].pixels for each in group)
-            return len(group), max(group, key=lambda each: copies[self._known[each.name].pixels])
+            views = [view for study in group for view in study.views]
+            copies = Counter(self._known[each.name].pixels for each in views)
+            return len(group), max(views, key=lambda each: copies[self._known[each.name].pixels])
         return None
 
     def _is_most(self, group: list[Study]) -> bool:
@@ -113,7 +114,8 @@ class Relations:
     def _content(self, study: Study) -> list[Mark]:
         """The pixels change with the window and the network's size, and the file with a header."""
         scan = self._known[study.name]
-        return [("pixels", scan.pixels), *([("file", scan.file)] if scan.file else [])]
+        further = (mark for view in study.further for mark in self._content(view))
+        return [("pixels", scan.pixels), *([("file", scan.file)] if scan.file else []), *further]
 
     def _own_marks(self, study: Study) -> Iterator[Mark]:
         """Yields what a record knows this very study by: its picture, or else its name."""

@@ -2,7 +2,8 @@
 
 A label is either a column for each finding, or one column that names a study's findings with `|`
 between them, or a column that names the file of a mask. Which, the task and the headings decide.
-Several rows with one file are one study, as VinDr has a row for each finding.
+Several rows with one file are one study, as VinDr has a row for each finding. If the network takes
+several views, so are the files that have the same patient and the same study.
 """
 
 import functools
@@ -11,15 +12,17 @@ import re
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import Literal
 
 import numpy as np
 
 from splitledger.config.scans import Scans
-from splitledger.data import cells, filters, patients
+from splitledger.data import cells, filters, patients, variables
 from splitledger.data.names import MEANINGS, Names, require_no_identifier
 from splitledger.data.sheets import Row, Sheet
 from splitledger.data.spreadsheets import restored
 from splitledger.errors import BadInputError
+from splitledger.learning.packing import PLAIN, Packing
 from splitledger.learning.studies import Floats
 from splitledger.learning.tasks.task import Task
 
@@ -35,12 +38,17 @@ _USUAL = {
     ),
     "mask_column": ("mask", "label"),
     "patient_column": ("patient", "patient id", "patientid", "subject id", "subjectid"),
+    "study_column": (
+        *("study", "study id", "studyid", "study instance uid", "studyinstanceuid"),
+        *("accession", "accession number", "accessionnumber"),
+    ),
 }
 _HELD_OUT = "held_out", "held-out", "heldout"
 _ALSO_HELD_OUT = "holdout", "hold out", "is held out", "is holdout", "is test"
 _MOST_OTHER_WORDS = 3  # in a column of sides, such as `tune` and `exclude`. Notes have many more.
 _PRESENCE = "present", "presence", "value"  # headings beside a column that names one finding
 _PATIENT_FOLDER = re.compile(r"(?:^|/)(patient[_-]?\d+)/", re.IGNORECASE)  # as in CheXpert
+_STUDY_FOLDER = re.compile(r"(?:.*/)?study[_-]?\d+/", re.IGNORECASE)  # likewise
 
 
 class Table:
@@ -53,6 +61,7 @@ class Table:
         task: Task,
         arithmetic: int,
         by: Sequence[str] = (),
+        packing: Packing = PLAIN,
     ) -> None:
         self.path = Path(scans.labels or Path(str(scans.folder), "labels.csv"))
         self._scans, self._findings, self._task = scans, findings, task
@@ -83,6 +92,13 @@ class Table:
         self.subgroup_columns = [self._sheet.find([column]) for column in by]
         if "" in self.subgroup_columns:
             raise self._sheet.lacks(f"`{by[self.subgroup_columns.index('')]}`", "Change `--by`.")
+        self._packing, self._study_column = packing, ""
+        if packing.views > 1:
+            self._study_column = self._column_of_studies()
+        self._variable_columns = {name: self._sheet.find([name]) for name in packing.variables}
+        for name in (name for name, found in self._variable_columns.items() if not found):
+            fix = "Give each of the job's `network.variables` a column, which may be empty."
+            raise self._sheet.lacks(f"`{name}`", fix)
         self._held_out_column = self._sheet.find(_HELD_OUT)
         if arithmetic >= 2:  # before which these columns were passed over
             if not self._held_out_column and self._sheet.find(_ALSO_HELD_OUT) in self._spare():
@@ -131,12 +147,28 @@ class Table:
         folder = _PATIENT_FOLDER.search(name)
         return cell, folder[1] if folder else ""
 
-    def merged(self, rows: list[Row]) -> Row:
-        """Returns one row for all the rows of a file, with every finding that any of them names."""
+    def study(self, row: Row, name: str) -> bytes | str | None:
+        """Returns what the views of one of a patient's studies share, if the row has that."""
+        if not self._study_column:
+            return (folder := _STUDY_FOLDER.match(name.replace("\\", "/"))) and folder[0]
+        patients.require_whole(cell := row[self._study_column], "study")
+        return patients.digest_in(self._arithmetic, cell)
+
+    def variables(self, row: Row) -> tuple[float, ...]:
+        columns = self._variable_columns
+        given = {name: row[column] for name, column in columns.items()}
+        return variables.values_of(
+            self._packing, given, lambda name: self._has_decimal_commas(columns[name])
+        )
+
+    def merged(self, rows: list[Row], of: Literal["file", "study"] = "file") -> Row:
+        """Returns one row for all the rows of a file or a study, with every finding they name."""
         if len(rows) == 1:
             return rows[0]
         meanings: dict[str, Callable[[str], object]] = {
             **dict.fromkeys(self.subgroup_columns, cells.folded),
+            **dict.fromkeys(self._variable_columns.values(), _number_or_word),
+            self._study_column: patients.digest_of,
             self._patient_column: patients.digest_of,
             self._held_out_column: self._is_marked,
             self._split_column: cells.side,
@@ -150,6 +182,11 @@ class Table:
         for column in filter(None, meanings):
             given = (row[column] for row in rows if not cells.is_blank(row[column], 2))
             said = [*{meanings[column](cell): cell for cell in given}.values()]
+            if len(said) > 1 and of == "study":
+                raise ValueError(
+                    f"`{column}` is both {said[0]!r} and {said[1]!r} in the views of its study. "
+                    "Make their rows agree, or give the views different studies."
+                )
             if len(said) > 1:
                 raise ValueError(
                     f"an earlier row has this file too, and `{column}` is both {said[0]!r} and "
@@ -205,13 +242,11 @@ class Table:
         if is_yes_or_no:
             if (truth := cells.truth(cell)) is not None:
                 return MEANINGS[self._scans.uncertain_of(column)] if truth < 0 else truth
-        elif cells.is_ambiguous(cell, self._arithmetic >= 2 and self._has_decimal_commas(column)):
-            raise ValueError(
-                f"`{column}` is {cell!r}, which may have decimals or thousands. Write the column's "
-                "numbers with a decimal point, and with nothing between the thousands."
-            )
-        elif (number := cells.number(cell)) is not None and math.isfinite(number):
-            return number
+        else:
+            has_commas = self._arithmetic >= 2 and self._has_decimal_commas(column)
+            cells.require_unambiguous(column, cell, has_commas)
+            if (number := cells.number(cell)) is not None and math.isfinite(number):
+                return number
         allowed = "1, 0, -1 for uncertain," if is_yes_or_no else "a number such as 52.5,"
         raise ValueError(f"`{column}` cannot be {cell!r}. Write {allowed} or nothing.")
 
@@ -250,6 +285,12 @@ class Table:
             )
         return named if named in found else next(iter(found), "")
 
+    def _column_of_studies(self) -> str:
+        """Returns that column, which a table does not need if its paths name the studies."""
+        if all(self.study(row, row[self.file_column]) for _, row in self.rows):
+            return self._column("study_column")
+        return self._required("study_column", "the views of one study share")
+
     def _column_of_names(self) -> str:
         """A table that has a column for some findings was meant to have one for each."""
         may_name = self._task.label_kind == "yes or no"
@@ -275,3 +316,7 @@ class Table:
             fix = f"Add it, or name the column that {purpose} in `scans.{key}`."
             raise self._sheet.lacks(f"`{_USUAL[key][0]}`", fix)
         return found
+
+
+def _number_or_word(cell: str) -> float | str:
+    return cells.folded(cell) if (number := cells.number(cell)) is None else number

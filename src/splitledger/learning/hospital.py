@@ -14,6 +14,7 @@ from splitledger.learning.fine_tuning import FineTuning
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.definition import Loss
 from splitledger.learning.network.parts import Part, PartPass
+from splitledger.learning.network.views import variable_gradients
 from splitledger.learning.network.zeros import last_arithmetic, without_minus_zero
 from splitledger.learning.optimisers import Rule
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
@@ -91,8 +92,10 @@ class BottomAndHead:
         true = self._studies.training(self._order.places_in(batch))
         labels, epsilon = true.labels, self._job.privacy.label_epsilon
         if epsilon is not None:
-            labels = self.task.answers(true, self._studies.noise_names, epsilon, self._secret)
-        scans = privacy.noisy_scans(true.scans, self._job.privacy, self._secret)
+            # By the first view alone, so that a job with other variables gets no new answers.
+            keyed = true._replace(scans=self._network.packing.views_in(true.scans)[:, 0])
+            labels = self.task.answers(keyed, self._studies.noise_names, epsilon, self._secret)
+        scans = self._noisy(true.scans)
         if (augment := self._network.augment) is None:
             return Batch(scans, labels)
         return augmented(augment, self._network.images(scans), labels, *self.chance_key(batch))
@@ -203,8 +206,10 @@ class BottomAndHead:
         return self.score(b"", results).measures
 
     def _images(self, held_out: Batch) -> torch.Tensor:
-        scans = privacy.noisy_scans(held_out.scans, self._job.privacy, self._secret)
-        return self._network.images(scans)
+        return self._network.images(self._noisy(held_out.scans))
+
+    def _noisy(self, scans: Floats) -> Floats:
+        return privacy.noisy_scans(scans, self._job.privacy, self._secret, self._network.packing)
 
     def _held_out(self, batch: int) -> Batch:
         first, count = batch * self._job.batch_size, self._studies.held_out_count
@@ -243,8 +248,10 @@ class _Pass:
         network = self._network
         received = from_wire(features, network.feature_shape).requires_grad_()
         head = network.head.train(self._weights, received, *self._key, skips=self._bottom.skips)
+        given = network.packing, self._weights, head.output, self._bottom.skips
+        beside = variable_gradients(*given, lambda each: self._loss(each, self._targets.clone()))
         loss = self._loss(head.output, self._targets)
-        gradients = head.gradients(loss, torch.ones(()), features=received)
+        gradients = head.gradients(loss, torch.ones(()), features=received) | beside
         require_finite("the loss or its gradient is", [loss, *gradients.values()])
         self.loss = loss.item()
         feature_gradient = gradients.pop("features")

@@ -28,6 +28,7 @@ from numpy.typing import NDArray
 from splitledger.config.job import Privacy
 from splitledger.config.names import plain
 from splitledger.learning import draws
+from splitledger.learning.packing import PLAIN, Packing
 from splitledger.learning.studies import Floats
 
 _THRESHOLDS = 32  # ε = 0.01 passes five of them, on average
@@ -55,9 +56,13 @@ def randomised(
     return np.where(passed, drawn, truth.ravel()).reshape(truth.shape)
 
 
-def noisy_scans(scans: Floats, privacy: Privacy, secret: bytes) -> Floats:
+def noisy_scans(scans: Floats, privacy: Privacy, secret: bytes, packing: Packing = PLAIN) -> Floats:
     if (spread := privacy.scan_noise) is None:
         return scans
+    return packing.with_each_view(lambda views: _with_noise(views, spread, secret), scans)
+
+
+def _with_noise(scans: Floats, spread: float, secret: bytes) -> Floats:
     # The spread is in the key: the same noise at two strengths could be solved for.
     noise = [
         draws.bell(scan.shape, "scan noise", secret, digest_of(scan), float(spread))

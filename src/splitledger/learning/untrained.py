@@ -24,6 +24,7 @@ from torch import Tensor
 from splitledger.config.job import Job
 from splitledger.learning.adding import KEPT
 from splitledger.learning.network.building import BuiltNetwork
+from splitledger.learning.packing import Packing
 from splitledger.learning.studies import Floats, Shape
 from splitledger.learning.tasks.task import Task
 from splitledger.learning.tensors import Tensors, decode_unaligned, encode
@@ -43,7 +44,7 @@ def with_first_record(state: bytes, job: Job, network: BuiltNetwork, start: byte
     if job.versions.arithmetic < 2:
         return state
     record = {_FINDINGS: torch.zeros(network.findings)}
-    if network.input_shape[0] > 1:
+    if network.packing.view_shape(network.input_shape)[0] > 1:
         record[_GREY] = torch.zeros(1)
     inherited = record_in(decode_unaligned(start)) if start else {}
     record |= {
@@ -84,11 +85,14 @@ class Ends(Protocol):
     def input_shape(self) -> Shape: ...
 
     @property
+    def packing(self) -> Packing: ...
+
+    @property
     def logit_shape(self) -> Shape: ...
 
 
 def is_grey(scan: Floats, network: Ends) -> bool:
-    return scan.ndim < len(network.input_shape) or bool((scan == scan[:1]).all())
+    return scan.ndim < len(network.input_shape) or network.packing.has_grey_view(scan)
 
 
 class Untrained:

@@ -7,9 +7,10 @@ when it is used.
 
 from __future__ import annotations
 
+import functools
 import os
 import zipfile
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
 
@@ -17,6 +18,7 @@ import msgspec
 
 from splitledger.config.versions import NEWEST
 from splitledger.errors import BadInputError, is_passing
+from splitledger.learning.packing import PLAIN, Packing
 
 if TYPE_CHECKING:
     from splitledger.learning.studies import Floats
@@ -29,6 +31,7 @@ ONLY_GREY = (
 )
 
 Window = tuple[float, float] | Literal["stretch"] | None  # as in `[scans]`
+File = str | os.PathLike[str]
 
 
 class Reading(msgspec.Struct, frozen=True):
@@ -49,37 +52,57 @@ class About(msgspec.Struct, frozen=True):
     task_options: dict[str, Any]
     takes_grey: bool
     untrained: tuple[str, ...] = ()
+    packing: Packing = PLAIN
 
 
-def read_scans(model: str | os.PathLike[str], files: Iterable[str | os.PathLike[str]]) -> Floats:
+def read_scans(
+    model: File,
+    files: Iterable[File | Sequence[File]],
+    variables: Iterable[Mapping[str, object]] | None = None,
+) -> Floats:
     """Reads scans exactly as `splitledger predict` does for an exported model.
 
     Args:
         model: A `.pt2`, `.onnx` or `.safetensors` file that `splitledger export` wrote.
-        files: DICOM, NIfTI, PNG or JPEG files, or folders that each hold one DICOM series.
+        files: DICOM, NIfTI, PNG or JPEG files, or folders that each hold one DICOM series. For a
+            model with several views, give a list of files for each study.
+        variables: For a model with clinical variables, a dictionary for each study, such as
+            `{"age": 61, "sex": "F"}`. None means unknown.
 
     Returns:
-        A float32 array with one scan for each file, which is the model's input.
+        A float32 array with one row for each study, which is the model's input.
 
     Raises:
         BadInputError: If the model or a scan cannot be read. The message names the file.
     """
     import numpy as np
 
-    from splitledger.data.decoders import decoded
     from splitledger.data.images import read_scan
+    from splitledger.data.sources import packed
+    from splitledger.data.variables import values_of
 
     about = about_of(Path(model))
-    shape, reading, scans = about.input_shape, about.reading, []
-    for file in map(Path, [files] if isinstance(files, str | os.PathLike) else files):
-        how = file, shape, reading.window, reading.version
-        [scan] = decoded([lambda: read_scan(*how)], in_parallel=False)  # noqa: B023
-        if isinstance(scan, str):
-            raise BadInputError(f"{file}: {scan}")
-        scans.append(scan := np.broadcast_to(scan, shape))
-        if not about.takes_grey and (scan == scan[:1]).all():
-            raise BadInputError(f"{file}: {ONLY_GREY}")
-    return np.array(scans, np.float32).reshape(-1, *shape)
+    packing, studies, scans = about.packing, [*map(_listed, _listed(files))], []
+    how = packing.view_shape(about.input_shape), about.reading.window, about.reading.version
+    given: list[Mapping[str, object]] = [{}] * len(studies) if variables is None else [*variables]
+    if len(given) != len(studies) or isinstance(variables, Mapping):
+        raise BadInputError(f"Give `variables` a list of {len(studies)}, one for each study.")
+    for views, own in zip(studies, given, strict=True):
+        try:
+            if not 1 <= len(views) <= packing.views:
+                raise ValueError(f"it has {len(views)} views. Give 1 to {packing.views}.")
+            values = values_of(packing, own)
+        except ValueError as error:
+            raise BadInputError(f"{', '.join(map(str, views)) or 'A study'}: {error}") from None
+        reading = {str(file): functools.partial(read_scan, Path(file), *how) for file in views}
+        scans.append(packed(reading, values, packing, how[0]))
+        if not about.takes_grey and packing.has_grey_view(scans[-1]):
+            raise BadInputError(f"{' or '.join(reading)}: {ONLY_GREY}")
+    return np.array(scans, np.float32).reshape(-1, *about.input_shape)
+
+
+def _listed(given: File | Iterable[Any]) -> list[Any]:
+    return [given] if isinstance(given, str | os.PathLike) else [*given]
 
 
 def about_of(path: Path) -> About:

@@ -11,10 +11,12 @@ from typing import Any
 import numpy as np
 
 from splitledger.config.job import Job
+from splitledger.config.network import range_of
 from splitledger.config.scans import Scans
-from splitledger.data import patients, sources
+from splitledger.data import patients, sources, variables
 from splitledger.data.own_studies import some_of
 from splitledger.errors import BadInputError
+from splitledger.learning.packing import Packing, packing_of
 from splitledger.learning.studies import Floats
 from splitledger.learning.tasks.findings import Findings, counted
 from splitledger.learning.tasks.regression import Regression
@@ -33,6 +35,7 @@ def describe(job: Job, name: str, scans: Scans | None, are_numbers: bool) -> dic
         )
     scans, task = scans.of(name), _ANY_NUMBERS if are_numbers else Findings()
     wanted = sources.Wanted(job.data.findings, task, _ANY_SHAPE, "", job.versions.arithmetic)
+    wanted = wanted._replace(packing=packing_of(job.network))
     origin, studies, problems, names, unchosen_rows = sources.list_folder(scans, wanted)
     names.check(origin)
     if problems:
@@ -50,6 +53,7 @@ def describe(job: Job, name: str, scans: Scans | None, are_numbers: bool) -> dic
         "patients": len(by_patient.keys() - {None}),
         "studies_without_patient": by_patient[None],
         "findings": dict(zip(wanted.findings, map(summed_up, labels.T), strict=True)),
+        **_of_inputs(studies, wanted.packing),
     }
 
 
@@ -67,6 +71,28 @@ def lines(name: str, counts: dict[str, Any]) -> Iterator[str]:
     rows = [[finding, *map(_spelt, own.values())] for finding, own in counts["findings"].items()]
     headings = map(str.capitalize, next(iter(counts["findings"].values())))
     yield from tables.aligned([["Finding", *headings], *rows])
+    for views, studies in counts.get("studies_by_views", {}).items():
+        yield f"Studies with {views} view{'s' * (views != '1')}: {studies:,}."
+    for variable, own in counts.get("variables", {}).items():
+        yield f"{variable}: {', '.join(f'{key} {_spelt(each)}' for key, each in own.items())}."
+
+
+def _of_inputs(studies: list[sources.Study], packing: Packing) -> dict[str, Any]:
+    """Counts the views and the variables, if the job has any."""
+    found: dict[str, Any] = {}
+    if packing.views > 1:
+        counts = Counter(len(study.views) for study in studies)
+        found["studies_by_views"] = {str(n): counts[n] for n in range(1, packing.views + 1)}
+    read = [variables.meanings_of(packing, study.variables) for study in studies]
+    for name, variable in packing.variables.items():
+        given = [each[name] for each in read]
+        if range_of(variable):
+            summary = _of_numbers(np.array(given, float))
+        else:
+            summary = {str(each): given.count(each) for each in variable}
+            summary["unknown"] = given.count(None) + given.count("unknown")
+        found.setdefault("variables", {})[name] = summary
+    return found
 
 
 def _of_answers(labels: Floats) -> dict[str, float | None]:

@@ -41,6 +41,7 @@ from splitledger.learning.network.joined import (
 )
 from splitledger.learning.network.user_code import folder_of, load_function, sources
 from splitledger.learning.offsets import shifted
+from splitledger.learning.packing import Packing
 from splitledger.learning.tensors import decode
 from splitledger.learning.trunk import Trunk
 from splitledger.results.exported import task_in_words
@@ -266,6 +267,16 @@ def quietly() -> Iterator[None]:
         logging.disable(before)
 
 
+def _packing_in_words(packing: Packing) -> dict[str, object]:
+    if packing.is_plain:
+        return {}
+    return {
+        "packing": msgspec.to_builtins(packing),
+        "packed_as": "each view's channels, and then one channel whose first values are a flag for "
+        "each view and the variables. `splitledger.read_scans` makes it: see docs/how-to/views.md.",
+    }
+
+
 def described(model: OwnModel) -> dict[str, object]:
     """Returns what goes into `about.json`."""
     return {
@@ -275,6 +286,7 @@ def described(model: OwnModel) -> dict[str, object]:
         "input_shape": model.network.input_shape,
         "input": "float32, scans × input_shape; black is -2 and white 2; resized bilinearly with "
         "antialiasing. If it was trained from a Dataset, scaled as that was.",
+        **_packing_in_words(model.network.packing),
         "reading": msgspec.to_builtins(model.reading),
         "takes_grey": model.untrained.takes_grey,
         **task_in_words(model.network.task),

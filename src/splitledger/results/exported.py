@@ -7,6 +7,7 @@ import torch
 
 from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.learning.network.joined import TASK
+from splitledger.learning.packing import Packing
 from splitledger.learning.studies import Floats, Shape
 from splitledger.learning.tasks.classes import Classes
 from splitledger.learning.tasks.findings import Findings
@@ -30,6 +31,7 @@ class _Ends(NamedTuple):
     task: Task
     input_shape: Shape
     logit_shape: Shape
+    packing: Packing
 
 
 def task_in_words(task: Task) -> dict[str, Any]:
@@ -64,7 +66,7 @@ class ExportedModel:
         task = _TASKS[about.task](**about.task_options)
         self.path, self.findings, self.reading = path, about.findings, about.reading
         logit_shape = task.logit_shape(len(about.findings), about.input_shape)
-        self.network = _Ends(task, about.input_shape, logit_shape)
+        self.network = _Ends(task, about.input_shape, logit_shape, about.packing)
         self.untrained = Untrained(b"", self.network, about.findings, about.untrained)
         self.untrained.takes_grey = about.takes_grey
         try:

@@ -5,18 +5,21 @@ import itertools
 import os
 import re
 import tempfile
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from pathlib import Path
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 
-from splitledger.config.scans import Scans
+from splitledger.config.scans import Scans, scans_named
 from splitledger.data import images, sources
 from splitledger.data.decoders import Decode, decoded
+from splitledger.data.own_studies import some_of
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import privacy, settling, untrained
 from splitledger.learning.studies import Floats, Shape
+from splitledger.learning.tasks.findings import Findings
 from splitledger.learning.tensors import decode, from_wire
 from splitledger.protocol.models import NonFiniteError
 from splitledger.protocol.steps import digest
@@ -31,6 +34,8 @@ Model = TrainedModel | ExportedModel
 
 def in_files(paths: list[Path], model: Model) -> NewScans:
     """A folder stands for all the scans in it and below it."""
+    if not model.network.packing.is_plain:
+        return _in_table(paths, model)
     shape = model.network.input_shape
     reading = shape, model.reading.window, model.reading.version
 
@@ -46,11 +51,44 @@ def in_files(paths: list[Path], model: Model) -> NewScans:
     return {str(path): functools.partial(images.read_scan, path, *reading) for path in files()}
 
 
+def _in_table(paths: list[Path], model: Model) -> NewScans:
+    """Only a table says which files are the views of one study, and what its variables are."""
+    place, is_table = paths[0], paths[0].suffix.lower() in (".csv", ".tsv")
+    if len(paths) > 1 or not (
+        is_table or place.suffix == ".toml" or (place / "labels.csv").exists()
+    ):
+        raise BadInputError(
+            "This model takes several views or clinical variables. Name a CSV file with the same "
+            "columns as in training, which needs no labels: see docs/how-to/views.md."
+        )
+    scans = scans_named(str(place.parent), place) if is_table else scans_named(str(place), None)
+    scans = replace(scans, window=scans.window or model.reading.window)
+    return _listed(functools.partial(sources.list_folder, scans), scans, model)
+
+
+def _listed(
+    listing_of: Callable[[sources.Wanted], sources.Listing], scans: Scans, model: Model
+) -> NewScans:
+    packing = model.network.packing
+    wanted = sources.Wanted((), Findings(), packing.view_shape(model.network.input_shape))._replace(
+        arithmetic=model.reading.version, is_for_a_test=True, packing=packing
+    )
+    origin, studies, problems, *_ = listing_of(wanted)
+    if problems:
+        heading = f"{origin}: {len(problems):,} studies cannot be used."
+        raise BadInputError("\n  ".join([heading, *some_of(problems, scans)]))
+    if not studies:
+        raise BadInputError(f"{origin} lists no study. Add a row for each scan.")
+    return {study.name: study.decode_whole(wanted) for study in studies}
+
+
 def in_dataset(function: str, model: Model) -> NewScans:
     config = None if isinstance(model, ExportedModel) else model.config
     own, shape = config and config.scans, model.network.input_shape
     hospital = config.name if config else EXTERNAL
     scans = Scans(dataset=function, path=(own and own.path) or str(Path.cwd()))
+    if not model.network.packing.is_plain:
+        return _listed(functools.partial(sources.list_dataset, scans, hospital), scans, model)
     return {
         f"{kind} {index}": sources.Item(dataset, index, shape)
         for kind, _, dataset in sources.datasets(scans, hospital, function)
@@ -113,7 +151,7 @@ def write_mask(
 
 async def _through_the_trunk(model: TrainedModel, scans: Floats) -> Floats:
     network, weights = model.network, decode(model.own_part)
-    noisy = privacy.noisy_scans(scans, model.job.privacy, model.secret)
+    noisy = privacy.noisy_scans(scans, model.job.privacy, model.secret, network.packing)
     given = network.images(noisy)
     activations = network.wire.pack(model.bottom.infer(weights, given))
     try:

@@ -60,6 +60,11 @@ def attack_scans(victim: Victim) -> ScanLeak:
             "The attacks on scans are for 2D images, and this network takes volumes or clips. "
             "Skip them, and assume that a trunk server can reconstruct the scans."
         )
+    if not network.packing.is_plain:
+        raise BadInputError(
+            "The attacks on scans take one picture for each study. Try them on a job without "
+            "`network.views` and `network.variables`: a trunk server learns as much of each view."
+        )
     steps = sorted(victim.steps()[-_STEPS:], key=lambda step: -len(step.features))
     sent = [victim.begin(step.state, step.batch).activations for step in steps]
     overheard = [network.wire.unpack(each) for each in sent]

@@ -34,7 +34,9 @@ from splitledger.learning.network.parts import Part, Skips
 from splitledger.learning.network.pretrained import load_weights, loaded_matrices
 from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.network.user_code import file_digest, folder_of, load_function
+from splitledger.learning.network.views import REGRESSION, for_studies
 from splitledger.learning.network.zeros import why_zeros_matter
+from splitledger.learning.packing import packing_of
 from splitledger.learning.products import reroute_products
 from splitledger.learning.studies import Floats
 from splitledger.learning.tasks.findings import Findings
@@ -58,7 +60,7 @@ def build_network(
                 "bottom, a trunk and a head."
             )
             raise fault(choice, f"{problem} Remove the keys, or return `SplitNetwork(model=...)`.")
-        return network
+        return for_studies(network, packing_of(choice), setting.findings)
     if choice.cut_after is None:
         raise CutError(
             "it is missing", "Name the bottom's last layer and the trunk's last layer in that key."
@@ -69,7 +71,8 @@ def build_network(
         bottom, trunk, head = cut(network.model, tuple(network.input_shape), choice.cut_after)
     if choice.weights:
         load_weights(network.model, [bottom, trunk], folder_of(choice) / choice.weights)
-    return dataclasses.replace(network, bottom=bottom, trunk=trunk, head=head)
+    network = dataclasses.replace(network, bottom=bottom, trunk=trunk, head=head)
+    return for_studies(network, packing_of(choice), setting.findings)
 
 
 def as_defined(
@@ -141,7 +144,8 @@ class BuiltNetwork:
         self.uses_chains = uses_chains
         self.choice, self.seed, self.setting = choice, seed, Setting(findings, (seed,))
         network = build_network(choice, self.setting)
-        self.input_shape = tuple(network.input_shape)
+        self.packing = packing_of(choice)
+        self.input_shape = tuple(network.input_shape)  # of a whole study, as it is packed
         self.task, self.optimisers = network.task, network.optimisers
         self.loss = self.task.using(network.loss) if network.loss else self.task.loss
         self.augment, self.schedule = network.augment, network.schedule
@@ -159,6 +163,8 @@ class BuiltNetwork:
         self.logit_shape = tuple(logits.shape[1:])
         biases = (name for name in self.head.trained if name.endswith(".bias"))
         self.offsets = [n for n in biases if self.head.initial[n].shape == self.logit_shape]
+        # A variable shifts the logits of a group of patients, and has as far to go as a bias.
+        self.offsets += [name for name in self.head.trained if name.startswith(REGRESSION)]
         # Not the setting's, if that is made up and the head is of a fixed size.
         self.findings = findings if self.fits(findings) else self.logit_shape[0]
         self.label_shape = self.task.label_shape(self.findings, self.input_shape)
@@ -173,6 +179,11 @@ class BuiltNetwork:
         self.hospital_study_bytes = (sum(in_bottom + in_head) + 2 * activations.nbytes) // len(
             scans
         )
+
+    def uncut(self) -> SplitNetwork:
+        """Builds the network anew, so that it takes whole studies but runs as it was written."""
+        network = as_defined(self.choice, self.setting)
+        return for_studies(network, self.packing, self.setting.findings)
 
     def fits(self, findings: int) -> bool:
         return self.logit_shape == self.task.logit_shape(findings, self.input_shape)
@@ -234,7 +245,7 @@ class BuiltNetwork:
             KeyedDraws("any gradient"),
             torch.enable_grad(),
         ):
-            forward = nn.Sequential(layers_of(as_defined(self.choice, self.setting)))
+            forward = nn.Sequential(layers_of(self.uncut()))
             logits = forward(scans.clone(memory_format=torch.contiguous_format))
         if not logits.requires_grad and any(part.trained for part in self.parts):
             fix = "Compute the logits without `detach()` or `torch.no_grad()`."

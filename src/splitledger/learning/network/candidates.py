@@ -49,7 +49,7 @@ def candidates(
     once = {name: places[0] for name, places in recordings[0].returns.items() if len(places) == 1}
     layers = [*{place: name for name, place in once.items()}.values()]
     layers = [name for name in once if name in layers or name in given]
-    work = _work_until(model, input_shape)
+    work, scans = _work_until(model, input_shape), job.batch_size * job.network.views
 
     @functools.cache
     def tried(first: str, second: str) -> Candidate:
@@ -59,7 +59,7 @@ def candidates(
             return Candidate((first, second), error.problem)
         assert bottom and trunk
         wire = wire_of(job.network.cut or "float32", bottom.study_shape)
-        step_bytes = job.batch_size * (wire.study_bytes + 4 * math.prod(trunk.study_shape))
+        step_bytes = scans * (wire.study_bytes + 4 * math.prod(trunk.study_shape))
         share = 1 - (work[second] - work[first]) / max(1, work[""])
         return Candidate((first, second), "", (bottom.shapes, trunk.shapes), step_bytes, share)
 

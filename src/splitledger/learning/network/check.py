@@ -4,7 +4,6 @@ Building it has shown that its parts fit together. This shows that they are pure
 replay needs, that its loss and optimisers work, and that its bottom does not hand on the scans.
 """
 
-import functools
 import logging
 import random
 from collections.abc import Callable, Mapping
@@ -102,7 +101,8 @@ def check_last_batch(network: BuiltNetwork, hospital: str, studies: int) -> None
             whole = build_network(network.choice, network.setting)
             require_agreement(whole, studies, training=True)
             if studies == 1:  # the one size that `check_network` may have left out
-                require_same_calls(whole, network.choice.cut_after, [1], training=True)
+                whole, sizes = as_defined(network.choice, network.setting), [network.packing.views]
+                require_same_calls(whole, network.choice.cut_after, sizes, training=True)
 
 
 def _check_files(choice: NetworkChoice) -> None:
@@ -180,8 +180,7 @@ def _check_scores_one_study(network: BuiltNetwork) -> None:
 
 def _check_keeps_nothing(network: BuiltNetwork) -> None:
     with blamed(network.choice, "the model fails on a batch", "Fix its `forward`."):
-        plain = functools.partial(as_defined, network.choice, network.setting)
-        kept = kept_by_forward(plain, network.made_up_scans(2))
+        kept = kept_by_forward(network.uncut, network.made_up_scans(2))
     if kept:
         raise fault(
             network.choice,
@@ -193,9 +192,10 @@ def _check_keeps_nothing(network: BuiltNetwork) -> None:
 def _check_every_size(network: BuiltNetwork, fewest: int, batch_size: int) -> None:
     """A batch of one study, on which BatchNorm may fail, is trained only if it is a last batch."""
     if cut_after := network.choice.cut_after:
-        whole, sizes = as_defined(network.choice, network.setting), range(1, batch_size + 1)
+        whole, views = as_defined(network.choice, network.setting), network.packing.views
+        sizes = range(views, views * batch_size + 1, views)
         with blamed(network.choice, "the model fails on a batch", "Fix its `forward`."):
-            require_same_calls(whole, cut_after, {fewest, *sizes[1:]}, training=True)
+            require_same_calls(whole, cut_after, {views * fewest, *sizes[1:]}, training=True)
             require_same_calls(whole, cut_after, sizes, training=False)
 
 

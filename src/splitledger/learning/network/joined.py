@@ -12,6 +12,8 @@ from collections import OrderedDict
 from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, Any
 
+import msgspec
+
 from splitledger.learning.network.definition import Setting, SplitNetwork
 
 if TYPE_CHECKING:
@@ -58,11 +60,14 @@ def restored(
     from torch import nn
 
     from splitledger.learning.network.torch_draws import KeyedDraws
+    from splitledger.learning.network.views import for_studies
+    from splitledger.learning.packing import Packing
 
     setting = Setting(len(about["findings"]), (about["seed"],))
     with KeyedDraws("initial weights", *setting.key):
         network = build(setting, **about["options"])
-    start_in_training(network)
+    packing = msgspec.convert(about.get("packing", {}), Packing)
+    start_in_training(network := for_studies(network, packing, setting.findings))
     tensors = dict(tensors)
     offsets = tensors.pop(EXPORTED_OFFSETS, None)
     if network.model is not None:

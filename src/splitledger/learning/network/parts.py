@@ -36,6 +36,7 @@ from splitledger.learning.chains.routing import using_chains
 from splitledger.learning.network.cutting import Piece
 from splitledger.learning.network.definition import PartName
 from splitledger.learning.network.torch_draws import KeyedDraws
+from splitledger.learning.network.views import ViewsBottom
 from splitledger.learning.tensors import Tensors, pull_back
 
 Skips = Sequence[Tensor]
@@ -66,7 +67,7 @@ class Part:
         weights = parameters | {each: buffers[each] for each in self.momenta}
         self.initial = {each: weight.detach() for each, weight in weights.items()}
         self.weights_bytes = sum(weight.nbytes for weight in self.initial.values())
-        self.has_skips = isinstance(module, Piece) and module.has_skips
+        self.has_skips = isinstance(module, Piece | ViewsBottom) and module.has_skips
         self.is_random = True  # until a pass has shown otherwise
         self.overwrites_input = False  # as a first layer with `inplace=True` does
         self.takes_channels_last = True  # until a pass has shown otherwise

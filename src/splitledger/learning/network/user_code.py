@@ -46,7 +46,9 @@ def digest_of(
 ) -> str:
     """Of its Python by the names that `sources` gives, and of its files' digests, both in order."""
     chosen = choice.build, choice.options, choice.cut_after, choice.weights
-    described = msgspec.msgpack.encode((*chosen, code, *files), order="sorted")
+    # They name columns of a hospital's table, so a job that names others needs another approval.
+    variables = [choice.variables] if choice.variables else []
+    described = msgspec.msgpack.encode((*chosen, code, *files, *variables), order="sorted")
     return blake3(described).hexdigest(16)
 
 

@@ -93,8 +93,9 @@ def evaluate(
     columns = [grouping.column for grouping in groupings]
     if twice := [each for each in columns if columns.count(each) > 1]:
         raise BadInputError(f"`--by` names `{twice[0]}` twice. Give it once, with all its limits.")
-    wanted = sources.Wanted(findings, task, model.network.input_shape)._replace(
-        arithmetic=model.reading.version, is_for_a_test=True, by=columns
+    packing = model.network.packing
+    wanted = sources.Wanted(findings, task, packing.view_shape(model.network.input_shape))._replace(
+        arithmetic=model.reading.version, is_for_a_test=True, by=columns, packing=packing
     )
     scans = replace(scans, window=scans.window or model.reading.window)
     listing = (
@@ -144,26 +145,32 @@ def _scored(
 
     If any study cannot be used there is no result, since to leave some out could bias it.
     """
-    studies, problems, shape = listing.studies, list(listing.problems), wanted.shape
-    read = decoded([study.decode for study in studies], in_parallel=scans.folder is not None)
-    waiting, batches = zip(studies, read, strict=True), []
+    problems = list(listing.problems)
+    every = [view.decode for study in listing.studies for view in study.views]
+    read = decoded(every, in_parallel=scans.folder is not None)
+    waiting, batches = iter(listing.studies), []
+    newest = wanted._replace(arithmetic=NEWEST.arithmetic)
     while some := list(itertools.islice(waiting, model.batch_size)):
         pairs = []
-        for study, scan in some:
-            if isinstance(scan, str):
-                problems.append(f"{study.name}: {scan}")
+        for study in some:
+            views = []
+            for view in study.views:
+                if isinstance(scan := next(read), str):
+                    problems.append(f"{view.name}: {scan}")
+                else:
+                    known[view.name] = known_of(view, scan, newest)
+                    views.append(scan)
+            if not views:
                 continue
-            known[study.name] = known_of(study, scan, wanted._replace(arithmetic=NEWEST.arithmetic))
-            channels = scan.reshape(-1, *shape[1:])
-            pair = (channels[:-1], channels[-1:]) if wanted.has_masks else (channels, study.labels)
+            pairs.append(pair := wanted.pair(study, views))
             if not model.untrained.takes_grey and is_grey(pair[0], model.network):
                 problems.append(f"{study.name}: {ONLY_GREY}")
-            pairs.append((np.broadcast_to(pair[0], shape), pair[1]))
         if not problems:
             pictures, labels = map(np.stack, zip(*pairs, strict=True))
             scored = torch.from_numpy(model.score(pictures)), torch.from_numpy(labels)
             batches.append(model.network.task.condense(*scored))
-        tell(f"read {len(known):,} of {len(studies):,} scans")
+        tell(f"read {len(known):,} of {len(every):,} scans")
+    next(read, None)  # which ends the decoders
     if problems:
         heading = f"{listing.origin}: {len(problems):,} studies cannot be used."
         raise BadInputError("\n  ".join([heading, *some_of(problems, scans)]))
