@@ -14,7 +14,7 @@ from tests.tasks.tasked import NAME, job_of
 
 TABLE = """file,View,age,sex,portable,edema,mass,hernia
 0.png,PA,17,F,TRUE,-1,-1,-1
-1.png,ap ,18.0,M,1.0,1,0,0
+1.png,ap. ,18.0,M,1.0,1,0,0
 2.png,Lateral,64,F,no,0,1,0
 3.png,,65,0,0,0,0,0
 4.png,PA,N/A,M,yes,0,0,0

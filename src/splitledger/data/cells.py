@@ -70,7 +70,7 @@ def side(cell: str) -> bool | None:
 
 def says(cell: str, wanted: str) -> bool:
     """Returns whether the cell is that word, that number, or that yes or no, in any spelling."""
-    if folded(cell).split() == folded(wanted).split():
+    if folded(cell).rstrip(".").split() == folded(wanted).rstrip(".").split():
         return True
     if number(wanted) is not None and number(cell) == number(wanted):
         return True
