@@ -20,12 +20,16 @@ from splitledger.errors import BadInputError
 from splitledger.learning.network.building import as_defined, network_of
 from splitledger.learning.network.check import check_last_batch, check_network
 from splitledger.learning.network.user_code import code_digest
+from splitledger.learning.tensors import encode
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.accounts import Batches
 from splitledger.results import describing
+from splitledger.results.export import as_weights, export_warning
+from splitledger.results.model import OwnModel
 from tests.clusters import Run, RunFolder, event, splitledger
 from tests.scans import viewed
 from tests.scans.viewed import BOTH, project
+from tests.tasks.tasked import job_of
 
 
 def edit(home: Path, old: str, new: str) -> None:
@@ -217,3 +221,25 @@ def test_from_the_table_to_every_export(tmp_path: Path) -> None:
         in_process("predict", model, site / "000a.png")
     with pytest.raises(BadInputError, match="lacks the variable `age`"):
         read_scans(model, files)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"task": "classes", "change": "monai"}, {"task": "regression", "shape": (1, 4, 8, 8)}],
+    ids=["classes, with MONAI's transforms", "a regression on volumes"],
+)
+def test_a_network_of_three_parts_takes_views(options: dict) -> None:
+    job = job_of(**options)
+    job = replace(job, network=replace(job.network, views=2, variables={"age": (0, 9)}))
+    check_network(job)
+    assert export_warning(job) is None
+    network = network_of(job)
+    own = encode(network.secret_bottom(b"secret").initial | network.head.initial)
+    model = OwnModel(job, b"secret", job.data.findings, network, own, {})
+    assert b"head.study.regression.of_age" in as_weights(model, Trunk(job).initial_state())
+
+
+def test_a_segmentation_takes_no_views() -> None:
+    job = job_of(task="segmentation")
+    with pytest.raises(BadInputError, match="labels for the whole study"):
+        network_of(replace(job, network=replace(job.network, views=2)))

@@ -19,7 +19,7 @@ from torch import Tensor, nn
 
 from splitledger.config.names import plain
 from splitledger.errors import BadInputError
-from splitledger.learning.network.cutting import Logits
+from splitledger.learning.network.cutting import InParts, Logits
 from splitledger.learning.network.definition import Augment, SplitNetwork
 from splitledger.learning.network.recording import tensors_in
 from splitledger.learning.packing import Packing
@@ -45,12 +45,13 @@ def for_studies(network: SplitNetwork, packing: Packing, findings: int) -> Split
             "a larger `input_shape`."
         )
     study, changes = _StudyLogits(packing, outputs), dict[str, Any]()
-    if network.model is not None:
-        changes["model"] = _Whole(network.model, study, packing)
     if network.parts:
         bottom, trunk, head = network.parts.values()
         changes |= {"bottom": ViewsBottom(bottom, packing), "trunk": _Trunk(trunk)}
         changes["head"] = _Head(head, study)
+    # Three parts with skips can no longer be run one after the other, so they get a model too.
+    model = network.model
+    changes["model"] = InParts(**changes) if model is None else _Whole(model, study, packing)
     if network.augment:
         changes["augment"] = _EachViewAugmented(network.augment, packing.views)
     return dataclasses.replace(network, input_shape=packing.study_shape(shape), **changes)
