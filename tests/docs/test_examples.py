@@ -26,6 +26,7 @@ from tests.tasks.test_task_examples import GOALS as TASK_EXAMPLES
 
 TASKS = {f"tasks/{name}.{kind}" for name in TASK_EXAMPLES for kind in ("py", "toml")}
 WHOLE = {*TASKS, "densenet.toml", "networks/opacities.py"}
+WHOLE |= {"huggingface/backbone.py", "huggingface/lora.toml"}  # in test_huggingface.py
 BENCHMARKED = ("resnet", "vit")  # by benchmarks/accuracy.py, with no job file
 JOBS = sorted({str(path.relative_to(EXAMPLES)) for path in EXAMPLES.rglob("*.toml")} - WHOLE)
 
@@ -70,4 +71,5 @@ def test_no_other_file_is_left_out() -> None:
     known = {*JOBS, *(f"networks/{each}.py" for each in modules), "demo.py", "make_scans.py"}
     known |= {*WHOLE, "tasks/make_studies.py", *(f"networks/{name}.py" for name in BENCHMARKED)}
     files = (path for path in EXAMPLES.rglob("*.*") if path.suffix not in (".pyc", ".npz"))
+    files = (path for path in files if EXAMPLES / "huggingface/pretrained" not in path.parents)
     assert {str(path.relative_to(EXAMPLES)) for path in files} <= known
