@@ -225,7 +225,7 @@ def test_from_the_table_to_every_export(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize(
     "options",
-    [{"task": "classes", "change": "monai"}, {"task": "regression", "shape": (1, 4, 8, 8)}],
+    [{"task": "classes", "change": "nested"}, {"task": "regression", "shape": (1, 4, 8, 8)}],
     ids=["classes, with MONAI's transforms", "a regression on volumes"],
 )
 def test_a_network_of_three_parts_takes_views(options: dict) -> None:
