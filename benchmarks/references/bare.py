@@ -93,9 +93,11 @@ class Server:
         self._place = job.servers.index(config.name)
         self._rounds = parties.Rounds(self._model, job)
         self._version, self._served = 0, self._rounds.served
-        self._pass_bytes = pass_bytes = self._model.held_bytes(USUAL_BATCH_SIZE)
+        pass_bytes = self._model.held_bytes(USUAL_BATCH_SIZE)
         limit_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, len(self._served))
-        self._admission = Admission(Budget(limit_bytes, 1.0, job.in_flight), job.usual_lease_s)
+        self.bytes_for_passes = limit_bytes
+        whole_passes = Budget(limit_bytes, 1.0, job.in_flight, pass_bytes, room_bytes=pass_bytes)
+        self._admission = Admission(whole_passes, job.usual_lease_s)
         self._credits = asyncio.Semaphore(math.ceil(FULL * _pick(handed, int)))
         self._sums: collections.deque[tuple[int, bytes]] = collections.deque(maxlen=256)
         self._changed = Signal()
@@ -109,7 +111,7 @@ class Server:
             case messages.Recompute():
                 async with (
                     self._credits,
-                    self._admission.admit(channel, self._pass_bytes) as granted,
+                    self._admission.admit(channel) as granted,
                 ):
                     await self._pass(granted)
             case messages.Store():

@@ -1,4 +1,4 @@
-# A site that is quick and slow in turn can keep another waiting for a lease (open)
+# A site that is quick and slow in turn kept another waiting for a lease
 
 **How it showed.** A change that only added a hand-over to a thread made
 `test_a_site_that_is_quick_and_slow_in_turn_keeps_nobody_for_a_lease` fail, with two servers that hold one step each. The
@@ -8,9 +8,9 @@ test has one seed, and any change of timing draws another run from it. With seed
 **Cause,** from reading. Beside the site's quick passes, the other sites count as slow, and so share one server with its slow
 passes. A pass makes way for a site of its own kind only after a whole lease.
 
-**Fix.** Only in part. One quick pass no longer makes a site the measure of the others, if two of its last nine lags were too long
-even beside theirs. The scene broke its limit with 15 of 40 seeds before, and with 3 of 80 afterwards. The cure is a pass that holds only its activations while it waits, as for
-[many slow hospitals](many-hospitals-turn-slow-at-once.md).
+**Fix.** Other sites are judged beside the second longest of a site's last five lags, so one quick pass makes nobody slow. A first fix, which
+compared groups of sites recursively, had left 3 of 80 seeds failing. We had expected [rooms](../rooms-and-workspaces.md) to be the cure, but these
+servers have only one.
 
-**Test.** `test_such_a_site_keeps_nobody_for_a_lease_with_any_seed` in `tests/simulation/test_slow_sites.py`, which is
-expected to fail.
+**Test.** `test_a_site_that_is_quick_and_slow_in_turn_keeps_nobody_for_a_lease` in `tests/simulation/test_slow_sites.py`, and
+`test_one_quick_pass_makes_no_other_site_slow` in `tests/protocol/test_lags.py`.

@@ -109,9 +109,7 @@ def test_a_killed_fork_fails_only_its_own_pass_and_its_successor_has_the_same_bi
     assert len(failures) == 1
     assert "was lost" in failures[0]
     assert side_by_side(trunk, 6) == side_by_side(Trunk(JOB), 6)
-    assert (
-        len(fork_server.children()) == 7
-    )  # one for each of those, and one for the pass after them
+    assert len(fork_server.children()) == 6  # as a gradient that is yet to be sent keeps no fork
 
 
 def test_a_gradient_in_shared_memory_stays_as_it_is_while_later_passes_run(forks) -> None:
@@ -128,6 +126,32 @@ def test_a_gradient_in_shared_memory_stays_as_it_is_while_later_passes_run(forks
     for seed, (gradient, named) in enumerate(asyncio.run(in_turn())):
         begun = Trunk(JOB).forward(served, floats(trunk.cut.activation_bytes, seed))
         assert gradient == begun.backward(pulled)[1] and digest(gradient) == named
+
+
+def test_a_pass_that_gives_up_its_fork_has_the_same_bits_in_another(forks) -> None:
+    trunk, fork_server = forks
+    served, sent = trunk.served(trunk.initial_state()), floats(2 * trunk.cut.activation_bytes, 0)
+    room = trunk.room(len(sent))
+    room[:] = sent
+    features = trunk.forward(served, room).features
+    usurper = trunk.forward(served, floats(len(sent), 1))
+    again = trunk.forward(served, room)
+    usurper.backward(features)
+    assert again.backward(features) == Trunk(JOB).forward(served, sent).backward(features)
+    assert len(fork_server.children()) == 2
+
+
+def test_idle_forks_and_idle_rooms_make_way_for_each_other(forks) -> None:
+    trunk, fork_server = forks
+    trunk.limit_bytes, size_bytes = 2 * trunk.held_bytes(1), trunk.cut.activation_bytes
+    served = trunk.served(trunk.initial_state())
+    for _ in range(2):
+        passes = [trunk.forward(served, floats(size_bytes, seed)) for seed in range(2)]
+        assert len(fork_server.children()) == len(trunk._rooms) == 2
+        passes.clear()
+        rooms = [trunk.room(size_bytes) for _ in range(4)]
+        wait_until(lambda: len(fork_server.children()) == 1)
+        rooms.clear()
 
 
 def test_a_suspended_fork_does_not_stop_the_event_loop_however_much_it_is_sent(forks) -> None:

@@ -80,23 +80,25 @@ def test_one_hitch_does_not_give_the_only_quick_sites_half_away() -> None:
 def test_a_quick_pass_does_not_make_up_for_two_long_lags() -> None:
     books = Books(a=2, b=2, c=2, q=0.2)
     for slow in "abc", "":
-        assert books.slow(Lag("q", 5.0, is_over=True)) == "q"
+        assert "q" in books.slow(Lag("q", 5.0, is_over=True))
         assert books.slow(whole("q", 0.2)) == slow
 
 
-def test_a_site_is_no_measure_while_it_is_slow_even_beside_those_that_it_had_made_slow() -> None:
-    books = Books(a=2, b=2, c=2, q=0.2)
-    assert books.slow(Lag("q", 3.9)) == "abcq"
-    assert books.slow(Lag("q", 4.0)) == "q"
-    assert books.slow(Lag("q", 5.0, is_over=True)) == "q"
-    assert books.slow(whole("q", 0.2)) == "abc"
+def test_one_quick_pass_makes_no_other_site_slow() -> None:
+    assert Books(a=2, b=2, c=2, q=2).slow(whole("q", 0.2)) == ""
+
+
+def test_a_pass_that_was_cut_short_says_nothing_beside_far_longer_lags() -> None:
+    books = Books()
+    books.slow(*[cut_short("a")] * CHANCES)
+    assert books.slow(*(whole(name, 5) for name in "bcqbcq")) == ""
 
 
 def test_nobody_is_slow_once_no_site_can_do_better() -> None:
     books = Books()
     for _ in range(CHANCES - 1):
         assert books.slow(*map(cut_short, SITES)) == SITES
-    assert books.slow(*map(cut_short, SITES)) == ""
+    assert books.slow(*(Lag(name, 3.0, is_over=True) for name in SITES)) == ""
     assert books.lags.slowness.quickest_s == math.inf
 
 

@@ -296,7 +296,7 @@ class Machine:
             zones=self.zones,
             stripe_bytes=STRIPE_BYTES,
         )
-        model = TrunkHashes(alliance.overflows)
+        model = TrunkHashes(alliance.overflows, functools.partial(self._oracle.began, process))
         hosts = {server: shape.host_of(server) for server in shape.job.servers}
         terms = replace(_TERMS, hosts=hosts, fewest_machines=1 if shape.is_trial else 2)
         server = TrunkServer(self.name, RUN, shape.job, terms, model, self.credits, ports)

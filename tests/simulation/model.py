@@ -161,8 +161,10 @@ class TrunkHashes:
     cut = CUT
     served_bytes = len(mix())
 
-    def __init__(self, overflows: Overflows) -> None:
-        self._overflows = overflows
+    def __init__(
+        self, overflows: Overflows, began: Callable[[TrunkHashPass], object] = lambda _: None
+    ) -> None:
+        self._overflows, self._began = overflows, began
 
     def room(self, size_bytes: int) -> None:
         return None
@@ -184,7 +186,8 @@ class TrunkHashes:
         return bytes(served)
 
     def forward(self, served: bytes, activations: Buffer) -> TrunkHashPass:
-        return TrunkHashPass(served, activations, self._overflows)
+        self._began(graph := TrunkHashPass(served, activations, self._overflows))
+        return graph
 
     def measure(self, served: bytes, activations: Buffer, so_far: bytes) -> bytes:
         return mix(served, _value(activations), so_far)

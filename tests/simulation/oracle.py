@@ -4,6 +4,7 @@ It never asks a node what it believes. Each complaint begins with the promise th
 """
 
 import collections
+import weakref
 from dataclasses import dataclass, field
 
 import msgspec
@@ -11,7 +12,7 @@ import msgspec
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
 from splitledger.hospital.state import HospitalState
-from splitledger.protocol import messages
+from splitledger.protocol import budget, messages
 from splitledger.protocol.entries import (
     TRUNK,
     Entry,
@@ -93,6 +94,7 @@ class Oracle:
         self._scored: set[tuple[str, int]] = set()  # hospitals, and the run's epochs
         self._votes: set[StepId] = set()
         self._held_bytes: dict[Process, dict[End, int]] = collections.defaultdict(dict)
+        self._graphs = collections.defaultdict[Process, weakref.WeakSet[object]](weakref.WeakSet)
 
     @property
     def _job(self) -> Job:
@@ -174,15 +176,26 @@ class Oracle:
         server, request = end.process, end.opening
         if isinstance(request, Ask):
             self._unused_grants[end] = server.time() + (self._job.lease_s or request.lease_s)
-            studies = self._job.batch_size  # as any step may take it
             if grant.stripes:
                 self._stripes[end.other.process, request.ticket] = grant.stripes, {}
-        else:
-            studies = request.studies
-        held = self._held_bytes[server]
-        held[end] = self.replay.trunk.held_bytes(studies) + grant.stripes * STRIPE_BYTES
+        self._held_bytes[server][end] = self._room_bytes + grant.stripes * STRIPE_BYTES
+        self._check_memory(server)
+
+    def began(self, server: Process, graph: object) -> None:
+        """Counts a pass's graph for as long as anything in the server refers to it."""
+        self._graphs[server].add(graph)
+        self._check_memory(server)
+
+    @property
+    def _room_bytes(self) -> int:
+        return budget.room_bytes(self.replay.trunk, self._job.batch_size)
+
+    def _check_memory(self, server: Process) -> None:
+        graph_bytes = self.replay.trunk.held_bytes(self._job.batch_size) - self._room_bytes
+        graphs_bytes = max(1, len(self._graphs[server])) * graph_bytes  # or no pass could end
         self._require(
-            sum(held.values()) <= self._job.trunk_memory_mib << 20,
+            sum(self._held_bytes[server].values()) + graphs_bytes
+            <= self._job.trunk_memory_mib << 20,
             f"memory: {server.name} holds more than its budget",
         )
 

@@ -9,9 +9,11 @@ import pytest
 
 from splitledger.config.job import Job
 from splitledger.config.timing import FIRST_LEASE_S
+from splitledger.protocol import budget
 from splitledger.protocol.entries import GroupCommit, Seal
 from splitledger.protocol.messages import Recompute
 from splitledger.protocol.ports import DeclinedError
+from splitledger.trunk import server
 from splitledger.trunk.coordination import commits
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.passes.serving import Passes
@@ -25,6 +27,12 @@ from tests.simulation.test_slow_passes import finishes, outcomes, running
 def give_memory_for(passes: int, job: Job, monkeypatch: pytest.MonkeyPatch) -> None:
     budget_bytes = job.trunk_memory_mib << 20
     monkeypatch.setattr(TrunkHashes, "held_bytes", lambda *_: budget_bytes // passes)
+
+
+def make_rooms_large(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Makes a room a third of a pass, as in the main job. Otherwise it is next to nothing."""
+    for module in budget, server:
+        monkeypatch.setattr(module, "room_bytes", lambda model, size: model.held_bytes(size) // 3)
 
 
 def longest_gap_s(alliance: Alliance, hospital: str, from_s: float, until_s: float) -> float:

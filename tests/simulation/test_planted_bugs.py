@@ -555,7 +555,8 @@ def private_gradient_in_the_vote(patch: Patch) -> None:
 
 @breaks("memory")
 def no_budget(patch: Patch) -> None:
-    patch.setattr(Budget, "_fits", lambda self, claim: True)
+    patch.setattr(Budget, "_fits", lambda self, claim, now_s: True)
+    patch.setattr(Budget, "_make_way", lambda self, size_bytes, now_s: True)
 
 
 @breaks("stall", seeds=STALL_SEEDS)

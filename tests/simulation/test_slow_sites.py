@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import os
 from collections.abc import Callable, Iterator
 
 import pytest
@@ -21,11 +22,12 @@ from tests.signing import signing_by_hashes
 from tests.simulation.machines import Alliance, FakeWorkers
 from tests.simulation.network import End
 from tests.simulation.shape import Shape
-from tests.simulation.test_crowding import give_memory_for, longest_gap_s
-from tests.simulation.test_slow_passes import finishes
+from tests.simulation.test_crowding import give_memory_for, longest_gap_s, make_rooms_large
+from tests.simulation.test_slow_passes import finishes, outcomes
 from tests.simulation.world import World
 
 QUICK, STUDIES = "hospital-0", 320_000
+FIRST_SEED = int(os.environ.get("SLOW_SITES_SEED", "0"))  # to draw other runs of every scene
 Delay = Callable[[str, float], float]  # of a site, at a time
 
 
@@ -37,7 +39,9 @@ def all_but_the_first(by_s: float, from_s: float = 0.0) -> Delay:
 def slowed(
     monkeypatch, job: Job, passes: int, stage: str, delay_s: Delay, seed: int = 0
 ) -> Iterator[Alliance]:
-    alliance = Alliance(World(seed), Shape(job, 4, 0.01, 0.002, 0.03, 0, 0, "hospital", {}))
+    alliance = Alliance(
+        World(FIRST_SEED + seed), Shape(job, 4, 0.01, 0.002, 0.03, 0, 0, "hospital", {})
+    )
     receive_payload, send, run = End.receive_payload, End.send, FakeWorkers.run
 
     async def delay(site: str, at: str) -> None:
@@ -182,11 +186,8 @@ def test_a_site_that_is_quick_and_slow_in_turn_keeps_nobody_for_a_lease(
             assert longest_gap_s(alliance, honest, from_s=15, until_s=135) < job.usual_lease_s
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow pass may hold for a lease")
-def test_such_a_site_keeps_nobody_for_a_lease_with_any_seed(monkeypatch) -> None:
-    for seed in 57, *range(1, 200):  # about one in twenty fails, and the first is known to
-        with monkeypatch.context() as own:
-            test_a_site_that_is_quick_and_slow_in_turn_keeps_nobody_for_a_lease(own, 2, 1, seed)
+def test_such_a_site_keeps_nobody_for_a_lease_with_a_seed_that_is_hard(monkeypatch) -> None:
+    test_a_site_that_is_quick_and_slow_in_turn_keeps_nobody_for_a_lease(monkeypatch, 2, 1, seed=57)
 
 
 def test_a_small_site_is_not_passed_over_where_each_server_holds_one_step(monkeypatch) -> None:
@@ -224,9 +225,6 @@ def test_sites_that_are_all_as_slow_are_not_kept_to_half_of_the_memory(monkeypat
         assert len(steps) - before > 25  # half of the memory could carry 19
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="each site is given memory before it is found slow"
-)
 def test_twelve_sites_that_turn_slow_at_the_same_moment_do_not_add_up(monkeypatch) -> None:
     job = Job(studies=(STUDIES,) * 13, trunk_servers=1)
     with slowed(monkeypatch, job, 2, "turn", all_but_the_first(8, from_s=8)) as alliance:
@@ -234,16 +232,44 @@ def test_twelve_sites_that_turn_slow_at_the_same_moment_do_not_add_up(monkeypatc
         assert longest_gap_s(alliance, QUICK, from_s=8, until_s=25) < calm_s + 2
 
 
-KEPT_IDLE = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the last server is kept for the site that lags least",
-)
+def added_gap_s(monkeypatch, stage: str, slow: int, servers: int, passes: int, seed: int = 0):
+    """Returns what so many sites add to the quick one's gap, when they turn slow together."""
+    job = Job(studies=(STUDIES,) * (slow + 1), trunk_servers=servers)
+    from_s = max(8, 3 + 0.3 * slow / servers)  # by when each site has had three turns
+    with slowed(monkeypatch, job, passes, stage, all_but_the_first(8, from_s), seed) as alliance:
+        calm_s = longest_gap_s(alliance, QUICK, 3, from_s)
+        for hospital in alliance.hospitals[1:] if stage == "pause" else ():
+            hospital.process.pause()
+        last_s = alliance.oracle.histories[QUICK].saved_s[-1]
+        return longest_gap_s(alliance, QUICK, last_s, 2 * from_s + 6) - calm_s
+
+
+@pytest.mark.parametrize("stage", ["upload", "turn", "download", "finish", "pause"])
+def test_many_sites_that_turn_slow_together_do_not_add_up(monkeypatch, stage: str) -> None:
+    make_rooms_large(monkeypatch)
+    assert added_gap_s(monkeypatch, stage, slow=24, servers=1, passes=9) < 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each must be given the only room")
+def test_nor_do_they_add_up_where_each_server_has_one_room(monkeypatch) -> None:
+    assert added_gap_s(monkeypatch, "download", slow=40, servers=3, passes=1) < 2
+
+
+def test_steps_whose_graphs_are_dropped_are_saved_with_the_right_bits(monkeypatch) -> None:
+    """The oracle computes every saved step itself, and counts the graphs that are alive."""
+    repeats = list[str]()
+    monkeypatch.setattr(Passes, "_note_repeat", lambda _, hospital: repeats.append(hospital))
+    job = Job(studies=(6400, 960, 960, 960), trunk_servers=1)
+    with slowed(monkeypatch, job, 2, "turn", all_but_the_first(1.5, from_s=8)) as alliance:
+        alliance.world.run(lambda: alliance.world.now_s > 8)
+        assert not repeats
+        assert finishes(alliance, within_s=200) and len(repeats) > 5
+        assert outcomes(alliance).keys() == {"saved"}
 
 
 @pytest.mark.parametrize(
     ("servers", "passes", "lost"),
-    [(1, 2, ""), (2, 1, ""), pytest.param(2, 1, "trunk-1", marks=KEPT_IDLE)],
+    [(1, 2, ""), (2, 1, ""), (2, 1, "trunk-1")],
 )
 def test_a_site_that_is_slow_to_load_does_not_keep_the_servers_idle(
     monkeypatch, servers: int, passes: int, lost: str

@@ -526,10 +526,10 @@ async def test_passes_whose_versions_were_pushed_out_do_not_queue_with_their_mem
     states, versions, fetch = [INITIAL], versions_of(server), server.replicas.fetch
     for _ in range(12):
         states.append(another_closes(server, states[-1]))
-    admission, can_fetch = Admission(Budget(12, 1.0, 1), 10.0), asyncio.Event()
-    model, shares = mock.Mock(held_bytes=lambda _: 1), mock.MagicMock()
+    admission, can_fetch = Admission(Budget(12, 1.0, 1, 1, 1), 10.0), asyncio.Event()
+    model, shares = mock.Mock(), mock.MagicMock()
     parts = admission, versions, mock.Mock(), mock.Mock(), shares, mock.AsyncMock(), mock.Mock()
-    passes = Passes(T0, model, server.archive, mock.Mock(), *parts, mock.Mock(), None)
+    passes = Passes(T0, model, server.archive, mock.Mock(), *parts, mock.Mock(), mock.Mock(), None)
     passes._pass_again = passes._infer = computed = mock.AsyncMock()
     passes._require_caught_up = versions.prepare = mock.AsyncMock()  # and so none is at hand
 

@@ -52,30 +52,18 @@ class _Site:
     )
     last_s: float | None = None  # the last lag that has shown anything
     shown_s: float = -math.inf  # when that was
-    waited_s: float = 0.0  # for that pass, even if it was cut short
-    waits_s: collections.deque[float] = field(  # the same, of the last passes that are over
-        default_factory=lambda: collections.deque([0.0, 0.0], 3 * CHANCES)
+    waits_s: collections.deque[float] = field(  # for its last passes, even if they were cut short
+        default_factory=lambda: collections.deque([0.0, 0.0], 2 * CHANCES - 1)
     )
     active_s: float = -math.inf  # when it last wanted anything
     slow_since_s: float = math.inf
     is_on_trial: bool = False
     is_in_the_way: bool = False  # the slow sites have waited for it, and it has saved no step since
 
-
-def _quickest_s(sites: list[_Site]) -> float:
-    """The quick sites are forgiven a hitch, unless all lately lagged too long even beside the rest.
-
-    Or one site could make all others slow with a quick pass, and keep their half with the next.
-    """
-    least_s = min((min(site.lately_s) for site in sites), default=math.inf)
-    longest_s = longest_lag_s(Slowness(least_s))
-    quick = (site for site in sites if min(site.lately_s) < longest_s)
-    # One quick pass makes up for one long lag, but not for two.
-    waits_s = [max(site.waited_s, sorted(site.waits_s)[-2]) for site in quick]
-    if not waits_s:
-        return least_s
-    next_s = _quickest_s([site for site in sites if min(site.lately_s) >= longest_s])
-    return next_s if min(waits_s) >= longest_lag_s(Slowness(next_s)) else least_s
+    @property
+    def proven_s(self) -> float:
+        """The lag by which others may be judged. One hitch does not change it, nor one spurt."""
+        return max(min(self.lately_s), sorted(self.waits_s)[-2])
 
 
 class Lags:
@@ -135,8 +123,8 @@ class Lags:
         elif lag.is_whole:
             site.slow_since_s = math.inf
             self._trials_earned += 2 * site.is_on_trial  # so that many newcomers are soon through
-        site.last_s, site.shown_s, site.is_on_trial = lag_s, now_s, False
-        site.waited_s = lag.for_s
+        # One that was cut short says nothing once the quickest site lags far longer than it did.
+        site.last_s, site.shown_s, site.is_on_trial = min(lag_s, 2 * lag.for_s), now_s, False
         if lag.is_over:
             site.waits_s.append(lag.for_s)
 
@@ -146,7 +134,8 @@ class Lags:
         if len(active) < 2:
             self.slowness = Slowness()
             return self.slowness
-        quickest_s = _quickest_s([site for site in active if not site.is_in_the_way])
+        measures_s = (site.proven_s for site in active if not site.is_in_the_way)
+        quickest_s = min(measures_s, default=math.inf)
         longest_s = longest_lag_s(Slowness(quickest_s))
         unknown_s = math.inf if now_s - self._lagged_s < timing().reclaim_s else 0.0
 

@@ -320,7 +320,7 @@ class Report(Tagged, frozen=True):
     hospitals: list[str]  # that have lately been here
     absences: Absences | None = None  # as it last heard, if it has since it started
     memory: Memory = Memory()
-    turned_away: list[int] = []  # the tickets of steps that had a credit, but found no room
+    turned_away: list[int] = []  # the tickets of steps that had a credit, but found or kept no room
 
 
 class Credits(Tagged, frozen=True):

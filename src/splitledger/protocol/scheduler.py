@@ -46,7 +46,7 @@ from typing import NamedTuple
 
 from splitledger.config.timing import ANSWER_S, FEW_STEPS, GUESSED_STEP_S, LATE_S, LONGEST_SPACING_S
 from splitledger.protocol.accounts import Batches
-from splitledger.protocol.lags import Lags
+from splitledger.protocol.lags import Lags, longest_lag_s
 from splitledger.protocol.messages import Report, Request, Slowness
 from splitledger.protocol.state import State
 
@@ -74,6 +74,7 @@ class Running(NamedTuple):
     hospital: str
     since_s: float
     before_s: float = -math.inf  # when its site had last started a step
+    began_slow: bool = False  # its site was known to be slow
 
 
 class Situation(NamedTuple):
@@ -92,6 +93,7 @@ class Situation(NamedTuple):
     turns: Mapping[str, float] = {}  # that each site's steps count as, if more than one
     on_trial: Collection[str] = ()  # the sites that may yet prove slow, and so set no pace
     are_slow: bool = False  # the sites are, so that a queue at a server would be long
+    owed: int = 0  # further credits, which only sites that have no step running may take
 
 
 class Means(NamedTuple):
@@ -122,12 +124,16 @@ def schedule(now: Situation, now_s: float) -> dict[Waiting, str]:
     """The steps that are to start, each with its server. One that is sent away must ask again."""
     overdue = [step for step in now.running if now_s - step.since_s > OVERDUE_TIMES * now.step_s]
     free = min(now.most_running, sum(now.credits.values())) - len(now.running) + len(overdue)
-    if free <= 0 or not any(now.credits.values()):
+    if free + now.owed <= 0 or not any(now.credits.values()):
         return {}
     loads = collections.Counter(step.server for step in now.running)
     # A server that is idle gets another chance, however slow it was.
     shares, starts = {**now.credits, **{server: _share_of(server, now) for server in loads}}, {}
-    for step in _due(now, {*now.on_trial, *(step.hospital for step in overdue)}, now_s)[:free]:
+    due = _due(now, {*now.on_trial, *(step.hospital for step in overdue)}, now_s)
+    if now.owed:
+        at_work, own = {step.hospital for step in now.running}, max(0, free)
+        due[own:] = [step for step in due[own:] if step.request.hospital not in at_work]
+    for step in due[: free + now.owed]:
         starts[step] = server = _place(step, loads, shares, 1 if now.are_slow else FULL)
         loads[server] += 1
     return starts
@@ -210,6 +216,7 @@ class Scheduler:
         # Without the steps that a site ran on trial, or each trial would cost it its place.
         self._started_slow_s: dict[str, float] = {}
         self._sent_on: dict[str, Running] = {}  # by slow site: the credit that is kept for it
+        self._turned_away = collections.deque[Running](maxlen=staleness_steps)  # the last
         self._steps, self._cycles = _Usual(GUESSED_STEP_S), _Usual(0.0)
         self.step_s = GUESSED_STEP_S  # as it was at the last decision
         self.are_busy = False  # likewise: many steps ran, and had nearly all the servers' credits
@@ -222,6 +229,7 @@ class Scheduler:
                 self._note_duration(ended, now_s)
             elif ended:
                 self._give_the_turn_back(ended)
+                self._turned_away.append(ended)
         for request in report.running:
             answered.setdefault(request.ticket, Running(server, request.hospital, now_s))
         unanswered = (each for each in report.waiting if each.ticket not in answered)
@@ -242,6 +250,8 @@ class Scheduler:
         batches = state.batches_by_hospital()
         slow = set(self._lags.slowness.slow)
         quick = self._of_the_quick(state, {n: of for n, of in batches.items() if n not in slow})
+        if slow:
+            quick = quick._replace(owed=self._owed(quick, slow, now_s))
         self.step_s, starts = quick.step_s, schedule(quick, now_s)
         taken = len(quick.running) + len(starts)
         self.are_busy = taken > max(FEW_STEPS, BUSY * sum(quick.credits.values()))
@@ -252,7 +262,7 @@ class Scheduler:
             if server == asked_at:
                 started_s = self._started_slow_s if hospital in slow else self._started_s
                 before_s = started_s.get(hospital, -math.inf)
-                running = Running(server, request.hospital, now_s, before_s)
+                running = Running(server, request.hospital, now_s, before_s, hospital in slow)
                 started_s[hospital] = now_s
                 self._cycles.note(hospital, request.cycle_us / 1e6)
                 self._sent_on.pop(hospital, None)
@@ -261,6 +271,17 @@ class Scheduler:
             self._answered[asked_at][request.ticket] = running
             self._unanswered[asked_at].remove(Waiting(asked_at, request))
         return starts
+
+    def _owed(self, quick: Situation, slow: set[str], now_s: float) -> int:
+        """Returns two credits for each step whose site has just turned slow.
+
+        So the steps multiply while all prove slow, and a quick site among them is soon reached.
+        """
+        found_after_s = max(OVERDUE_TIMES * quick.step_s, longest_lag_s(self._lags.slowness))
+        since_s = now_s - 2 * found_after_s
+        steps = [*self._steps_of(slow)[1], *self._turned_away]
+        fresh = (step for step in steps if step.since_s > since_s and not step.began_slow)
+        return min(quick.most_running // 2, 2 * sum(step.hospital in slow for step in fresh))
 
     def _give_the_turn_back(self, ended: Running) -> None:
         for started_s in self._started_s, self._started_slow_s:
@@ -325,6 +346,8 @@ class Scheduler:
             cycle_s=self._cycle_s(everyone, self._steps.among(everyone)),
             turns={},
             are_slow=True,
+            # Or a site with several steps at one server could keep the others from queueing there.
+            owed=len(running) - len({step.hospital for step in running}),
         )
 
     def _steps_of(self, sites: Collection[str]) -> tuple[list[Waiting], list[Running]]:

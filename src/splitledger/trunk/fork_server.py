@@ -45,7 +45,7 @@ if TYPE_CHECKING:
 
 log = logging.getLogger(__name__)
 
-_MOST_BLOBS = 2  # with one message
+_MOST_BLOBS = 3  # with one message
 
 
 class Setup(msgspec.Struct):
@@ -73,14 +73,15 @@ class Forked(msgspec.Struct):
 
 class Order(msgspec.Struct):
     verb: str
-    size_bytes: int = 0  # of the activations in the shared memory
+    size_bytes: int = 0  # of the activations, in the room that is the first blob
     facts: RoundFacts | None = None
+    rooms: list[int] = []  # the number of that room, and then of all that the server still has
 
 
 class Answer(msgspec.Struct, tag=True):
     """A fork's answer to an order, with either the result or the error."""
 
-    size_bytes: int = 0  # of the activations' gradient in the shared memory
+    size_bytes: int = 0  # of the activations' gradient, which takes their place in the room
     gradient_norm: float = 0.0
     gradient_bytes: int = 0  # of the trunk's gradient, which ends where the shared memory does
     gradient_digest: bytes = b""
@@ -220,7 +221,8 @@ class _Computer:
         self._allocate_aside = functools.partial(shared_memory.allocate_aside, setup.aside)
         self._socket = socket.socket(fileno=socket_file)
         self._shared = memoryview(mmap.mmap(shared_file, 0))
-        self._pass: TrunkPass | None = None
+        self._pass: tuple[TrunkPass, memoryview] | None = None  # with its room
+        self._rooms: dict[int, memoryview] = {}
 
     def serve(self, work: str) -> NoReturn:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
@@ -240,17 +242,17 @@ class _Computer:
             _tell(self._socket, error)
 
     def _room_for_gradient(self, size_bytes: int) -> memoryview:
-        activation_bytes = self._job.batch_size * self._trunk.cut.activation_bytes
-        assert activation_bytes + size_bytes <= len(self._shared)
+        assert size_bytes <= len(self._shared)
         return self._shared[-size_bytes:]
 
     def _obey(self, order: Order, *blobs: Buffer) -> tuple[Answer, Buffer]:
         held, self._pass = self._pass, None
         if order.verb == "backward" and held:
-            packed, gradient, named = held.finish(blobs[0], self._room_for_gradient)
-            self._shared[: len(packed)] = packed
-            return Answer(len(packed), held.gradient_norm, len(gradient), named), b""
-        del held  # a pass that was refused on its way
+            begun, room = held
+            packed, gradient, named = begun.finish(blobs[0], self._room_for_gradient)
+            room[: len(packed)] = packed
+            return Answer(len(packed), begun.gradient_norm, len(gradient), named), b""
+        del held  # a pass that was refused on its way, or has lost its workspace
         if order.facts:
             return Answer(), self._round(order.verb, order.facts, *blobs)
         if order.verb == "whole":
@@ -259,13 +261,22 @@ class _Computer:
             from splitledger.learning.terms import trunk_fingerprint
 
             return Answer(), trunk_fingerprint(self._job, self._trunk).encode()
-        served, activations = blobs[0], self._shared[: order.size_bytes]
+        room = self._mapped(order.rooms, blobs[0])
+        served, activations = blobs[1], room[: order.size_bytes]
         if order.verb == "infer":
-            return Answer(), self._trunk.infer(served, activations, bytes(blobs[1]))
+            return Answer(), self._trunk.infer(served, activations, bytes(blobs[2]))
         if order.verb == "measure":
-            return Answer(), self._trunk.measure(served, activations, bytes(blobs[1]))
-        self._pass = self._trunk.forward(served, activations, may_overwrite=True)
-        return Answer(), self._pass.features
+            return Answer(), self._trunk.measure(served, activations, bytes(blobs[2]))
+        self._pass = self._trunk.forward(served, activations, may_overwrite=True), room
+        return Answer(), self._pass[0].features
+
+    def _mapped(self, numbers: list[int], attached: Buffer) -> memoryview:
+        """Returns a room for writing. It stays mapped, which spares a fault for every page."""
+        self._rooms = {number: self._rooms[number] for number in numbers if number in self._rooms}
+        room = self._rooms.get(numbers[0]) or shared_memory.to_change(attached)
+        assert room is not None
+        self._rooms[numbers[0]] = room
+        return room
 
     def _round(self, verb: str, facts: RoundFacts, state: Buffer, total: Buffer) -> Buffer:
         """Returns the next state, or nothing if the server's own has been changed."""

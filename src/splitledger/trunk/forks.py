@@ -1,10 +1,10 @@
 """Computes the trunk in other processes, so the server loads neither PyTorch nor users' code.
 
-Each pass has a *fork* to itself, from the upload until its gradient is sent. So no pass waits
-for another's interpreter, and a crash or a lack of memory costs that one step. The activations, and
-then both gradients, lie in memory that the fork shares with the server. A fork that has finished
-waits for the next pass, which uses the same pages. Rounds have forks of their own. Each version of
-the trunk lies once in memory, however many forks read it (`shared_memory.py`).
+A pass has a *fork* to itself while it computes, and keeps its graph there. So no pass waits for
+another's interpreter, and a crash or a lack of memory costs that one step. The activations, and
+then their gradient, lie in a *room*, which any fork can map. So a pass can give up its fork and go
+forward again in another. Forks and rooms wait for the next pass, which uses the same pages. Rounds
+have forks of their own. Each version of the trunk lies once in memory (`shared_memory.py`).
 
 All forks come from the fork server (`fork_server.py`), a program that has the trunk's numerics and
 has built the network. A call here only passes the work on, and waits for it (`calls.py`).
@@ -14,7 +14,9 @@ import asyncio
 import collections
 import contextlib
 import functools
+import itertools
 import logging
+import math
 import mmap
 import os
 import select
@@ -38,6 +40,7 @@ from splitledger.errors import BadInputError, FatalError
 from splitledger.learning.adding import add_up, served_of
 from splitledger.monitoring.logs import started_as
 from splitledger.process import dying_with_us
+from splitledger.protocol.budget import room_bytes
 from splitledger.protocol.entries import Begin
 from splitledger.protocol.models import (
     Allocate,
@@ -92,6 +95,11 @@ class ForkedTrunk:
         """The calling thread must outlive it. What it sets aside lies in the folder `aside`."""
         self._job, self._aside = job, str(aside.absolute()) if aside else None
         self._idle: dict[str, list[_Fork]] = collections.defaultdict(list)
+        self._idle_rooms: list[_Room] = []
+        self._rooms: set[int] = set()  # the numbers of all, idle or not
+        self._room_numbers = itertools.count()
+        self._forks_for_passes = weakref.WeakSet[_Fork]()
+        self.limit_bytes: float = math.inf  # for rooms and those forks together
         self._fork_server, theirs = socket.socketpair()
         with theirs:
             process = subprocess.Popen(
@@ -144,7 +152,7 @@ class ForkedTrunk:
 
     def room(self, size_bytes: int) -> memoryview | None:
         with contextlib.suppress(ModelError):  # which `forward` will meet again
-            return self._share().data[:size_bytes]
+            return self._lend_room().data[:size_bytes]
         return None
 
     def initial_state(self) -> Buffer:
@@ -166,19 +174,29 @@ class ForkedTrunk:
 
     @blocking
     def forward(self, served: Buffer, activations: Buffer) -> Call[TrunkPass]:
-        shared = self._in_shared(activations)
-        features = yield from shared.fork.reading("forward", served, len(activations))
-        return _ForkedPass(shared, features)
+        return _ForkedPass(*(yield from self._reading("forward", served, activations)))
 
     @blocking
     def measure(self, served: Buffer, activations: Buffer, so_far: bytes) -> Call[bytes]:
-        shared = self._in_shared(activations)
-        return (yield from shared.fork.reading("measure", served, len(activations), so_far))
+        return (yield from self._reading("measure", served, activations, so_far))[-1]
 
     @blocking
     def infer(self, served: Buffer, activations: Buffer, statistics: bytes = b"") -> Call[bytes]:
-        shared = self._in_shared(activations)
-        return (yield from shared.fork.reading("infer", served, len(activations), statistics))
+        return (yield from self._reading("infer", served, activations, statistics))[-1]
+
+    def _reading(
+        self, verb: str, served: Buffer, activations: Buffer, *more: bytes
+    ) -> Call[tuple["_LentRoom", "_LentFork", bytes]]:
+        """Has a fork read the activations. Returns their room, that fork and its result."""
+        if isinstance(owner := memoryview(activations).obj, _LentRoom):
+            lent: _LentRoom = owner
+        else:
+            lent = self._lend_room()
+            lent[: len(activations)] = np.frombuffer(activations, np.uint8)
+        worker, room = self._lend_fork(), lent.room
+        order = Order(verb, len(activations), rooms=[room.number, *self._rooms])
+        _, result = yield from room.asking(worker.fork, order, room.memory, served, *more)
+        return lent, worker, bytes(result)
 
     def advance(self, state: Buffer, total: Buffer, facts: RoundFacts) -> Buffer:
         return self._for_rounds(Order("advance", facts=facts), state, total)
@@ -225,20 +243,50 @@ class ForkedTrunk:
             raise _error_in(built, state)
         return built, shared_memory.checked(state)
 
-    def _share(self) -> "_Shared":
-        """Its fork is idle again once no view of it is left."""
-        fork = self._take("passes")
-        shared = _Shared((len(fork.memory),), np.uint8, fork.memory)
-        shared.fork = fork
-        weakref.finalize(shared, self._idle["passes"].append, fork)
-        return shared
+    def _lend_room(self) -> "_LentRoom":
+        """Returns a room, which is idle again once no view of it is left."""
+        try:
+            room = self._idle_rooms.pop()
+        except IndexError:
+            room = _Room(next(self._room_numbers), self._job.batch_size * self.cut.activation_bytes)
+            self._rooms.add(room.number)
+            self._keep_to_the_limit()
+        lent = _LentRoom((len(room.memory),), np.uint8, room.memory)
+        lent.room = room
+        weakref.finalize(lent, self._take_back, room).atexit = False
+        return lent
 
-    def _in_shared(self, activations: Buffer) -> "_Shared":
-        if isinstance(room := memoryview(activations).obj, _Shared):
-            return room
-        shared = self._share()
-        shared[: len(activations)] = np.frombuffer(activations, np.uint8)
-        return shared
+    def _take_back(self, room: "_Room") -> None:
+        (self._free if room.is_spoilt else self._idle_rooms.append)(room)
+
+    def _free(self, room: "_Room") -> None:
+        self._rooms.remove(room.number)
+        os.ftruncate(room.file, 0)  # as idle forks still have it mapped
+
+    def _lend_fork(self) -> "_LentFork":
+        """Returns a fork's shared memory. The fork is idle again once no view of that is left."""
+        fork = self._take("passes")
+        if fork not in self._forks_for_passes:
+            self._forks_for_passes.add(fork)
+            self._keep_to_the_limit()
+        lent = _LentFork((len(fork.memory),), np.uint8, fork.memory)
+        lent.fork = fork
+        weakref.finalize(lent, self._idle["passes"].append, fork)
+        return lent
+
+    def _keep_to_the_limit(self) -> None:
+        """Frees idle rooms and forks, which keep their pages, if the budget has other uses."""
+        each_bytes = room_bytes(self, self._job.batch_size)
+        fork_bytes = self.held_bytes(self._job.batch_size) - each_bytes
+        forks = self._forks_for_passes
+        while len(self._rooms) * each_bytes + len(forks) * fork_bytes > self.limit_bytes:
+            if self._idle_rooms:
+                self._free(self._idle_rooms.pop(0))
+            elif self._idle["passes"]:
+                forks.remove(fork := self._idle["passes"].pop(0))
+                fork.close()
+            else:  # a pass that has ended has yet to let go of its buffers
+                return
 
     def _take(self, work: str) -> "_Fork":
         """The last to have finished, whose caches are warm. Any thread may come here at once."""
@@ -253,10 +301,10 @@ class ForkedTrunk:
             raise ModelError(f"no worker process can be started: {error!r}") from error
 
     def _fork(self, work: str) -> "_Fork":
+        assert self._built
         try:
-            shared_bytes = self._job.batch_size * self.cut.activation_bytes
             # No gradient is longer than a version, unless its header is. Unused pages are free.
-            shared_bytes += 2 * self.served_bytes if work == "passes" else 0
+            shared_bytes = mmap.PAGESIZE + (2 * self.served_bytes if work == "passes" else 0)
             shared_bytes += -shared_bytes % mmap.PAGESIZE
             return _Fork(self._fork_server, self._fork_server_pid, work, shared_bytes)
         except ConnectionError:
@@ -288,10 +336,6 @@ class _Fork:
             return True
         (poll := select.poll()).register(self._socket, select.POLLHUP)
         return bool(poll.poll(0))
-
-    def reading(self, verb: str, served: Buffer, size_bytes: int, *more: bytes) -> Call[bytes]:
-        """Returns the result for the activations that are in its shared memory."""
-        return bytes((yield from self.asking(Order(verb, size_bytes), served, *more))[1])
 
     def asking(self, order: Order, *blobs: Buffer) -> Call[tuple[Answer, Buffer]]:
         try:
@@ -344,13 +388,37 @@ class _Fork:
             return result
 
 
-class _Shared(np.ndarray[tuple[int], np.dtype[np.uint8]]):
+class _Room:
+    """Shared memory for the activations of one pass, and then for their gradient."""
+
+    def __init__(self, number: int, size_bytes: int) -> None:
+        self.number, self.is_spoilt = number, False
+        self.memory = shared_memory.allocate(size_bytes + -size_bytes % mmap.PAGESIZE)
+        if (file := shared_memory.file_of(self.memory)) is None:
+            raise ModelError("no memory can be shared with a worker process")
+        self.file = file
+
+    def asking(self, fork: _Fork, order: Order, *blobs: Buffer) -> Call[tuple[Answer, Buffer]]:
+        """Asks a fork to work here. One that is given up may write on, which spoils the room."""
+        try:
+            return (yield from fork.asking(order, *blobs))
+        except BaseException:
+            self.is_spoilt |= fork.has_ended()
+            raise
+
+
+class _LentRoom(np.ndarray[tuple[int], np.dtype[np.uint8]]):
+    room: _Room
+
+
+class _LentFork(np.ndarray[tuple[int], np.dtype[np.uint8]]):
     fork: _Fork
 
 
 class _ForkedPass:
-    def __init__(self, shared: _Shared, features: bytes) -> None:
-        self._shared, self.features, self.gradient_norm = shared, features, 0.0
+    def __init__(self, lent: _LentRoom, worker: _LentFork, features: bytes) -> None:
+        self._lent, self._worker = lent, worker
+        self.features, self.gradient_norm = features, 0.0
 
     @blocking
     def backward(self, feature_gradient: Buffer) -> Call[tuple[memoryview, bytes]]:
@@ -362,11 +430,10 @@ class _ForkedPass:
         return self._finishing(feature_gradient)
 
     def _finishing(self, feature_gradient: Buffer) -> Call[Gradients]:
-        answer, _ = yield from self._shared.fork.asking(Order("backward"), feature_gradient)
-        self.gradient_norm, memory = answer.gradient_norm, self._shared.data
-        return Gradients(
-            memory[: answer.size_bytes], memory[-answer.gradient_bytes :], answer.gradient_digest
-        )
+        lent, worker = self._lent, self._worker
+        answer, _ = yield from lent.room.asking(worker.fork, Order("backward"), feature_gradient)
+        self.gradient_norm, gradient = answer.gradient_norm, worker.data[-answer.gradient_bytes :]
+        return Gradients(lent.data[: answer.size_bytes], gradient, answer.gradient_digest)
 
 
 def _is_suspended(pid: int) -> bool:

@@ -100,6 +100,7 @@ async def run_server(config: NodeConfig, closing: Closing | None = None) -> None
         make = functools.partial(TrunkServer, config.name, config.run, own, terms, model, credits)
 
         def run(server: TrunkServer) -> Work:
+            model.limit_bytes = server.bytes_for_passes
             work = server.run_closed(closing) if closing else server.run()
             return race(work, model.end_with_the_fork_server())
 

@@ -14,7 +14,7 @@ from splitledger.config.timing import (
     RETRY_SOON_S,
 )
 from splitledger.protocol import messages
-from splitledger.protocol.budget import Budget, bytes_for_passes
+from splitledger.protocol.budget import Budget, bytes_for_passes, room_bytes
 from splitledger.protocol.entries import (
     Add,
     Begin,
@@ -58,6 +58,7 @@ from splitledger.trunk.passes.serving import Passes
 from splitledger.trunk.passes.shares import ENTRY_BYTES, Shares
 from splitledger.trunk.passes.statistics import Statistics
 from splitledger.trunk.passes.stripes import Stripes
+from splitledger.trunk.passes.watch import Watch
 from splitledger.trunk.probes import Probes
 
 log = logging.getLogger(__name__)
@@ -111,12 +112,15 @@ class TrunkServer(Keeper):
         limit_bytes = bytes_for_passes(
             job.trunk_memory_mib << 20, pass_bytes, weights_bytes, ports.rounds_bytes
         )
-        self._budget = Budget(limit_bytes, 1.0, job.in_flight, pass_bytes)
+        self._budget = Budget(
+            limit_bytes, 1.0, job.in_flight, pass_bytes, room_bytes(model, job.batch_size)
+        )
         self._credits = credits
         self._most_passes = limit_bytes // pass_bytes
         self._admission = admission = Admission(
             *(self._budget, job.usual_lease_s, lambda: peers.slowness, peers.is_for_the_slow),
             lambda: 0.5 if len(state.accounts) > 1 else 1.0,  # as a hospital may be admitted
+            lambda: len(peers.ready) == 1,
         )
         self._shares = shares = Shares(job.in_flight)
         proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)
@@ -125,6 +129,7 @@ class TrunkServer(Keeper):
         striped_bytes = pass_bytes + messages.MOST_STRIPES * ports.stripe_bytes
         has_room = limit_bytes // striped_bytes >= min(2, self._most_passes)
         self._stripes = Stripes(messages.MOST_STRIPES if has_room else 0, ports.stripe_bytes)
+        self._watch = Watch(archive)
         self._passes = Passes(
             name,
             model,
@@ -137,6 +142,7 @@ class TrunkServer(Keeper):
             shares,
             self._statistics,
             self._stripes,
+            self._watch,
             ports.passes,
             job.lease_s,
         )
@@ -154,6 +160,10 @@ class TrunkServer(Keeper):
         )
         self._probes = Probes(terms)
 
+    @property
+    def bytes_for_passes(self) -> int:
+        return self._budget.limit_bytes
+
     async def run(self) -> None:
         """Serves until it is cancelled, or raises `FatalError` or `DamagedError` in a group."""
         async with self._tasks:
@@ -163,6 +173,7 @@ class TrunkServer(Keeper):
                 self.archive.keep_writing(),
                 self._versions.run(renewed=self._attachment.report_credits),
                 self._admission.run(),
+                self._watch.run(),
                 self._rounds.watch(),
                 self._states.stand_by(self._election.is_next, self._versions.weights_bytes),
                 self._snapshots.keep_holding(),
@@ -179,7 +190,7 @@ class TrunkServer(Keeper):
 
     async def run_closed(self, closing: Closing) -> None:
         async with self._tasks:
-            await race(super().run_closed(closing), self._admission.run())
+            await race(super().run_closed(closing), self._admission.run(), self._watch.run())
 
     async def _coordinate_when_elected(self) -> None:
         state = self._state

@@ -99,7 +99,7 @@ class Attachment:
         try:
             yield answer
         except DeclinedError as declined:
-            self._turned_away += [ticket] * (declined.reason == "no-room")
+            self._turned_away += [ticket] * (declined.reason in ("no-room", "hospital-silent"))
             raise
         finally:
             del self._requests[ticket], self._answers[ticket]

@@ -3,6 +3,7 @@
 shares.py     how often one hospital may ask for things
 serving.py    the conversation with the hospital: forward, backward and the vote
 admission.py  the memory that a pass holds, and its lease
+watch.py      ends a pass whose step is over, or whose server is cut off
 stripes.py    moves the activations and their gradient, on one connection or on several
 proposals.py  proposes `Save` and `Seal`, or `Refuse`, until the log has decided
 """

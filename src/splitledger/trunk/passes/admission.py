@@ -38,7 +38,7 @@ _MOST_UNREPORTED = 256  # lags, while no coordinator listens
 
 @dataclass
 class Granted:
-    """A pass that has been granted memory. A step's pass keeps it for one lease at most."""
+    """A pass that has been granted a room. A step's pass keeps it for one lease at most."""
 
     channel: Channel
     expires_s: float
@@ -75,6 +75,7 @@ class Admission:
     _slowness: Callable[[], Slowness] = Slowness
     _is_for_the_slow: Callable[[], bool] = bool
     _site_share: Callable[[], float] = lambda: 1.0
+    _is_alone: Callable[[], bool] = bool
 
     def __post_init__(self) -> None:
         self._changed = Signal()
@@ -89,13 +90,13 @@ class Admission:
         self._ended.clear()
         heard = (each for each in budget.held + budget.waiting + self._voting if not each.is_silent)
         lags = [Lag(claim.hospital, claim.lag_s(now_s())) for claim in heard]
-        return Memory(budget.slow_passes, budget.is_occupied, ended + lags)
+        return Memory(budget.slow_passes(now_s()), budget.is_occupied, ended + lags)
 
     async def run(self) -> None:
         budget = self.budget
         while True:
-            await self._changed.until(lambda: budget.waiting)
-            await asyncio.sleep(timing().reclaim_s / 8)
+            await self._changed.until(lambda: budget.waiting or budget.ready)
+            await asyncio.sleep(timing().reclaim_s / (32 if budget.ready else 16))
             self._grant()
             self._keep_the_next_in_line()
             dropped = budget.to_reclaim(now_s()) or budget.overstayed(now_s(), self._usual_lease_s)
@@ -112,7 +113,7 @@ class Admission:
 
     def _keep_the_next_in_line(self) -> None:
         """Lets it wait twice as long. If it asked again, it would lack a credit in its turn."""
-        claim = self.budget.next_of_the_slow(now_s())
+        claim = self.budget.next_of_the_slow()
         if claim and (deadline := self._deadlines.get(claim)) and not deadline.expired():
             deadline.reschedule(claim.asked_s + 2 * self._patience_s)
 
@@ -123,10 +124,11 @@ class Admission:
 
     @contextlib.asynccontextmanager
     async def admit(
-        self, channel: Channel, size_bytes: int, lease_s: float | None = None
+        self, channel: Channel, stripes_bytes: int = 0, lease_s: float | None = None
     ) -> AsyncIterator[Granted]:
-        """Only a step has `lease_s`."""
+        """Waits for a room, and holds it for the block. Only a step has `lease_s`."""
         budget = self.budget
+        size_bytes = budget.room_bytes + stripes_bytes
         claim = Claim(channel.peer, size_bytes, channel.silent_s, lease_s, asked_s=now_s())
         if not budget.may_ask(channel.peer, now_s()):
             raise DeclinedError("no-room")
@@ -149,9 +151,22 @@ class Admission:
             raise
         finally:
             self._deadlines.pop(claim, None)
-            budget.release(claim)
+            budget.release(claim, now_s())
             if not (claim.is_step and claim.is_answered):
                 self._note_end(claim, claim.is_answered)
+            self._grant()
+
+    async def take_workspace(self, granted: Granted) -> None:
+        """Waits for the memory to compute in. It is held until it is released, or the room is."""
+        budget, claim = self.budget, granted.claim
+        assert claim not in budget.working
+        budget.ready[claim] = now_s()
+        self._grant()
+        await self._changed.until(lambda: claim not in budget.ready)
+
+    def release_workspace(self, granted: Granted) -> None:
+        self.budget.release_workspace(granted.claim)
+        if self.budget.ready or self.budget.waiting:
             self._grant()
 
     @contextlib.contextmanager
@@ -174,7 +189,7 @@ class Admission:
     def _grant(self) -> None:
         budget = self.budget
         budget.slowness, budget.is_for_the_slow = self._slowness(), self._is_for_the_slow()
-        budget.site_share = self._site_share()
+        budget.site_share, budget.is_alone = self._site_share(), self._is_alone()
         budget.grant(now_s())
         self._changed.notify()
 

@@ -7,16 +7,19 @@ the step ends in `Refuse`, and the log decides between the two.
 
 `train` follows the diagram in `protocol/messages.py` from top to bottom. `recompute` runs the same
 pass for a hospital that is scoring, measuring or rebuilding its weights, and saves nothing.
+
+A pass that waits for its hospital may be left with only its activations (`protocol/budget.py`). It
+then goes forward again, on the same version, which gives the same bits.
 """
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple, NoReturn
+from typing import NamedTuple
 
-from splitledger.concurrency import both, day_ahead_s, now_s, race
+from splitledger.concurrency import day_ahead_s, now_s, stop
 from splitledger.config.job import studies_in
 from splitledger.config.timing import (
     ANSWER_S,
@@ -59,6 +62,7 @@ from splitledger.trunk.passes.proposals import Proposals
 from splitledger.trunk.passes.shares import Shares
 from splitledger.trunk.passes.statistics import Statistics
 from splitledger.trunk.passes.stripes import Stripes
+from splitledger.trunk.passes.watch import Watch
 from splitledger.trunk.replicas.placement import Replicas
 from splitledger.trunk.replicas.teams import ROUNDS_A_TURN
 
@@ -90,9 +94,11 @@ class Passes:
     _shares: Shares
     _statistics: Statistics
     _stripes: Stripes
+    _watch: Watch
     _workers: Workers
     _lease_s: float | None  # the job's
     computing_s: float = 0.0  # what going forward or backward has lately taken, queueing included
+    repeated: int = 0  # the passes that have gone forward a second time
 
     _usual_s: dict[str, float] = field(default_factory=dict)  # the longest of late, by kind of work
     _least_s: dict[str, float] = field(default_factory=dict)  # that it is given, likewise
@@ -147,13 +153,13 @@ class Passes:
             step = submission.step
             try:
                 studies = studies_in(step.batch, state.accounts[hospital].studies, state.batch_size)
-                async with memory.pop_all():
-                    computing = self._pass(granted, announced, step, studies)
-                    kept = await self._while_open(step.id, computing)
+                async with memory.pop_all(), self._while_open(step.id):
+                    kept = await self._pass(granted, announced, step, studies)
                 reach("trunk.recorded")
                 lease = Lease(step, granted.expires_s)
                 with self._admission.awaiting_vote(granted):
-                    vote = await self._while_open(step.id, _receive_vote(channel, lease))
+                    async with self._while_open(step.id):
+                        vote = await _receive_vote(channel, lease)
                 save = self._save_of(granted, kept, vote)
                 if not self._log.state.is_from(hospital, save):
                     raise DeclinedError("forbidden")
@@ -173,28 +179,23 @@ class Passes:
         A hospital may hang up instead, if it has no step for the grant. That costs no entry.
         """
         hospital, stripes = channel.peer, min(ask.stripes, self._stripes.most)
-        held_bytes = self._model.held_bytes(self._log.state.batch_size)
-        held_bytes += stripes * self._stripes.each_bytes
-        admitting = self._admission.admit(channel, held_bytes, self._lease_s or ask.lease_s)
+        stripes_bytes = stripes * self._stripes.each_bytes
+        admitting = self._admission.admit(channel, stripes_bytes, self._lease_s or ask.lease_s)
         granted = await memory.enter_async_context(admitting)
         granted_ahead_s = day_ahead_s()
         self._require_in_touch()
         granted.payloads = memory.enter_context(self._stripes.expected(channel, ask, stripes))
-        announced = await self._while_open(_last_step_of(hospital, ask), granted.announced(stripes))
+        async with self._while_open(_last_step_of(hospital, ask)):
+            announced = await granted.announced(stripes)
         if not (submission := announced.submission):
             raise DeclinedError("forbidden")
         await self._check_submission(hospital, submission)
         self._proposals.open(submission, granted_ahead_s)
         return granted, announced, submission
 
-    async def _while_open(self, step: StepId, work: Coroutine[Any, Any, R]) -> R:
+    def _while_open(self, step: StepId) -> contextlib.AbstractAsyncContextManager[None]:
         """A hospital that has lost power never hangs up, and its next self needs the credit."""
-
-        async def until_over() -> R:
-            await self._log.until(lambda: self._log.state.is_over(step))
-            raise DeclinedError("fenced")
-
-        return await race(work, until_over())
+        return self._watch.declining("fenced", once=lambda: self._log.state.is_over(step))
 
     async def _pass(
         self, granted: Granted, announced: Activations, step: Step, studies: int
@@ -202,16 +203,21 @@ class Passes:
         """The large buffers are this function's locals, so they are gone before their grant is."""
         activations = await self._receive_activations(granted, studies, announced)
         served = self._versions.newest  # chosen as late as can be, to be the least stale
-        trunk_pass = await self._forward(granted, served, activations)
-        del activations  # so that going backward frees them
-        activation_gradient, gradient, named = await self._backward(granted, studies, trunk_pass)
-        blob = Blob.gradient(step.id, named)
+        gradients, norm = await self._there_and_back(granted, served, activations, studies)
+        blob = Blob.gradient(step.id, gradients.trunk_digest)
         said = ActivationGradient(served.version, blob.digest)
-        _, shard = await both(
-            granted.send_last(said, activation_gradient),
-            self._keep_while_in_touch(blob, gradient, granted.channel.peer_serial, served.version),
-        )
-        return _Kept(served.version, served.steps, blob, trunk_pass.gradient_norm, shard)
+        serial, turn = granted.channel.peer_serial, served.version // ROUNDS_A_TURN
+        sending = asyncio.create_task(granted.send_last(said, gradients.of_activations))
+        try:
+            # A server that is cut off would otherwise offer a replica to every other in turn.
+            async with self._watch.declining("not-ready", lambda: not self._attachment.is_in_touch):
+                shard = await self._replicas.keep_gradient(blob, gradients.of_trunk, serial, turn)
+            del gradients  # the trunk's lies in the workspace, which no download may keep
+            self._admission.release_workspace(granted)
+            await sending
+        finally:
+            await stop(sending)
+        return _Kept(served.version, served.steps, blob, norm, shard)
 
     def _save_of(self, granted: Granted, kept: _Kept, vote: Vote) -> Save:
         return Save(
@@ -239,9 +245,8 @@ class Passes:
             async with self._shares.remaking[channel.peer]:
                 await self._versions.prepare(request.version, not request.backward)
             statistics = await self._statistics.own(channel.peer, request.statistics)
-            held_bytes = self._model.held_bytes(request.studies)
             while True:
-                async with self._admission.admit(channel, held_bytes) as granted:
+                async with self._admission.admit(channel) as granted:
                     if not self._versions.would_queue(request.version, not request.backward):
                         return await self._recompute(granted, request, statistics)
                 await self._versions.until_remade()
@@ -265,17 +270,20 @@ class Passes:
 
     async def _pass_again(self, granted: Granted, served: Served, studies: int) -> None:
         activations = await self._receive_activations(granted, studies)
-        trunk_pass = await self._forward(granted, served, activations)
-        del activations
-        activation_gradient, _, named = await self._backward(granted, studies, trunk_pass)
-        said = ActivationGradient(served.version, named, trunk_pass.gradient_norm)
+        gradients, norm = await self._there_and_back(granted, served, activations, studies)
+        said = ActivationGradient(served.version, gradients.trunk_digest, norm)
+        activation_gradient = gradients.of_activations
+        del gradients
+        self._admission.release_workspace(granted)
         await granted.send_last(said, activation_gradient)
 
     async def _measure(
         self, granted: Granted, served: Served, request: Recompute, so_far: bytes
     ) -> None:
         activations = await self._receive_activations(granted, request.studies)
+        await self._admission.take_workspace(granted)
         statistics = await self._compute(self._model.measure, served.weights, activations, so_far)
+        self._admission.release_workspace(granted)
         named = self._statistics.remember(granted.channel.peer, statistics, request.statistics)
         await granted.channel.send(Measured(named))
 
@@ -283,7 +291,9 @@ class Passes:
         self, granted: Granted, served: Served, request: Recompute, statistics: bytes
     ) -> None:
         activations = await self._receive_activations(granted, request.studies)
+        await self._admission.take_workspace(granted)
         features = await self._compute(self._model.infer, served.weights, activations, statistics)
+        self._admission.release_workspace(granted)
         with granted.hospitals_turn():
             await granted.channel.send(Features(), features)
 
@@ -304,21 +314,41 @@ class Passes:
         return activations
 
     async def _forward(self, granted: Granted, served: Served, activations: Buffer) -> TrunkPass:
-        trunk_pass = await self._compute(self._model.forward, served.weights, activations)
-        said = Features(microseconds(granted.payloads.upload_s))
-        with granted.hospitals_turn():
-            await granted.channel.send(said, trunk_pass.features)
-        reach("trunk.forwarded")
-        return trunk_pass
+        await self._admission.take_workspace(granted)
+        return await self._compute(self._model.forward, served.weights, activations)
 
-    async def _backward(self, granted: Granted, studies: int, trunk_pass: TrunkPass) -> Gradients:
-        size_bytes = studies * self._model.cut.feature_bytes
-        with granted.hospitals_turn():
-            granted.payloads.wish = await granted.channel.receive(FeatureGradient)
-            feature_gradient = await granted.channel.receive_payload(size_bytes)
-        gradients = await self._compute(trunk_pass.finish, feature_gradient)
+    async def _there_and_back(
+        self, granted: Granted, served: Served, activations: Buffer, studies: int
+    ) -> tuple[Gradients, float]:
+        """Returns the gradients and the norm of the trunk's. The pass then has a workspace."""
+        channel, said = granted.channel, Features(microseconds(granted.payloads.upload_s))
+        # This list has the only reference to the graph, so emptying it frees the workspace.
+        graph = [await self._forward(granted, served, activations)]
+        granted.claim.drop_graph = graph.clear
+        try:
+            with granted.hospitals_turn():
+                await channel.send(said, graph[0].features)
+                reach("trunk.forwarded")
+                granted.payloads.wish = await channel.receive(FeatureGradient)
+                pulled = await channel.receive_payload(studies * self._model.cut.feature_bytes)
+        finally:
+            granted.claim.drop_graph = None
+        if not graph:
+            self._note_repeat(channel.peer)
+            graph.append(await self._forward(granted, served, activations))
+        gradients = await self._compute(graph[0].finish, pulled)
         reach("trunk.backwarded")
-        return gradients
+        return gradients, graph[0].gradient_norm
+
+    def _note_repeat(self, hospital: str) -> None:
+        self.repeated += 1
+        if self.repeated.bit_count() == 1:  # ever more seldom
+            log.info(
+                "computes a pass of %s again, as other passes needed its memory while the hospital "
+                "was late (%d such passes so far)",
+                hospital,
+                self.repeated,
+            )
 
     async def _compute(self, function: Callable[[*Args], R], *args: *Args) -> R:
         """Work that hangs is given up without waiting for the lease, which may be minutes.
@@ -343,6 +373,7 @@ class Passes:
         finally:
             took_s = now_s() - began_s
             self.computing_s += (took_s - self.computing_s) / 4
+            self._admission.budget.computing_s = self.computing_s
             self._usual_s[kind] = max(took_s, 0.9 * self._usual_s.get(kind, 0.0))
 
     async def _require_caught_up(self, has_read_enough: Callable[[], bool]) -> None:
@@ -350,19 +381,6 @@ class Passes:
         self._require_in_touch()
         if not await self._log.until(has_read_enough, ANSWER_S):
             raise DeclinedError("not-ready")
-
-    async def _keep_while_in_touch(
-        self, blob: Blob, gradient: Buffer, serial: bytes, version: int
-    ) -> tuple[str, ...]:
-        """A server that is cut off would otherwise offer a replica to every other in turn."""
-
-        async def watch() -> NoReturn:
-            while True:
-                await asyncio.sleep(KEEPALIVE_S)
-                self._require_in_touch()
-
-        turn = version // ROUNDS_A_TURN
-        return await race(self._replicas.keep_gradient(blob, gradient, serial, turn), watch())
 
     def _require_in_touch(self) -> None:
         """Declines if this server is cut off, so that the hospital tries another server."""
