@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import Iterator
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.timing import timing
@@ -12,6 +13,7 @@ from splitledger.hospital import link
 from splitledger.protocol.messages import Grant, Stripe
 from splitledger.protocol.ports import LinkError
 from splitledger.trunk.passes import stripes
+from tests.simulation import model
 from tests.simulation.machines import Alliance
 from tests.simulation.network import End, FakeNetwork
 from tests.simulation.test_crowding import longest_gap_s
@@ -43,6 +45,18 @@ def test_stripes_never_take_the_room_of_the_first_two_passes(monkeypatch, passes
         alliance.world.run(lambda: alliance.world.now_s > 6)
         assert max(granted) == granted[-1] == count
         assert outcomes(alliance).keys() == {"saved"}
+
+
+def test_striped_steps_are_saved_if_no_gradient_comes_back(monkeypatch) -> None:
+    backward = model.TrunkHashPass.backward
+    monkeypatch.setattr(
+        model.TrunkHashPass, "backward", lambda *given: (memoryview(b""), backward(*given)[1])
+    )
+    for party in model.HospitalHashes, model.TrunkHashes:
+        monkeypatch.setattr(party, "cut", replace(model.CUT, has_gradient=False))
+    with in_stripes(monkeypatch) as (alliance, granted):
+        alliance.world.run(lambda: alliance.world.now_s > 6)
+        assert granted.count(8) > 20 and outcomes(alliance).keys() == {"saved"}
 
 
 def test_lanes_are_renewed_without_a_refusal(monkeypatch) -> None:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from splitledger.config.job import load_job
 from splitledger.errors import OtherTermsError
 from splitledger.learning.terms import own_terms
-from splitledger.results.model import _require_usable
+from splitledger.results.model import require_usable
 from tests.clusters import SPLITLEDGER
 from tests.stored import projects
 from tests.stored.alliances import serving
@@ -74,11 +74,11 @@ def test_other_bits_are_refused_if_the_model_may_have_changed(tmp_path: Path, dr
     own = own_terms(job := load_job(tmp_path / "job.toml"))
     renamed = own.numerics.replace(own.torch, "torch-2.0.0")
 
-    _require_usable(replace(own, numerics=renamed), job)
+    require_usable(replace(own, numerics=renamed), job)
     with pytest.raises(OtherTermsError, match="same build"):
-        _require_usable(replace(own, numerics=f"{own.numerics}0"), job)
+        require_usable(replace(own, numerics=f"{own.numerics}0"), job)
     if draws:
         with pytest.raises(OtherTermsError, match=r"pip install torch==2\.0\.0"):
-            _require_usable(replace(own, numerics=f"{renamed}0"), job)
+            require_usable(replace(own, numerics=f"{renamed}0"), job)
     else:
-        _require_usable(replace(own, numerics=f"{renamed}0"), job)
+        require_usable(replace(own, numerics=f"{renamed}0"), job)

@@ -30,9 +30,20 @@ class NetworkChoice(Section, frozen=True, kw_only=True):
     # and may cost more in long ones. Choose one if the hospitals' links limit the speed. See
     # journal/compression.md.
     cut: CutFormat | None = None
+    # Ends the job with one model for every site: the bottom is public and frozen, and the head is
+    # trained with the trunk. No gradient comes back, which halves the bytes. It is off because a
+    # server can then reconstruct the scans exactly. Turn it on if the model must serve a site
+    # outside the run, and the hospitals trust the servers with their scans. See
+    # journal/one-model.md.
+    one_model: bool = False
 
     def __post_init__(self) -> None:
         _check_variables(self.variables or {})
+        if self.one_model and self.variables:
+            raise ValueError(
+                "`one_model` moves the head to the trunk servers, where `variables` must never go. "
+                "Remove one of the two keys."
+            )
         for key, names in {"files": [*self.files], "weights": [self.weights or ""]}.items():
             for name in names:
                 if name.startswith("/") or ".." in name.split("/") or "\0" in name:

@@ -17,6 +17,7 @@ from splitledger.protocol.models import RoundFacts
 _BOTTOM_LEARNING_RATES = {"muon": 0.02, "adam": 0.003, "sgd": 0.03}
 _TRUNK_LEARNING_RATES = {"muon": 0.015, "adam": 0.001, "sgd": 0.03}
 _HEAD_LEARNING_RATES = {"muon": 0.001, "adam": 0.001, "sgd": 0.03}
+_JOINED_HEAD_LEARNING_RATES = {"muon": 0.004, "adam": 0.001, "sgd": 0.03}
 
 # The learning rates were tuned on a job of this size.
 _USUAL_ROUNDS = 3125
@@ -25,9 +26,14 @@ _OFFSET_STEPS = 12_000  # in which a head's usual learning rate can move a logit
 
 _LOOK_AHEAD = 0.75  # the last round's change does not go on undiminished
 _LATE_SHARE = 0.2  # of the trunk's rate, for the last hospital: see journal/late-hospitals.md
+_FIXED_SHARE = 0.2  # of the trunk's rate, once its statistics are fixed: see journal/one-model.md
+_MOST_BEFORE_FIXED = 0.25  # of the peak rate, which is what the usual schedule has left by then
 
 
-def trunk_rule(job: Job, facts: RoundFacts, own: Schedule | None = None) -> Rule:
+def trunk_rule(
+    job: Job, facts: RoundFacts, own: Schedule | None = None, is_fixed: bool = False
+) -> Rule:
+    """Returns the rule for a round. `is_fixed` says that BatchNorm has stopped using the batch."""
     training, rounds = job.training, _rounds(job)
     usual_learning_rate = _TRUNK_LEARNING_RATES[training.optimiser] * math.sqrt(
         min(1, _USUAL_ROUNDS / rounds)
@@ -36,6 +42,8 @@ def trunk_rule(job: Job, facts: RoundFacts, own: Schedule | None = None) -> Rule
     done = facts.progress + facts.steps / job.total_steps
     share = _schedule(job, own, facts.progress, warmth=done / 0.02, left=(1 - facts.progress) / 0.8)
     share *= _slowing(job, facts.unfinished)
+    if is_fixed:  # nothing then holds a deep network's activations to their scale
+        share = _FIXED_SHARE * min(share, _MOST_BEFORE_FIXED)
     learning_rate *= share
     if training.optimiser != "sgd":
         # These take a step of the same length whatever the gradient's norm. So that a round of few
@@ -57,6 +65,16 @@ def trunk_rule(job: Job, facts: RoundFacts, own: Schedule | None = None) -> Rule
         is_frozen=training.trunk_learning_rate == 0,
         arithmetic=job.versions.arithmetic,
     )
+
+
+def joined_head_rule(job: Job, facts: RoundFacts, of_trunk: Rule) -> Rule:
+    """Returns the rule for the head of a job with one model, which rounds train with the trunk."""
+    training = job.training
+    usual = _JOINED_HEAD_LEARNING_RATES[training.optimiser]
+    peak = _chosen(training.head_learning_rate, usual)
+    is_sgd, share = training.optimiser == "sgd", of_trunk.share
+    rate = peak * share * (1 if is_sgd else math.sqrt(facts.weight / job.round_steps))
+    return Rule("sgd" if is_sgd else "adam", rate, of_trunk.momentum, share, is_frozen=peak == 0)
 
 
 def hospital_rules(
@@ -98,7 +116,7 @@ def hospital_rules(
     }
 
 
-def offset_rule(job: Job, of_head: Rule, updates: int) -> Rule:
+def offset_rule(job: Job, of_head: Rule, updates: float) -> Rule:
     """For the bias of a head's logits, which must reach its own site's mean labels in good time.
 
     Otherwise the trunk learns them for that site, and so shifts the logits of every other site.

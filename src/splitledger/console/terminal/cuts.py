@@ -53,6 +53,7 @@ def show(described: dict[str, Any]) -> None:
         print()
     print("Layers that run more than once are left out, because you cannot cut after them.")
     print("Each step sends the listed MiB to the trunk, and receives the same amount.")
+    print("With `network.one_model`, it sends any skips too, and receives only the logits.")
     print("The hospital's work is its share of the multiplications.")
     if any(row.get("scan_likeness") for row in described["first"]):
         print("Likeness is the correlation of a reconstruction with the true scan, from 0 to 1,")

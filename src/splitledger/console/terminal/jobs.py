@@ -162,6 +162,8 @@ def _privacy(job: Queued) -> Iterator[str]:
     yield f"  {noise or 'Scans get no noise'}. A trunk server may be able to reconstruct them."
     if job.job.has_known_bottom:
         yield "  The servers know the bottoms' first weights, so they can do so exactly."
+    if job.job.network.one_model:
+        yield "  The job trains one model, which the operator can export whole."
 
 
 def _remarks(job: Queued) -> Iterator[str]:
