@@ -12,11 +12,15 @@ handshake.
 
 **Who is dialling?** A relay must know both ends of a connection. Each dialler's node file names its own
 relay ports, which settles that for all but etcd's peer traffic: the members learn each other's addresses
-from the cluster, so all use the same one. There the relay asks the kernel for the dialling socket, and
-looks for it among each member's descriptors. Cutting only what is dialled *to* a member would leave
+from the cluster, so all use the same one. There the relay answers with the target's credentials,
+reads the dialler's certificate, and dials on with the dialler's credentials. `run` has all of those anyway. Cutting only what is dialled *to* a member would leave
 the streams that it opened itself running.
 
-The first version (9e78495) read `/proc/net/tcp` for that. On a saturated machine with 26,000 sockets one
+Until 0.3, the relay looked for the dialling socket among the members' descriptors in `/proc`, and
+[their retries could outrun it](bugs/relay-outrun-by-retries.md). A proxy for each member was only thought through: Go
+uses no proxy for a loopback address. One cost of the certificates is that a member's handshake now succeeds across a cut.
+
+The first version (9e78495) read `/proc/net/tcp` to find the socket. On a saturated machine with 26,000 sockets one
 reading took 118 ms of processor time, and two drills sat for three minutes without a first leader. Asking
 for the one socket by `sock_diag` (c675ef9) takes 0.2 ms, and the whole search 10 ms. The members' traffic
 now also has a relay to itself, so that it never waits behind a hospital's.

@@ -1,24 +1,26 @@
 """The relays, between plain sockets."""
 
-import asyncio
 import concurrent.futures
 import contextlib
 import os
 import select
 import socket
+import ssl
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from unittest import mock
 
 import psutil
 import pytest
 
-from splitledger.cluster import diallers
 from splitledger.cluster.links import Links
+from splitledger.cluster.machine import HOST
+from splitledger.cluster.relay import MOST_WAITING
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Event, Job, Pace
 from splitledger.config.node import split_address
+from splitledger.identity.authorities import Authorities
+from splitledger.identity.credentials import peer_certificate
 from tests.clusters import wait_until
 
 HOSPITAL, SERVER = "hospital-0", "trunk-0"
@@ -99,15 +101,30 @@ def test_the_nodes_of_one_cut_still_reach_each_other(links: Links) -> None:
         assert inside[1].recv(4) == b"step" and not hears(outside[1])
 
 
-def test_a_member_that_dials_a_peer_is_known_by_its_socket(links: Links) -> None:
-    links.know_members({"ledger-0": os.getpgid(0)})
-    time.sleep(1)
-    with connection(links.peer_address("ledger-1"), links.peer_listens["ledger-1"]) as (near, far):
+def test_a_member_that_dials_a_peer_is_known_by_its_certificate(tmp_path: Path) -> None:
+    job = Job(studies=(1, 1), event=(Event(at=0, action="isolate", target="ledger-0"),))
+    folder = RunFolder(tmp_path)
+    authorities = Authorities.found(tmp_path / "authorities")
+    keys = {name: authorities.issue(name, folder.credentials(name), [HOST]) for name in job.members}
+
+    def dial_as(member: str) -> list[ssl.SSLSocket]:
+        plain = socket.create_connection(split_address(links.peer_address("ledger-1")), 60)
+        near = keys[member].client_context().wrap_socket(plain, server_hostname=HOST)
+        far = keys["ledger-1"].server_context().wrap_socket(listener.accept()[0], server_side=True)
+        assert [peer_certificate(end).name for end in (near, far)] == ["ledger-1", member]
+        return [*map(stack.enter_context, (near, far))]
+
+    with Links(job, folder) as links, contextlib.ExitStack() as stack:
+        links.start_relays()
+        listener = socket.create_server(split_address(links.peer_listens["ledger-1"]))
+        stack.enter_context(listener).settimeout(60)
+        isolated, free = dial_as("ledger-0"), dial_as("ledger-2")
         with links.cut(["ledger-0"], outgoing=True, incoming=True):
             time.sleep(1)
-            near.sendall(b"vote")
-            assert not hears(far)
-        assert far.recv(4) == b"vote"
+            for near, _ in isolated, free:
+                near.sendall(b"vote")
+            assert free[1].recv(4) == b"vote" and not hears(isolated[1])
+        assert isolated[1].recv(4) == b"vote"
 
 
 @pytest.mark.parametrize("is_listening", [True, False])
@@ -128,22 +145,17 @@ def test_connections_that_a_deaf_node_gives_up_do_not_pile_up(links: Links, is_l
         wait_until(lambda: relay.num_fds() <= before + 4, within_s=30)
 
 
-def test_a_crowd_of_connections_costs_a_few_looks_at_the_members_descriptors() -> None:
-    finder = diallers.Diallers()
-    finder.groups = {"ledger-0": os.getpgid(0)}
-
-    async def find_all(ends: list[socket.socket]) -> list[str | None]:
-        return await asyncio.gather(*map(finder.of, ends))
-
-    with contextlib.ExitStack() as stack, socket.create_server(("127.0.0.1", 0)) as listener:
-        near = [
-            stack.enter_context(socket.create_connection(listener.getsockname())) for _ in range(50)
+def test_only_so_many_connections_wait_at_a_cut(links: Links) -> None:
+    address = split_address(links.address(HOSPITAL, SERVER))
+    with links.cut([HOSPITAL], outgoing=True, incoming=True), contextlib.ExitStack() as stack:
+        time.sleep(1)
+        crowd = [
+            stack.enter_context(socket.create_connection(address)) for _ in range(MOST_WAITING + 9)
         ]
-        far = [stack.enter_context(listener.accept()[0]) for _ in near]
-        near[-1].close()
-        with mock.patch.object(finder, "_read_owners", wraps=finder._read_owners) as looks:
-            assert asyncio.run(find_all(far)) == ["ledger-0"] * 49 + [None]
-    assert looks.call_count <= 3
+        poller = select.poll()
+        for near in crowd:
+            poller.register(near, select.POLLRDHUP)
+        wait_until(lambda: len(poller.poll(0)) == 9, within_s=30)
 
 
 def share_the_link(links: Links) -> tuple[float, float]:

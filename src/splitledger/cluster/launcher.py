@@ -195,7 +195,6 @@ class Cluster:
             self._run_drill(),
             self._keep_logbook(stretch),
             self._links.watch_relays(),
-            self._tell_relays_of_members(),
             self._start_new_nodes(),
             self._note_pauses(),
             self._stop_if_beyond_repair(),
@@ -306,7 +305,7 @@ class Cluster:
         )
 
         async def keep_running() -> NoReturn:
-            await every([*core, self._links.watch_relays(), self._tell_relays_of_members()])
+            await every([*core, self._links.watch_relays()])
             raise AssertionError("the relays are watched for ever")
 
         return await race(keep_running(), work)
@@ -341,13 +340,3 @@ class Cluster:
                 self.logbook.save(self.folder)
             except OSError as error:
                 log.warning("cannot write to %s: %s", self.folder.launcher, error.strerror)
-
-    async def _tell_relays_of_members(self) -> None:
-        """Relays tell etcd's members apart by their process groups."""
-
-        def groups() -> dict[str, int]:
-            return {name: pid for name in self.job.members if (pid := self.nodes[name].pid)}
-
-        while True:
-            self._links.know_members(known := groups())
-            await self.changed.until(lambda: groups() != known)

@@ -9,7 +9,7 @@ import contextlib
 import socket
 import subprocess
 import sys
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator
 
 import msgspec
 
@@ -41,7 +41,7 @@ class Links(contextlib.ExitStack):
         self._relayed: dict[tuple[str | None, str], socket.socket] = {}
         self._relays: list[subprocess.Popen[bytes]] = []
         self._cuts: list[Cut] = []
-        self._members: dict[str, int] = {}
+        self._credentials = {name: str(folder.credentials(name)) for name in job.members}
         for link in _relayed_links(job):
             self._relayed[link] = self.enter_context(socket.create_server((HOST, 0), backlog=1024))
 
@@ -71,10 +71,6 @@ class Links(contextlib.ExitStack):
             f"A process that relays the simulated links has died (see {self._log}). Run the same "
             "command to resume."
         )
-
-    def know_members(self, groups: Mapping[str, int]) -> None:
-        self._members = dict(groups)
-        self._announce()
 
     @contextlib.contextmanager
     def cut(self, nodes: Iterable[str], outgoing: bool, incoming: bool) -> Iterator[None]:
@@ -106,11 +102,11 @@ class Links(contextlib.ExitStack):
         self.callback(relay.communicate)
         self.callback(relay.kill)
         self._relays.append(relay)
-        _tell(relay, Plan(routes, self._paces))
+        _tell(relay, Plan(routes, self._paces, self._credentials))
 
     def _announce(self) -> None:
         for relay in self._relays:
-            _tell(relay, Conditions(self._cuts, self._members))
+            _tell(relay, Conditions(self._cuts))
 
 
 def _relayed_links(job: Job) -> list[tuple[str | None, str]]:

@@ -13,23 +13,29 @@ We end when it does.
 """
 
 import asyncio
+import collections
 import contextlib
-import select
+import functools
 import socket
+import ssl
 import sys
+from collections.abc import Iterator
+from pathlib import Path
 
 import msgspec
 
 from splitledger.allocator import keep_freed_memory
-from splitledger.cluster.diallers import Diallers, far_inode
+from splitledger.cluster.ends import MAX_CHUNK_BYTES, End, TlsEnd
 from splitledger.concurrency import Signal, both, now_s, race
 from splitledger.config.job import Pace
 from splitledger.config.node import split_address
+from splitledger.config.timing import HANDSHAKE_S
+from splitledger.identity.credentials import Credentials
 from splitledger.transport.routes import accept
 
 _TURN_S = 0.004
 _SLACK_S = 0.01  # a timer that fires this late costs no bandwidth
-_MAX_CHUNK_BYTES = 1 << 19
+MOST_WAITING = 128  # connections from one dialler to one target, before they are carried
 _HANG_UP_LOOK_S = 1.0
 
 
@@ -43,6 +49,7 @@ class Route(msgspec.Struct):
 class Plan(msgspec.Struct):
     routes: list[Route]
     paces: dict[str, Pace]
+    credentials: dict[str, str]  # the folder of each ledger member
 
 
 class Cut(msgspec.Struct, frozen=True):
@@ -60,7 +67,6 @@ class Cut(msgspec.Struct, frozen=True):
 
 class Conditions(msgspec.Struct):
     cuts: list[Cut] = []
-    members: dict[str, int] = {}  # the process group of each ledger member
 
 
 class Wire:
@@ -69,7 +75,7 @@ class Wire:
     def __init__(self, pace: Pace | None = None) -> None:
         self.delay_s = pace.rtt_ms / 2000 if pace else 0.0
         self._bytes_s = pace.link_mbit_s * 125_000 if pace and pace.link_mbit_s else float("inf")
-        self.chunk_bytes = int(min(_MAX_CHUNK_BYTES, max(1500, self._bytes_s * _TURN_S)))
+        self.chunk_bytes = int(min(MAX_CHUNK_BYTES, max(1500, self._bytes_s * _TURN_S)))
         self._free_s = 0.0
 
     async def carry(self, size_bytes: int) -> float:
@@ -86,13 +92,14 @@ class Relay:
         self._routes = plan.routes
         self._wires = {name: (Wire(pace), Wire(pace)) for name, pace in plan.paces.items()}
         self._conditions = Conditions()
-        self._diallers = Diallers()
+        self._credentials = plan.credentials
+        self._waiting = collections.Counter[tuple[str | None, str]]()
         self._changed = Signal()
         self._loop = asyncio.get_running_loop()
         self._tasks = asyncio.TaskGroup()
 
     def obey(self, conditions: Conditions) -> None:
-        self._conditions, self._diallers.groups = conditions, conditions.members
+        self._conditions = conditions
         self._changed.notify()
 
     async def run(self) -> None:
@@ -103,12 +110,12 @@ class Relay:
     def _passes(self, sender: str, receiver: str) -> bool:
         return not any(cut.stops(sender, receiver) for cut in self._conditions.cuts)
 
-    async def _until_passing(self, sender: str, receiver: str, near: socket.socket) -> bool:
+    async def _until_passing(self, sender: str, receiver: str, near: End) -> bool:
         """Returns False if the dialler gives up first, so that its retries do not pile up here."""
         while not await self._changed.until(
             lambda: self._passes(sender, receiver), _HANG_UP_LOOK_S
         ):
-            if _has_hung_up(near):
+            if near.has_hung_up():
                 return False
         return True
 
@@ -123,30 +130,58 @@ class Relay:
                 else:
                     self._tasks.create_task(self._connect(route, near))
 
-    async def _connect(self, route: Route, near: socket.socket) -> None:
-        with near, contextlib.suppress(OSError), socket.socket() as far:
-            target, dialler = route.target, route.dialler or await self._diallers.of(near)
-            if dialler is None:
-                return
+    async def _connect(self, route: Route, accepted: socket.socket) -> None:
+        with accepted, contextlib.suppress(OSError), socket.socket() as onward:
+            target, (near, dialler) = route.target, await self._greet(route, accepted)
             up, down = self._wires.get(dialler) or (Wire(), Wire())
-            for end in (near, far):
-                _tune(end)
-            if not await self._until_passing(dialler, target, near):
-                return
-            await asyncio.sleep(up.delay_s + down.delay_s)  # TCP's own handshake
-            try:
-                await self._loop.sock_connect(far, split_address(route.address))
-            except OSError:
-                await self._until_passing(target, dialler, near)
-                raise
+            with self._among_the_waiting(dialler, target):
+                if not await self._until_passing(dialler, target, near):
+                    return
+                await asyncio.sleep(up.delay_s + down.delay_s)  # TCP's own handshake
+                try:
+                    far = await self._dial(route, onward, dialler)
+                except OSError:
+                    await self._until_passing(target, dialler, near)
+                    raise
             await both(
                 self._pump(near, far, up, dialler, target),
                 self._pump(far, near, down, target, dialler),
             )
 
-    async def _pump(
-        self, source: socket.socket, sink: socket.socket, wire: Wire, sender: str, receiver: str
-    ) -> None:
+    @contextlib.contextmanager
+    def _among_the_waiting(self, dialler: str | None, target: str) -> Iterator[None]:
+        """Bounds the connections that wait, however fast their dialler tries again."""
+        if self._waiting[dialler, target] >= MOST_WAITING:
+            raise ConnectionAbortedError
+        self._waiting[dialler, target] += 1
+        try:
+            yield
+        finally:
+            self._waiting[dialler, target] -= 1
+
+    async def _greet(self, route: Route, accepted: socket.socket) -> tuple[End, str]:
+        """Returns the near end, and who has dialled."""
+        if route.dialler:
+            return End(accepted), route.dialler
+        near = TlsEnd(accepted, _context(self._credentials[route.target], is_server=True))
+        with self._among_the_waiting(None, route.target):
+            async with asyncio.timeout(HANDSHAKE_S):
+                dialler = await near.shake_hands()
+        if dialler not in self._credentials:
+            raise ConnectionRefusedError(f"{dialler} is no ledger member")
+        return near, dialler
+
+    async def _dial(self, route: Route, onward: socket.socket, dialler: str) -> End:
+        plain = End(onward)
+        await self._loop.sock_connect(onward, split_address(route.address))
+        if route.dialler:
+            return plain
+        far = TlsEnd(onward, _context(self._credentials[dialler], is_server=False))
+        async with asyncio.timeout(HANDSHAKE_S):
+            await far.shake_hands()
+        return far
+
+    async def _pump(self, source: End, sink: End, wire: Wire, sender: str, receiver: str) -> None:
         """Carries one direction of one connection, up to and including its end."""
         on_the_way: asyncio.Queue[tuple[float, bytes]]
         on_the_way = asyncio.Queue(4 + int(8 * wire.delay_s / _TURN_S))
@@ -155,7 +190,7 @@ class Relay:
             chunk = None
             while chunk != b"":
                 try:
-                    chunk = await self._loop.sock_recv(source, wire.chunk_bytes)
+                    chunk = await source.receive(wire.chunk_bytes)
                 except OSError:
                     chunk = b""
                 await on_the_way.put((await wire.carry(len(chunk)), chunk))
@@ -170,31 +205,26 @@ class Relay:
                     await self._changed.until(
                         lambda: self._passes(sender, receiver), _HANG_UP_LOOK_S
                     )
-                    if not far_inode(sink):  # so nobody is left to hold the bytes back for
+                    if sink.is_abandoned():  # so nobody is left to hold the bytes back for
                         return
                 # If the receiver has gone, the sender hears of it by the other direction.
                 with contextlib.suppress(OSError):
                     if chunk:
-                        await self._loop.sock_sendall(sink, chunk)
+                        await sink.send(chunk)
                     else:
-                        sink.shutdown(socket.SHUT_WR)
+                        sink.socket.shutdown(socket.SHUT_WR)
                 if not chunk:
                     return
 
         await race(take(), deliver())
 
 
-def _tune(end: socket.socket) -> None:
-    end.setblocking(False)
-    end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    # Left to grow, this buffer would swallow a third of a payload before the wire has seen it.
-    end.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _MAX_CHUNK_BYTES)
-
-
-def _has_hung_up(connection: socket.socket) -> bool:
-    poller = select.poll()
-    poller.register(connection, select.POLLRDHUP)
-    return bool(poller.poll(0))
+@functools.cache
+def _context(folder: str, is_server: bool) -> ssl.SSLContext:
+    credentials = Credentials(Path(folder))
+    context = credentials.server_context() if is_server else credentials.client_context()
+    context.check_hostname = False  # the dialler has checked that, in the same certificate
+    return context
 
 
 async def _main() -> None:
