@@ -19,6 +19,16 @@ tests:
           - {labels: '{alertname="NothingSaved", run="stuck"}', value: 1}
           - {labels: '{alertname="QueueNeedsOperator", run="earlier"}', value: 1}
           - {labels: '{alertname="TrunkServerDown", run="stuck"}', value: 1}
+  - name: a node that is slow most of the time is named, and one that was slow once is not
+    interval: 1m
+    input_series:
+      - {series: 'splitledger_node_slow{run="a", node="trunk-1"}', values: 1 1 1 0 1 1 1 1 0 1 1}
+      - {series: 'splitledger_node_slow{run="a", node="ledger-2"}', values: 0 0 0 0 0 0 0 1 1 0 0}
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="NodeSlow", node="trunk-1"}', value: 1}
   - name: a site that runs and saves nothing alerts, and one that is done does not
     interval: 1m
     input_series:

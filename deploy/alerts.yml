@@ -40,6 +40,13 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.member }} does not vote. One more would stop the run."}
+      - alert: NodeSlow  # also if it is given work again now and then, and relapses
+        expr: |
+          avg_over_time(splitledger_node_slow[5m]) > 0.5
+          unless on (run) splitledger_phase{phase="finished"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} is slow beside its peers. The console says why."}
       - alert: QueueNeedsOperator
         expr: splitledger_queue_needs_operator == 1
         for: 5m

@@ -1,6 +1,6 @@
 # One trunk server on a thin link makes every hospital wait
 
-This bug is **open**. It costs time, and nothing is lost.
+This bug cost time, and nothing was lost.
 
 **How it showed.** The check of the promises gave one of four trunk servers a link of 1 Mbit/s. Healthy hospitals then
 saved no step for 6.7, 4.2 and 10.9 s, in three such faults of one run. A server that stops altogether may cost them 5 s.
@@ -14,8 +14,8 @@ hospital whose request had waited 0.1 s at a good server moved it to the thin on
 step took 6 s: 1.4 s for the grant, 1.5 s for the pass and 3.1 s from the vote until it was saved. Steps are decided in
 order, so the three behind it waited too. A hospital leaves a slow path only after six slow steps in a row there.
 
-**Fix.** There is none yet. One idea, which has not been tried, is to give no steps to a server that is much slower than
-the others to store its replicas. Until then, stop or drain that server.
+**Fix.** The coordinator finds the server slow by its transfers, and gives it no work ([slow nodes](../slow-nodes.md)).
+That alone left a gap of 9.8 s, because a step that was already there took its whole lease. So the hospitals are told too,
+and give up their steps at that server.
 
-**Test.** `tests/simulation/test_thin_servers.py` is expected to fail. Its longest gap is 15.9 s, against the limit of 5 s.
-It slows only payloads, so it does not show the server being called failed and live in turn.
+**Test.** `tests/simulation/test_thin_servers.py`. Its longest gap was 15.9 s, against the limit of 5 s.

@@ -27,7 +27,7 @@ from splitledger.protocol.entries import (
     Seal,
     encode,
 )
-from splitledger.protocol.messages import Disk, Surroundings, Vitals
+from splitledger.protocol.messages import Cause, Disk, Surroundings, Vitals
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import Reason, Step, StepId
 from tests.signing import honest
@@ -41,6 +41,7 @@ class MadeUp:
         self.chronicle = Chronicle(State.initial(job, "run"))
         self.connected, self.waiting = set(job.hospitals), ""
         self.disk = Disk(1 << 30, 99 << 30)
+        self.slow: dict[str, Cause] = {}
         self._steps: list[Decided] = []
         self._rounds: list[Closed] = []
         begin = Begin("job", "numerics", metric="AUROC")
@@ -65,7 +66,9 @@ class MadeUp:
 
     def look(self, after_s: float = 2) -> Overview:
         self.time += after_s
-        each = Vitals(0, 0, True, 0.5, 0, 0, self.waiting, list(self.connected), self.disk)
+        each = Vitals(
+            0, 0, True, 0.5, 0, 0, self.waiting, list(self.connected), self.disk, self.slow
+        )
         vitals = dict.fromkeys(self.job.servers, each)
         around = Surroundings(dict.fromkeys(self.job.members, "follower"))
         self.chronicle.note_all_read(self.time)

@@ -1,5 +1,6 @@
 """What the console makes of a history, and how its page shows that."""
 
+import re
 from pathlib import Path
 
 import msgspec
@@ -8,6 +9,7 @@ from playwright.sync_api import Page, expect
 from splitledger.config.job import Job
 from splitledger.config.training import Training
 from splitledger.console.web.chronicle import Event
+from splitledger.console.web.metrics import exposition
 from splitledger.console.web.overview import Overview
 from splitledger.protocol.entries import Add, Elect, Join, Mark, NoScore, Pause, Resume, Score
 from splitledger.protocol.messages import Disk
@@ -24,6 +26,20 @@ def test_an_election_is_not_told_as_a_drain(tmp_path: Path) -> None:
     run = MadeUp(JOB, tmp_path)
     run.write(Elect("trunk-1", 1))
     assert [event.words for event in run.look().events] == ["trunk-1 was elected coordinator"]
+
+
+def test_a_slow_server_and_a_slow_member_are_named(tmp_path: Path, page: Page) -> None:
+    run = MadeUp(JOB, tmp_path)
+    run.save("hospital-0")
+    run.slow = {"trunk-1": "disk", "ledger-2": "processor"}
+    overview = run.look()
+    assert [notice.words for notice in overview.notices] == ["ledger-2 is slow", "trunk-1 is slow"]
+    assert "its disk is slow" in overview.notices[1].fix
+    gauges = re.findall(r'node_slow{node="(\S+)",\S+ 1', exposition(overview).decode())
+    assert gauges == ["trunk-1", "ledger-2"]
+    page.goto(run.write_page(tmp_path / "page.html"))
+    for tiles, name in ("#servers", "trunk-1"), ("#members", "ledger-2"):
+        expect(page.locator(f"{tiles} .tile", has_text="slow")).to_contain_text(name)
 
 
 def test_only_a_hospital_that_saves_steps_is_healthy(tmp_path: Path) -> None:

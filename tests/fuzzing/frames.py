@@ -66,6 +66,9 @@ class ListLedger:
     def learn(self, members) -> None:
         pass
 
+    def heed(self, position: int, slow: object) -> None:
+        pass
+
     async def trim(self, through: int) -> None:
         pass
 

@@ -34,7 +34,8 @@ class FakeLedger(EtcdLedger):
     """The real client. `members.members_in` gives it the gateway below."""
 
     def __init__(self, log: Log, process: Process) -> None:
-        super().__init__([f"{name}:1" for name in MEMBERS], tls=None)
+        names = {f"{name}:1": name for name in MEMBERS}
+        super().__init__(list(names), tls=None, names=names)
         self._session = self._log = log
         self._process = process
         self._trimming: asyncio.Task | None = None

@@ -17,8 +17,10 @@ from splitledger.protocol.steps import Blob, StepId
 from tests.simulation.disk import Contents, Disk, Harm
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.members import Files, Member, copy_of
+from tests.simulation.network import Wires
 from tests.simulation.outsiders import Operator
 from tests.simulation.shape import Role
+from tests.simulation.world import Process
 
 POINTS: tuple[Point, ...] = typing.get_args(Point)
 STALL_S = 8.0
@@ -26,6 +28,25 @@ _LASTS_S = [0.1, 1, 1, 3, 3, 12] * 4 + [
     30
 ]  # at most. The longest outlasts the watchdog's patience.
 Fault = Callable[[Machine], None]
+
+
+def stutter(process: Process, wires: Wires) -> Callable[[], None]:
+    """Lets a process run for only 50 ms in every 500, until the result is called."""
+    is_over = []
+
+    def stop() -> None:
+        if not is_over:
+            process.pause()
+            wires.refresh()
+            wires.world.after(0.45, go_on)
+
+    def go_on() -> None:
+        process.resume()
+        wires.refresh()
+        wires.world.after(0.05, stop)
+
+    stop()
+    return lambda: is_over.append(True)
 
 
 class Nemesis:
@@ -95,6 +116,20 @@ class Nemesis:
         fault = self.drain_beside_laggards if self._alliance.shape.hosts else self.hold_up_a_trim
         self._strike(fault, self._chance.choice(self._alliance.servers))
         await asyncio.sleep(self._chance.uniform(1, 6))
+
+    async def make_stragglers(self) -> None:
+        """Slows a node or splits the servers for long enough to be noticed. More of both follow."""
+        alliance, chance = self._alliance, self._chance
+        faults = [self.stutter, self.drag_a_disk, self.split_the_servers]
+        if alliance.shape.stalled:
+            self.stalls = [self.stutter, self.drag_a_disk] * 8
+            return
+        self._always = [*self._always, *faults]
+        await self._wait_for_a_moment(0.4)
+        self._strike(
+            chance.choice(faults), chance.choice([*alliance.servers * 3, *alliance.members])
+        )
+        await asyncio.sleep(chance.uniform(1, 4))
 
     async def name_the_zones_late(self) -> None:
         """Only some servers get the new node file. A zone is lost once the job is called whole."""
@@ -246,6 +281,10 @@ class Nemesis:
         if process := machine.process:
             process.pause()
             self._later(process.resume)
+
+    def stutter(self, machine: Machine | Member) -> None:
+        if machine.process:
+            self._later(stutter(machine.process, self._wires), self._chance.uniform(3, 12))
 
     def slow_processors(self, machine: Machine) -> None:
         self._for_a_while(machine, "slowness", self._chance.choice([10, 100]))
@@ -479,6 +518,12 @@ class Nemesis:
     def partition(self, _: Machine) -> None:
         side = [host for host in self._hosts() if self._chance.random() < 0.5]
         self._cut(side, [host for host in self._hosts() if host not in side])
+
+    def split_the_servers(self, _: Machine) -> None:
+        """Both groups still reach the ledger and the hospitals."""
+        side = [server for server in self._servers() if self._chance.random() < 0.5]
+        others = [server for server in self._servers() if server not in side]
+        self._cut(side, others, self._chance.uniform(3, 12))
 
     def slow_link(self, machine: Machine | Member) -> None:
         slowness, more = self._wires.slowness, self._chance.choice([5, 30])
@@ -731,6 +776,11 @@ class Nemesis:
 
     def fill_disk(self, machine: Machine | Member) -> None:
         self._for_a_while(machine.disk, "failing", 1)
+
+    def drag_a_disk(self, machine: Machine | Member) -> None:
+        """Its syncs take about 400 ms."""
+        more = 0.4 / self._alliance.shape.sync_s
+        self._for_a_while(machine.disk, "slowness", more, self._chance.uniform(3, 12))
 
     def slow_disk(self, machine: Machine | Member) -> None:
         self._for_a_while(machine.disk, "slowness", self._chance.choice([20, 200]))

@@ -112,7 +112,10 @@ class Oracle:
             self._left_hospital(end, message, payload)
             self._check_submitted(message)
         match message:
-            case messages.Heartbeat() | messages.Report():
+            case messages.Heartbeat():
+                for cause in message.stragglers.causes.values():
+                    self._world.seen[f"straggler found: {cause}"] += 1
+            case messages.Report():
                 pass
             case News():
                 self._told(end.process.name, message)

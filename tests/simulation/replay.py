@@ -26,6 +26,7 @@ from splitledger.protocol.entries import (
     NoScore,
     Part,
     Pause,
+    Preside,
     Prune,
     Refuse,
     Resume,
@@ -148,6 +149,8 @@ class Replay:
                 self._world.seen["coordinator elected"] += self._elections == entry.number
                 if self._elections == entry.number:
                     self.coordinator = entry.server
+            case Preside():
+                self._world.seen["coordinator presided over a group"] += 1
             case Elect():
                 self._world.seen["Elect that came second"] += 1
             case Mark() if entry.snapshot == len(self.markers) and not self.is_closing:

@@ -37,6 +37,7 @@ STANDBY_SEEDS = range(190_000_000, 200_000_000)  # whose standby applies every r
 FAILED_SEEDS = CLOSED_SEEDS[3::4]  # before it has finished
 ZONED = 1_000_000_000  # a seed that is this much higher is of the same kind, and has zones
 STRIPED_SEEDS = range(450_000_000, 460_000_000)  # whose payloads travel in stripes
+STRAGGLER_SEEDS = range(480_000_000, 490_000_000)  # with slow nodes, and servers in two groups
 STALL_COST_S = {"hospital": 2.0, "trunk": 5.0}
 RESUME_S = 15.0  # from the end of the last fault to the next saved step
 FINISH_S = 90.0  # and to the end of the job
@@ -69,6 +70,8 @@ def simulate(whole_seed: int, tracing: bool = False) -> Result:
         shape = shape.to_be_closed(world.chance)
     elif seed % 10 == ON_SHARED_HOSTS:
         shape = shape.crowded(world.chance)
+    if seed in STRAGGLER_SEEDS:
+        shape = shape.outlasting_stragglers()
     if whole_seed in STAND_IN_SEEDS:
         shape = shape.on_two_pairs()
     shape = dataclasses.replace(shape, settles=seed % 7 != 0)
@@ -143,6 +146,8 @@ async def _story(
         await nemesis.endanger_a_part()
     if seed in STAND_IN_SEEDS and isinstance(nemesis, Credulous) and not alliance.shape.zones:
         await nemesis.lose_a_stand_in_and_then_the_other_host()
+    if seed in STRAGGLER_SEEDS:
+        await nemesis.make_stragglers()
     if seed in TWIN_SEEDS:
         await nemesis.spoil_beside_a_twin()
     if seed in CLOSED_SEEDS:

@@ -117,6 +117,15 @@ class Shape:
         )
         return dataclasses.replace(self, job=job, hosts=tuple(hosts), is_trial=False)
 
+    def outlasting_stragglers(self) -> "Shape":
+        """With servers enough to compare and to split, and steps enough to find one slow."""
+        job = self.job
+        servers = job.trunk_servers + (0 if self.hosts else 2)
+        studies = (job.studies[0] + 1200 // job.epochs, *job.studies[1:])
+        studies = (2400,) * len(studies) if self.stalled else studies
+        job = msgspec.structs.replace(job, trunk_servers=servers, studies=studies)
+        return dataclasses.replace(self, job=job)
+
     def on_two_pairs(self) -> "Shape":
         """With two servers on each of two hosts, a round for each step, and steps to spare."""
         job = msgspec.structs.replace(

@@ -85,7 +85,9 @@ def around(patch: Patch, owner: type, name: str) -> Callable[[Callable[..., Any]
     """Replaces a method with a function that is handed the true one first."""
     true = getattr(owner, name)
     return lambda false: patch.setattr(
-        owner, name, lambda self, *args: false(functools.partial(true, self), self, *args)
+        owner,
+        name,
+        lambda self, *args, **more: false(functools.partial(true, self), self, *args, **more),
     )
 
 
@@ -255,19 +257,19 @@ def finished_jobs_mirror_is_never_written_again(patch: Patch) -> None:
 @breaks("durable", seeds=HOST_SEEDS)
 def placement_ignores_machines(patch: Patch) -> None:
     @around(patch, Replicas, "_keep")
-    async def _(true, self, *arguments):
+    async def _(true, self, *arguments, **more):
         peers = copy.copy(self._peers)
         peers.__class__ = type("Blind", (Peers,), {"machines": Machines()})
-        return await true.func(dataclasses.replace(self, _peers=peers), *arguments)
+        return await true.func(dataclasses.replace(self, _peers=peers), *arguments, **more)
 
 
 @breaks("durable", seeds=ZONE_SEEDS)
 def placement_ignores_zones(patch: Patch) -> None:
     @around(patch, Replicas, "_keep")
-    async def _(true, self, *arguments):
+    async def _(true, self, *arguments, **more):
         peers = copy.copy(self._peers)
         peers.__class__ = type("Blind", (Peers,), {"machines": Machines(peers.machines.hosts)})
-        return await true.func(dataclasses.replace(self, _peers=peers), *arguments)
+        return await true.func(dataclasses.replace(self, _peers=peers), *arguments, **more)
 
 
 @breaks("durable", seeds=ZONE_SEEDS)

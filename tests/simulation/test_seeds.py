@@ -21,6 +21,7 @@ from tests.simulation.run import (
     STAND_IN_SEEDS,
     STANDBY_SEEDS,
     STATISTICS_SEEDS,
+    STRAGGLER_SEEDS,
     STRIPED_SEEDS,
     TWIN_SEEDS,
     ZONED,
@@ -133,6 +134,13 @@ def test_seeds_whose_payloads_travel_in_stripes_keep_the_promises() -> None:
     results = list(map(simulate, STRIPED_SEEDS[:40]))
     assert {result.seed: result.failure for result in results if result.failure} == {}
     assert sum("stripe uploaded" in result.seen for result in results) >= 30
+
+
+def test_seeds_with_slow_nodes_and_split_servers_keep_the_promises() -> None:
+    results = list(map(simulate, STRAGGLER_SEEDS[:20]))
+    assert {result.seed: result.failure for result in results if result.failure} == {}
+    wanted = "straggler found: disk", "straggler found: processor", "fault: split_the_servers"
+    assert [words for words in wanted if not any(words in each.seen for each in results)] == []
 
 
 def test_seeds_whose_ledger_does_not_wait_for_a_third_machine_keep_the_promises() -> None:

@@ -7,8 +7,6 @@ network does at 1 Mbit/s, and all that cross the thin link in one direction shar
 import asyncio
 import collections
 
-import pytest
-
 from splitledger.config.job import Job
 from tests.simulation.network import End
 from tests.simulation.run import STALL_COST_S
@@ -21,7 +19,6 @@ THIN_FROM_S, THIN_UNTIL_S = 2.0, 32.0
 _TICK_S = 0.02
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is given steps while it is live")
 def test_a_server_on_a_thin_link_costs_no_more_than_one_that_stalls(monkeypatch) -> None:
     job = Job(studies=(STUDIES,) * 3, trunk_servers=4, in_flight=4)
     receive_payload, sharing = End.receive_payload, collections.Counter[bool]()

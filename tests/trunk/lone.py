@@ -61,7 +61,7 @@ class ScriptedLedger:
         self.trimmed = 0
         self.is_down = False
         self.changed = Signal()
-        self.trim = mock.AsyncMock()
+        self.trim, self.heed = mock.AsyncMock(), mock.Mock()
 
     async def append(self, proposal: bytes) -> int:
         await asyncio.sleep(0.01)

@@ -87,6 +87,15 @@ REPAIR_S = 0.5
 CENSUS_S = 30.0  # the coordinator counts the copies of everything at least this often
 SCRUB_S = 3600.0
 
+# Servers and members that are slow beside their peers: see `protocol/stragglers.py`.
+PULSE_S = 0.125  # a node notes this often how late it wakes
+LEAST_DELAY_S = 0.08  # in waking or writing. A shorter one never makes a node slow.
+LEAST_TRANSFER_S = 0.6  # likewise, for a blob of up to 8 MiB
+DELAYS_FRESH_S = 1.0  # what a node has said of its delays counts for this long
+STRAGGLING_S = 1.5  # a node must seem slow for this long, or for a step if that is longer
+RECOVERING_S = 3.0  # and then quick for this long, which doubles with each relapse
+RELAPSE_S = 20.0  # it is a relapse if the node is slow again so soon
+
 # A server and the ledger.
 FLUSH_S = 0.5  # the longest that a server leaves an entry unwritten, if nobody waits for it
 QUIET_LOG_S = 0.75  # when the log is quiet this long, a server writes to it to prove that it can

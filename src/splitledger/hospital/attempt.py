@@ -95,7 +95,8 @@ class Attempts:
         async with self._grants.taken(attempt.step.id.sequence) as granted:
             attempt.granted_s, attempt.lease_s = granted.granted_s, granted.lease_s
             try:
-                await self._until_decided(attempt, own, activations, granted)
+                async with self._servers.while_of_use(granted.server):
+                    await self._until_decided(attempt, own, activations, granted)
             except LinkError as error:
                 if not isinstance(error, DeclinedError) or error.reason in _SERVERS_FAULT:
                     self._servers.failed(granted.server, error)

@@ -1,21 +1,24 @@
 """Chooses the trunk server to which a hospital sends its next request.
 
 Any server can do anything. The hospital follows the log through one, its *home*, for as long as
-that answers. A step asks at the server that has just finished another, because on a long link only
-a connection that is in constant use runs at full speed. If that is full, it is redirected.
+that answers and takes steps. A step asks at the server that has just finished another, because on a
+long link only a connection in constant use runs at full speed. If that is full, it is redirected.
 If step after step at a server is slower on the wire than the link allows, the hospital leaves it.
 
 The servers of a zone often fail together, so after a failure it turns to another zone.
 """
 
+import asyncio
 import collections
+import contextlib
 import logging
 import math
 import random
+from collections.abc import AsyncIterator, Collection
 
 from splitledger.concurrency import now_s
 from splitledger.config.timing import AVOID_S, SLOW_PATH_S
-from splitledger.protocol.ports import Network
+from splitledger.protocol.ports import LinkError, Network
 
 log = logging.getLogger(__name__)
 
@@ -39,6 +42,7 @@ class Servers:
         self._last: str | None = None  # where a step last voted
         self._has_lanes = False  # that step had
         self._refuge = ""  # where a step last went that could not go where it wanted
+        self._steps: dict[asyncio.Timeout, str] = {}  # the server of each that is under way
         self.home = chance.choice(network.servers)
 
     @property
@@ -49,6 +53,28 @@ class Servers:
         if not self._ready:
             self._failed_s.clear()  # no server is to blame for not being up before the first news
         self._ready, self._together, self._heard_s = ready, together, now_s()
+        if self.home not in ready and self._trusted():  # it is slow, or is leaving the run
+            self.leave_home()
+
+    @contextlib.asynccontextmanager
+    async def while_of_use(self, server: str) -> AsyncIterator[None]:
+        """Surrounds a step, and ends it with `LinkError` if its server's link is found thin."""
+        try:
+            async with (limit := asyncio.timeout(None)):
+                self._steps[limit] = server
+                yield
+        except TimeoutError:
+            if not limit.expired():
+                raise
+            raise LinkError(f"the link of {server} is too slow") from None
+        finally:
+            self._steps.pop(limit, None)
+
+    def take_steps_from(self, thin: Collection[str]) -> None:
+        """Such a step could take its whole lease, and all later steps would wait for it."""
+        for limit in [limit for limit, server in self._steps.items() if server in thin]:
+            limit.reschedule(now_s())
+            del self._steps[limit]
 
     def failed(self, server: str, why: object) -> None:
         if server in self._trusted():

@@ -4,9 +4,12 @@ A write goes to the member that last answered. If no answer comes in `HEDGE_S` i
 as well, and so on round, until one answers. That may append a proposal twice, which is harmless.
 
 A watch is believed only after a write has succeeded in the same cluster, so a member of a cluster
-that has been replaced is never followed. Every write tells us a position that exists. A watch that
-does not deliver it is stuck, whatever the cause, and is given up for another member's. But etcd
-sends up to 1,000 entries as one line, so a watch is not stuck while parts of a line still arrive.
+that has been replaced is never followed. Every write and every heartbeat tells us a position that
+exists. A watch that does not deliver it is stuck, whatever the cause, and is given up for another
+member's. But etcd sends up to 1,000 entries as one line, so a watch is not stuck while parts of a
+line still arrive.
+
+A member that the coordinator has found slow is tried last, and its watch is given up too.
 
 What one member holds may be damaged. If two hold what no server would write, the ledger is spoilt.
 """
@@ -15,7 +18,7 @@ import asyncio
 import contextlib
 import functools
 import ssl
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Collection, Mapping
 from typing import NamedTuple
 
 import aiohttp
@@ -58,8 +61,15 @@ class EtcdLedger:
     """Implements `Ledger`. It uses only an etcd cluster of the given `generation` and `job`."""
 
     def __init__(
-        self, addresses: list[str], tls: ssl.SSLContext, generation: int = 0, job: str = ""
+        self,
+        addresses: list[str],
+        tls: ssl.SSLContext,
+        generation: int = 0,
+        job: str = "",
+        names: Mapping[str, str] | None = None,
     ) -> None:
+        """`names` says which member has each address."""
+        self._names, self._avoided = names or {}, set[str]()
         self._addresses = list(addresses)  # in the order in which we try them
         self._tls = tls
         self._generation, self._job = generation, job
@@ -68,7 +78,7 @@ class EtcdLedger:
         self._mark = f"{job}generation {generation}:".encode() if generation or job else b""
         self._spoilt: dict[str, str] = {}  # how members have seemed so, since the last entry
         self._bootstraps: dict[int, Bootstrap] = {}  # by cluster ID
-        self._highest = 0  # the furthest position that a write has shown to exist
+        self._highest = 0  # the furthest position that is known to exist
         self._carried_patience_s = GIVE_UP_S
 
     async def append(self, proposal: bytes) -> int:
@@ -107,6 +117,10 @@ class EtcdLedger:
             if "has been compacted" not in str(error):
                 raise LedgerUnavailableError(f"could not trim the log: {error}") from error
 
+    def heed(self, position: int, slow: Collection[str]) -> None:
+        self._highest = max(self._highest, position)
+        self._avoided = {address for address, name in self._names.items() if name in slow}
+
     async def raft_roles(self) -> dict[str, RaftRole]:
         """Whether each member that answers is the leader, a follower and so on, by its name."""
         return dict(filter(None, await asyncio.gather(*map(self._raft_role_at, self._addresses))))
@@ -138,7 +152,7 @@ class EtcdLedger:
         """Tries one member after another, without waiting for the earlier ones to fail."""
         loop = asyncio.get_running_loop()
         give_up_at = loop.time() + GIVE_UP_S
-        addresses = list(self._addresses)
+        addresses = sorted(self._addresses, key=self._avoided.__contains__)
         attempts: set[asyncio.Task[_Written | str]] = set()
         problem = "no member answered"
         try:
@@ -217,8 +231,10 @@ class EtcdLedger:
             async with asyncio.timeout(WATCH_QUIET_S):
                 opening = member.watch(bootstrap.revision_of(position + 1))
                 watch = await stack.enter_async_context(opening)
-            timer = _WatchTimer()
+            timer, is_last_resort = _WatchTimer(), member.address in self._avoided
             while True:
+                if member.address in self._avoided and not is_last_resort:
+                    raise MemberError(f"{member.address}: it is slow")
                 changes, waited_s = await _read_briefly(watch)
                 if changes == []:
                     timer.quiet_s = timer.overdue_s = 0

@@ -210,6 +210,14 @@ class Elect(Tagged, frozen=True):
     number: Number  # how many elections there have been, this one included
 
 
+class Preside(Tagged, frozen=True):
+    """Tells the servers that cannot hear the coordinator that it is at work, and with how many."""
+
+    election: Number
+    zones: Number  # of the servers that it hears, up to the two that a step needs
+    servers: Number
+
+
 class Mark(Tagged, frozen=True):
     """A snapshot is to be taken at this position of the log."""
 
@@ -413,6 +421,7 @@ Entry = (
     | Leave
     | Zoned
     | Elect
+    | Preside
     | Order
 )
 

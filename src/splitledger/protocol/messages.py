@@ -231,6 +231,7 @@ class News(Tagged, frozen=True):
     together: list[list[str]] = []  # the servers of each zone that has several
     length: Number = 0  # of the whole feed, for a rebuild to tell how far it has come
     goes_on: bool = False  # another `News` follows in this conversation, with the next facts
+    thin: list[str] = []  # the servers whose links are too slow to finish the steps that they have
 
 
 class AskSnapshots(Tagged, frozen=True):
@@ -309,6 +310,27 @@ class Slowness(msgspec.Struct, frozen=True, array_like=True):
     slow: list[str] = []
 
 
+Delay = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+Cause = Literal["processor", "disk", "link", "commits"]
+
+
+class Delays(msgspec.Struct, frozen=True, array_like=True):
+    """How long the chores of a server or a member have lately taken: see `stragglers.py`."""
+
+    waking_s: Delay = 0.0
+    writing_s: Delay = 0.0
+    transfers_s: dict[str, Delay] = {}  # by the server at the other end
+
+
+class Stragglers(msgspec.Struct, frozen=True, array_like=True):
+    """Which servers and members are slow, and what the next coordinator needs to judge them."""
+
+    causes: dict[str, Cause] = {}
+    step_s: float = 0.0  # how long a step usually takes, if that is known
+    handovers: Number = 0  # by slow coordinators, since one was last quick
+    doubts_s: dict[str, float] = {}  # for how long each of the others has seemed slow, if it has
+
+
 class Report(Tagged, frozen=True):
     """Tells the coordinator a server's health, its steps, and the entries that it proposes."""
 
@@ -321,6 +343,7 @@ class Report(Tagged, frozen=True):
     absences: Absences | None = None  # as it last heard, if it has since it started
     memory: Memory = Memory()
     turned_away: list[int] = []  # the tickets of steps that had a credit, but found or kept no room
+    delays: Delays | None = None  # at most twice for each heartbeat
 
 
 class Credits(Tagged, frozen=True):
@@ -339,6 +362,7 @@ class Heartbeat(Tagged, frozen=True):
     absences: Absences | None = None
     slowness: Slowness = Slowness()
     pruned: Number = 0  # by `position`, for a server whose disk is too full to read so far
+    stragglers: Stragglers = Stragglers()
 
 
 class PreVote(Tagged, frozen=True):
@@ -429,10 +453,12 @@ class CheckIn(Tagged, frozen=True):
     generation: Number
     waiting: Waiting
     zoned_s: Number = 0  # when the zones in its node file were named
+    delays: Delays | None = None  # for the coordinator
 
 
 class Addresses(Tagged, frozen=True):
     added: dict[str, Address]  # of the servers that were added to the run
+    coordinator: str = ""
 
 
 # From anyone to a trunk server. Its transport answers these: see `identity/revocations.py`.
@@ -599,6 +625,7 @@ class Status(Tagged, frozen=True):
     cancelled: bool = False  # which is why it has `stopped`
     coordinator: str = ""
     releases: dict[str, Sighting] = {}  # of this server, and of the nodes that have called it
+    slow: dict[str, Cause] = {}  # the servers and members that are slow beside their peers
 
     def unmirrored(self, number: int) -> list[str]:
         """Returns the hospitals that could not rebuild a lost disk after pruning to a snapshot."""
@@ -631,6 +658,7 @@ class Vitals(msgspec.Struct, frozen=True):
     waiting: Waiting
     hospitals: list[str] = []  # that have lately been here
     disk: Disk | None = None
+    slow: dict[str, Cause] = {}  # as in `Status`
 
 
 class Examined(Tagged, frozen=True):

@@ -8,6 +8,7 @@ from collections.abc import (
     AsyncIterator,
     Awaitable,
     Callable,
+    Collection,
     Iterator,
     Mapping,
     Sequence,
@@ -159,6 +160,9 @@ class Ledger(Protocol):
         """Yields consecutive entries until it raises one of the errors above."""
 
     async def trim(self, through: int) -> None: ...
+
+    def heed(self, position: int, slow: Collection[str]) -> None:
+        """Takes advice: another server has read this far, and these nodes are best avoided."""
 
     async def raft_roles(self) -> dict[str, RaftRole]:
         """Returns the role of each member that answers. The roles are only for people to read."""

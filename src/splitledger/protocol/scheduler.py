@@ -240,6 +240,11 @@ class Scheduler:
         """Whether any step waits for a credit."""
         return any(self._unanswered.values())
 
+    @property
+    def timed_step_s(self) -> float:
+        """Like `step_s`, but 0 while that is only a guess."""
+        return 0.0 if self.step_s == GUESSED_STEP_S else self.step_s
+
     def forget(self, server: str) -> None:
         self._reports.pop(server, None)
         self._answered.pop(server, None)

@@ -55,6 +55,7 @@ from splitledger.protocol.entries import (
     Part,
     Pause,
     Paused,
+    Preside,
     Prune,
     Rearranged,
     Refuse,
@@ -125,6 +126,8 @@ class State(msgspec.Struct, dict=True):
     has_stopped_waiting: bool = False  # for the last scores
     has_paused_for_scores: bool = False  # which it does only once, so that `Resume` overrules it
     rules: int = FIRST.rules  # their version, which the run keeps to its end
+    presiding: Preside | None = None  # the last of the present coordinator, or of an earlier one
+    presided_at: int = 0  # its position
 
     def read(self, data: bytes) -> list[Fact]:
         """Takes the log's next entry, and returns what it decided."""
@@ -179,6 +182,10 @@ class State(msgspec.Struct, dict=True):
                 return self._take_zones(entry)
             case Elect():
                 return self._elect(entry)
+            case Preside():
+                if entry.election == self.elections:
+                    self.presiding, self.presided_at = entry, self.position
+                return []
             case Pause() | Resume():
                 return self._pause(entry)
             case Stop():

@@ -235,6 +235,7 @@ class Keeper:
             lambda: self._peers.holders,
             self._to_be_pruned,
             ports.sightings,
+            self._peers.lately_slow,
         )
 
     # What a server that computes does differently.

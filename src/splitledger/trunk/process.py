@@ -141,6 +141,7 @@ async def _live(
     """Makes a server for each generation of the ledger, and runs it."""
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     members = _members_nearest_first(config)
+    names = {member.client: name for name, member in config.members.items()}
     passes = AwaitedWorkers(job.numerics.passes_at_once(config.threads))
     rounds, gauge = ThreadWorkers(_ROUNDS_THREADS, "rounds"), Gauge(state)
     log.info("starting in run %s, on %s", config.run, config.listen)
@@ -152,7 +153,7 @@ async def _live(
         generation, tls = revocations.generation, revocations.guard(credentials.client_context())
         async with contextlib.AsyncExitStack() as stack:
             records = await stack.enter_async_context(own_records(state, owner, waits))
-            ledger = EtcdLedger(members, tls, generation.number, credentials.job)
+            ledger = EtcdLedger(members, tls, generation.number, credentials.job, names)
             stack.push_async_callback(ledger.close)
             files = stack.enter_context(contextlib.closing(BlobFiles(state)))
             blobs, parts = BlobStore(files), PartFiles(state, waits)

@@ -13,6 +13,7 @@ from splitledger.config.timing import (
     LONGEST_LEASE_S,
     RETRY_SOON_S,
 )
+from splitledger.monitoring.delays import Pulse
 from splitledger.protocol import messages
 from splitledger.protocol.budget import Budget, bytes_for_passes, room_bytes
 from splitledger.protocol.entries import (
@@ -83,10 +84,12 @@ class TrunkServer(Keeper):
         self._tasks = asyncio.TaskGroup()
 
         # The coordinator. Each part is given only parts that are made before it.
+        self._pulse = Pulse()
+        self._coordinator: Coordinator | None = None  # the last that this server has been
         self._attendance = Attendance(state, ports.sightings)
         self._attachment = attachment = Attachment(
             *(archive, reader, peers, self._attendance, self._credits_to_offer, self._memory),
-            self._has_room,
+            *(self._has_room, self._delays, ports.ledger.heed),
         )
         self._election = Election(state, reader, peers, attachment, network)
         self._stranding = Stranding(state, peers, lambda: reader.ready, waits)
@@ -181,6 +184,7 @@ class TrunkServer(Keeper):
                 self._census.run(),
                 self._lifecycle.run(),
                 self._election.run(),
+                self._pulse.run(),
                 self._stranding.run(),
                 self._reserve.run(),
                 self._room.run(),
@@ -206,7 +210,7 @@ class TrunkServer(Keeper):
     async def _coordinate(self, election: int) -> None:
         """All that one server does for the rest, until the log names another."""
         reader, attendance, rounds = self._reader, self._attendance, self._rounds
-        coordinator = Coordinator(
+        self._coordinator = coordinator = Coordinator(
             self._name,
             self.archive,
             reader,
@@ -215,6 +219,7 @@ class TrunkServer(Keeper):
             self._network,
             lambda: rounds.keeps_up,
             self._peers.slowness,
+            self._peers.stragglers,
         )
         await race(
             self.archive.until(lambda: self._state.elections != election),
@@ -273,7 +278,10 @@ class TrunkServer(Keeper):
                 await self._versions.answer(channel, opening)
             case messages.CheckIn():
                 self._inspection.note(channel.peer, opening)
-                await channel.send(messages.Addresses(self._state.roster.addresses))
+                if opening.delays and self._coordinator:
+                    self._coordinator.note_delays(channel.peer, opening.delays)
+                state = self._state
+                await channel.send(messages.Addresses(state.roster.addresses, state.coordinator))
             case messages.Probe():
                 await self._probes.answer(channel, opening)
             case messages.Examine():
@@ -344,6 +352,10 @@ class TrunkServer(Keeper):
             has_long_passes=self._job.has_long_passes,
         )
         return offer(own, self._job.lease_s or LONGEST_LEASE_S, state.staleness_steps)
+
+    def _delays(self) -> messages.Delays:
+        writing_s = max(self.archive.last_write_s, self.archive.disk_stall_s)
+        return messages.Delays(self._pulse.waking_s, writing_s, self._peers.transfers.lately_s())
 
     def _has_room(self) -> bool:
         return self._reserve.has_room()

@@ -8,6 +8,7 @@ from splitledger.config.timing import ANSWER_S, CHECK_IN_EVERY_S
 from splitledger.protocol.budget import Budget
 from splitledger.protocol.messages import (
     MAX_WAITING_CHARACTERS,
+    Cause,
     CheckIn,
     Disk,
     Inspect,
@@ -38,6 +39,7 @@ class Inspection:
     _keepers: Callable[[], list[str]] = list
     _to_be_pruned: Callable[[], int] = lambda: 0
     _sightings: Sightings = field(default_factory=Sightings)
+    _slow: Callable[[], dict[str, Cause]] = dict
 
     def __post_init__(self) -> None:
         self._members: dict[str, tuple[str, float]] = {}  # what each waits for, and when it said so
@@ -64,6 +66,7 @@ class Inspection:
             waiting=self._waits.describe()[:MAX_WAITING_CHARACTERS],
             hospitals=hospitals,
             disk=self._disk(),
+            slow=self._slow(),
         )
 
     async def status(self, request: Inspect) -> Status:
@@ -116,6 +119,7 @@ class Inspection:
             to_be_pruned=self._to_be_pruned() if finished else 0,
             may_change_best=state.is_best_open,
             releases=self._sightings.as_of(now_s()) | {self._name: Sighting(named(NUMBERS))},
+            slow=self._slow(),
             metric=state.metric,
             score_by_hospital={
                 name: account.score.value

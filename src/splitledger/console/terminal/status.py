@@ -18,6 +18,7 @@ from splitledger.protocol.retries import doubt_about_survey
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.sightings import latest
 from splitledger.protocol.snapshots import Snapshot
+from splitledger.protocol.stragglers import SYMPTOMS
 
 
 def in_json(statuses: dict[str, Status | None]) -> str:
@@ -81,6 +82,9 @@ def describe(
     for name in job.members:
         raft_role = "unknown" if raft_roles is None else raft_roles.get(name, "does not answer")
         yield f"{name}: {raft_role}"
+    slow = {name: cause for each in statuses.values() if each for name, cause in each.slow.items()}
+    for name, cause in sorted(slow.items()):
+        yield one_line(f"{name} is slow beside its peers, and is spared work: {SYMPTOMS[cause]}")
     for number, snapshot in enumerate(newest.snapshots):
         yield describe_snapshot(number, snapshot)
     present = [name for name in job.nodes if name not in newest.retired]

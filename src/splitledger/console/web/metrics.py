@@ -23,6 +23,9 @@ def exposition(overview: Overview) -> bytes:
     metrics.gauge("queue_needs_operator", words, overview.does_queue_need_operator)
     _hospitals(overview, metrics)
     _servers(overview, metrics)
+    for name in [each.name for each in overview.servers] + [m.name for m in overview.members]:
+        words = "1 if the server or member is slow beside its peers"
+        metrics.gauge("node_slow", words, name in overview.slow, node=name)
     for member in overview.members:
         if member.raft_role != "unknown":
             votes, leads, name = not member.trouble, member.raft_role == "leader", member.name

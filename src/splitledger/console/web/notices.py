@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from splitledger.console.terminal.status import some_of
 from splitledger.console.web.overview import UNHEALTHY, Notice, Overview
+from splitledger.protocol.stragglers import SYMPTOMS
 from splitledger.storage.room import LEAST_FREE_BYTES
 
 _FIXES = {
@@ -35,6 +36,9 @@ def notices(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
     yield from _hospitals(overview)
     yield from _servers(overview, has_begun)
     yield from _ledger(overview)
+    for name, cause in sorted(overview.slow.items()):
+        fix = f"The others do its work, because {SYMPTOMS[cause]}. Check that machine."
+        yield Notice(False, f"{name} is slow", fix)
     if overview.phase == "paused":
         yield Notice(False, "The run is paused", "To continue, run `splitledger resume DIR`.")
     for snapshot in overview.snapshots:

@@ -12,10 +12,10 @@ from typing import Literal
 
 import msgspec
 
-from splitledger.config.job import Job
+from splitledger.config.job import MEMBERS, Job
 from splitledger.config.network import STAND_IN
 from splitledger.console.web.chronicle import Chronicle, Decided, Event, Look, Sample
-from splitledger.protocol.messages import RaftRole, Vitals
+from splitledger.protocol.messages import Cause, RaftRole, Vitals
 from splitledger.protocol.steps import Reason
 
 GRACE_S = 5.0  # for failing over, and for the console's own delay
@@ -135,6 +135,7 @@ class Overview(msgspec.Struct):
     notices: list[Notice] = []
     job: str = ""  # its name, if the console has moved on from the first
     does_queue_need_operator: bool = False
+    slow: dict[str, Cause] = {}  # the servers and members that are slow beside their peers
 
 
 def survey(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
@@ -178,6 +179,7 @@ def _overview(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
         refusals=chronicle.refusals,
         samples=chronicle.samples,
         learning=_learning(job, chronicle),
+        slow={name: cause for each in look.vitals.values() for name, cause in each.slow.items()},
     )
     if state.is_trained:
         overview.phase = "finished" if state.finished else "closing"
@@ -225,6 +227,9 @@ def _troubles(overview: Overview) -> dict[str, Event]:
     if overview.phase in ("starting", "finished"):
         return {}
     now, saved, found = overview.time, overview.saved, {}
+    for name in overview.slow:
+        role: Literal["ledger", "trunk"] = "ledger" if name in MEMBERS else "trunk"
+        found[name] = Event(role, f"{name} slow", saved, now, None)
     for server in overview.servers:
         if server.trouble:
             found[server.name] = Event("trunk", f"{server.name} {server.trouble}", saved, now, None)

@@ -176,8 +176,8 @@ function serverTile(server) {
   if (isOver()) return make("div", "tile", title, bar(peak_bytes / budget), row(small(peak_bytes ? `${mib(peak_bytes)} MiB` : "not seen")));
   if (!vitals) return make("div", "tile wary", title, bar(0), row(toned("wary", "no answer")));
   const bytes = vitals.held_bytes;
-  const state = vitals.ready ? stage : "not ready";
-  const tile = make("div", vitals.ready ? "tile" : "tile wary", title, bar(bytes / budget),
+  const state = vitals.ready ? (name in overview.slow ? "slow" : stage) : "not ready";
+  const tile = make("div", vitals.ready && state !== "slow" ? "tile" : "tile wary", title, bar(bytes / budget),
     state === "serving"
       ? row(small(`${mib(bytes)} MiB`), small(`×${vitals.load.toFixed(1)}`))
       : row(toned("wary", state)));
@@ -194,6 +194,7 @@ function drawCore() {
   fill("servers", overview.servers.toSorted((a, b) => isUnhealthy(b) - isUnhealthy(a)).map(serverTile));
   $("position").textContent = `${count(overview.position)} entries, trunk version ${count(overview.version)}`;
   fill("members", overview.members.map(({ name, raft_role }) => {
+    if (name in overview.slow && !isOver()) return make("div", "tile wary", row(make("b", "", name)), row(toned("wary", "slow")));
     const tone = { leader: "good", follower: "good", unknown: "idle" }[raft_role] ?? "wary";
     const word = { silent: "no answer", unknown: isOver() ? "stopped" : raft_role }[raft_role] ?? raft_role;
     return make("div", `tile ${tone}`, row(make("b", "", name)), row(toned(tone, word)));

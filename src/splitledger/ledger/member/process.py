@@ -24,7 +24,6 @@ from msgspec.structs import replace
 from splitledger.concurrency import Waits, now_s, race, stop
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import (
-    CHECK_IN_EVERY_S,
     CHECK_OWN_LOG_EVERY_S,
     ETCDS_APART_S,
     LONGEST_MEMBER_PATIENCE_S,
@@ -38,6 +37,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
 from splitledger.ledger.member import etcd, member_ids
+from splitledger.ledger.member.checking_in import CheckingIn
 from splitledger.ledger.member.disk import Disk
 from splitledger.ledger.member.member_ids import Admission
 from splitledger.ledger.member.recovery_endpoint import (
@@ -49,8 +49,7 @@ from splitledger.ledger.member.rules import QUORUM, Found
 from splitledger.ledger.member.slow_leader import keep_relieving
 from splitledger.ledger.member.startup import Startup
 from splitledger.process import ThreadWorkers, say_waiting, waiting_path
-from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, Addresses, CheckIn
-from splitledger.protocol.ports import LinkError
+from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, CheckIn
 from splitledger.storage.files import exclusive
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.trust import Trust
@@ -85,23 +84,11 @@ async def run_member(config: NodeConfig) -> None:
                     member.run(),
                     revocations.until_later_than(number, is_ending=True),
                     keep_up(network, Waits()),
-                    _keep_in_touch(network, member, number),
+                    member.keep_checking_in(network, number),
                 )
                 log.warning(
                     "starts with a new ledger, because the operator has recovered the ledger"
                 )
-
-
-async def _keep_in_touch(network: TlsNetwork, member: "_Member", generation: int) -> None:
-    """Tells one trunk server after another what the member waits for, as an operator reaches only
-    those. It learns of added servers, so that it hears of revocations when the first have left."""
-    for turn in itertools.count():
-        await asyncio.sleep(CHECK_IN_EVERY_S)
-        waiting = (member.waiting_on or "")[:MAX_WAITING_CHARACTERS]
-        with contextlib.suppress(LinkError):
-            async with network.dial(network.servers[turn % len(network.servers)]) as channel:
-                await channel.send(CheckIn(generation, waiting, member.zones.named_s))
-                network.learn((await channel.receive(Addresses)).added)
 
 
 class _Member:
@@ -169,6 +156,17 @@ class _Member:
             # On a very slow disk or link, impatience would start it over and over for ever.
             if not self._has_voted:
                 self._patience_s = min(self._patience_s * 1.5, LONGEST_MEMBER_PATIENCE_S)
+
+    async def keep_checking_in(self, network: TlsNetwork, generation: int) -> None:
+        def check_in() -> CheckIn:
+            waiting = (self.waiting_on or "")[:MAX_WAITING_CHARACTERS]
+            return CheckIn(generation, waiting, self.zones.named_s)
+
+        def commit_s() -> float:
+            return 0.0 if self.waiting_on else self._commits_s[-1]
+
+        others = [self._timed[name] for name in self._others]
+        await CheckingIn(network, others, check_in, commit_s).run()
 
     async def _try_the_disk(self) -> None:
         """If the disk is why our etcd failed, we need not stand back once it works again."""

@@ -93,6 +93,9 @@ class Sums:
             await turn.wait()
             return await self._fetch_and_add_up(steps)
 
+        if self._peers.is_slow(first):
+            has_failed.set()
+
         async def fetch_instead() -> Buffer:
             await turn.wait()
             with contextlib.suppress(TimeoutError):
@@ -108,7 +111,8 @@ class Sums:
                         await turn.wait()
                         await channel.send(Done())
                     room = await self._memory.obtain(await chunks.announced_bytes(channel))
-                    return await chunks.receive_chunks(channel, room)
+                    with self._replicas.timed(first, len(room)):
+                        return await chunks.receive_chunks(channel, room)
             has_failed.set()
             return await asyncio.Future()  # never: the race is left to `fetch_instead`
 

@@ -132,9 +132,10 @@ class Versions:
 
         async def send(child: str, said: Version, weights: Buffer) -> None:
             try:
-                async with self._network.dial(child) as channel:
-                    await send_chunks(channel, said, weights)
-                    await channel.receive(Done)
+                with self._replicas.timed(child, FAN_OUT * self.weights_bytes):
+                    async with self._network.dial(child) as channel:
+                        await send_chunks(channel, said, weights)
+                        await channel.receive(Done)
             except LinkError as error:
                 self._peers.suspect(child, f"it has not accepted a version of the trunk ({error})")
             del sending[child]
@@ -142,7 +143,8 @@ class Versions:
 
         def make_room_for(version: int) -> None:
             """The budget has room for one other version. The oldest is the nearest to its end."""
-            kept = version, min((each for each, _ in sending.values()), default=version)
+            under_way = ((self._peers.is_slow(child), each) for child, (each, _) in sending.items())
+            kept = version, min(under_way, default=(False, version))[1]
             for child in [child for child, (each, _) in sending.items() if each not in kept]:
                 sending.pop(child)[1].cancel()
 
@@ -191,6 +193,8 @@ class Versions:
     async def _obtain(self) -> Served:
         """If the tree has failed: from the coordinator, or else from the rounds' sums."""
         await asyncio.sleep(self._patience_s / 4)
+        while self._peers.name in self._peers.lately_slow():  # so no step waits for the version
+            await asyncio.sleep(REPAIR_S)
         with contextlib.suppress(LinkError, TimeoutError):
             source = self._state.coordinator
             async with asyncio.timeout(5 * self._patience_s):

@@ -10,7 +10,7 @@ import contextlib
 import itertools
 import logging
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass
 
 from splitledger.concurrency import Ration, Signal, now_s, race
@@ -21,6 +21,7 @@ from splitledger.protocol.messages import (
     Ask,
     Attach,
     Credits,
+    Delays,
     Health,
     Heartbeat,
     Memory,
@@ -48,6 +49,8 @@ class Attachment:
     _credits: Callable[[], int]  # how many this server offers just now
     _memory: Callable[[], Memory] = Memory
     _has_room: Callable[[], bool] = lambda: True  # on its disk
+    _delays: Callable[[], Delays] = Delays
+    _advise_the_ledger: Callable[[int, Collection[str]], None] = lambda *_: None
 
     def __post_init__(self) -> None:
         self._election = 0
@@ -60,6 +63,7 @@ class Attachment:
         self._turned_away: list[int] = []  # tickets, since the last report
         self._to_read: tuple[Heartbeat, float] | None = None  # one that was ahead of us, and when
         self._offered = 0
+        self._delays_due_s = -math.inf
         self._has_compared = False  # its log with a coordinator's, since it was last out of touch
         self._has_news = False
         self._news = Signal()
@@ -109,6 +113,11 @@ class Attachment:
         """For the next group commit. It may be lost on the way, or land at any later time."""
         self._entries[entry] = None
         self.report_soon()
+
+    def expect_a_call(self) -> None:
+        """Limits the wait for a new coordinator, as this server may be cut off from that one."""
+        if self._election < self._archive.state.elections:
+            self._in_touch_until_s = min(self._in_touch_until_s, now_s() + timing().failover_s)
 
     def report_credits(self) -> None:
         if self._credits() != self._offered:
@@ -172,6 +181,7 @@ class Attachment:
             self._led_s = now_s() if message.is_fit else -math.inf
             self._peers.note(coordinator, message)
             self._attendance.learn(message.absences)
+            self._advise_the_ledger(message.position, message.stragglers.causes)
 
     def _compare_logs(self, coordinator: str, heartbeat: Heartbeat) -> None:
         """Two logs can differ only beyond the fault model. This is where that is noticed."""
@@ -209,6 +219,8 @@ class Attachment:
             elif answer.result() == self._peers.name:
                 running.append(request)
         turned_away, self._turned_away = self._turned_away, []
+        if are_delays_due := now_s() >= self._delays_due_s:
+            self._delays_due_s = now_s() + HEARTBEAT_S / 2
         return Report(
             Health(archive.durable, ready, self._has_room()),
             credits=self._offered,
@@ -219,4 +231,5 @@ class Attachment:
             absences=self._attendance.absences,
             memory=self._memory(),
             turned_away=turned_away,
+            delays=self._delays() if are_delays_due else None,
         )

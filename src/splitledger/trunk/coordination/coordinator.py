@@ -4,7 +4,7 @@ It dials every server, hears their reports, and makes three things of them:
 
 - **credits,** by `protocol/scheduler.py`;
 - **group commits,** by `commits.py`;
-- **heartbeats,** which say who is live, how much of the log each has, and which sites are slow.
+- **heartbeats,** which say who is live, how much of the log each has, and who is slow.
 
 It keeps nothing that the servers' next reports would not tell a successor.
 """
@@ -16,22 +16,36 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
+from msgspec.structs import replace
+
 from splitledger.concurrency import Ration, Signal, now_s, race
+from splitledger.config.job import MEMBERS
 from splitledger.config.timing import (
     FEW_STEPS,
+    GRACE_S,
     HEARTBEAT_S,
     SCHEDULE_AT_LEAST_EVERY_S,
     SCHEDULE_S_A_HOSPITAL,
     timing,
 )
-from splitledger.protocol.entries import Seal
+from splitledger.protocol.entries import Preside, Seal
 from splitledger.protocol.lags import Lags
-from splitledger.protocol.messages import Attach, Credits, Heartbeat, Report, Slowness
+from splitledger.protocol.messages import (
+    Attach,
+    Credits,
+    Delays,
+    Heartbeat,
+    Report,
+    Slowness,
+    Stragglers,
+)
 from splitledger.protocol.ports import LinkError, Network
 from splitledger.protocol.scheduler import Scheduler
+from splitledger.protocol.stragglers import SYMPTOMS, Judge
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.coordination.attendance import Attendance
 from splitledger.trunk.coordination.commits import Commits, commit_every_s
+from splitledger.trunk.coordination.election import strength
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 
@@ -50,12 +64,14 @@ class Coordinator:
     _network: Network
     _closes_rounds: Callable[[], bool]
     _slowness: Slowness = field(default_factory=Slowness)  # by its predecessor's last heartbeat
+    _stragglers: Stragglers = field(default_factory=Stragglers)  # likewise, until it has judged
 
     def __post_init__(self) -> None:
         self._state = state = self._archive.state
         self._election = state.elections
         self._lags = Lags(self._slowness, state.accounts)
         self._scheduler = Scheduler(state.in_flight, state.staleness_steps, self._lags)
+        self._judge = Judge(self._name, self._stragglers)
         self._posts: dict[str, Callable[[Heartbeat | Credits], None]] = {}
         self._heard: dict[str, Report] = {}  # the last from each live server
         self._silences: collections.Counter[str] = collections.Counter()  # in looks
@@ -70,11 +86,17 @@ class Coordinator:
             self._commits.run(),
             self._notice_silence(),
             self._beat(),
+            self._preside(),
         )
 
     @property
     def hears_others(self) -> bool:
         return len(self._heard) > 1 or len(self._state.roster.at("serving", "draining")) == 1
+
+    def note_delays(self, node: str, delays: Delays) -> None:
+        """While the whole ledger stalls, the last commits of its members are not comparable."""
+        if node not in MEMBERS or self._commits.unanswered_s < GRACE_S:
+            self._judge.note(node, delays, now_s())
 
     # The links.
 
@@ -120,6 +142,10 @@ class Coordinator:
         if server not in self._heard:
             self._attendance.compare(report.absences)
         self._heard[server], self._silences[server] = report, 0
+        if report.delays:
+            self.note_delays(server, report.delays)
+        if server in self._stragglers.causes:
+            report = replace(report, credits=0)
         self._scheduler.note(server, report, now_s())
         self._lags.note(report, now_s())
         self._attendance.seen(report.hospitals)
@@ -183,17 +209,45 @@ class Coordinator:
         counting = self._state.roster.at("serving", "draining")
         await self._reported.until(lambda: self._heard.keys() >= set(counting), HEARTBEAT_S / 2)
         while True:
+            self._find_stragglers()
             heartbeat = self._heartbeat()
             for server in list(self._posts):
                 self._post(server, heartbeat)
             await asyncio.sleep(HEARTBEAT_S)
 
+    async def _preside(self) -> None:
+        """Writes its strength to the log while it misses enough servers for them to elect."""
+        while True:
+            await asyncio.sleep(HEARTBEAT_S)
+            counting = self._state.roster.at("serving", "draining")
+            # Well before it gives those up, because they give it up at the same time.
+            group = [name for name in counting if name in self._heard and self._silences[name] < 3]
+            if len(counting) - len(group) > 1 and len(group) > 1 and self._is_fit():
+                await self._reader.append(Preside(self._election, *strength(self._state, group)))
+                await asyncio.sleep(timing().failover_s / 3 - HEARTBEAT_S)
+
+    def _is_fit(self) -> bool:
+        commits = self._commits.unanswered_s < timing().failover_s
+        is_quick = self._name not in self._stragglers.causes
+        return self._reader.ready and commits and is_quick and self._closes_rounds()
+
+    def _find_stragglers(self) -> None:
+        before, heard = self._stragglers.causes, self._heard
+        live = filter(heard.__contains__, self._state.roster.at("serving"))
+        able = [name for name in live if heard[name].health.ready]
+        self._stragglers = self._judge.judge(able, self._scheduler.timed_step_s, now_s())
+        for name, cause in self._stragglers.causes.items():
+            if name not in before:
+                log.warning("%s is slow, and is spared work, because %s", name, SYMPTOMS[cause])
+        for name in before:
+            if name not in self._stragglers.causes:
+                log.info("%s no longer counts as slow", name)
+
     def _heartbeat(self) -> Heartbeat:
         state, heard = self._state, self._heard
-        commits = self._commits.unanswered_s < timing().failover_s
         live = filter(heard.__contains__, state.roster.ring if self.hears_others else ())
         return Heartbeat(
-            is_fit=self._reader.ready and commits and self._closes_rounds(),
+            is_fit=self._is_fit(),
             servers={name: heard[name].health for name in live},
             position=state.position,
             chain_hash=state.chain_hash,
@@ -202,4 +256,5 @@ class Coordinator:
             absences=self._attendance.absences,
             slowness=self._lags.judge(state.accounts, now_s()),
             pruned=state.pruned,
+            stragglers=self._stragglers,
         )

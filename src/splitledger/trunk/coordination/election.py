@@ -3,17 +3,25 @@
 Servers that are no longer led stand one after another, in the order of the ring. Each first asks
 the others whether they have lost the coordinator too, as in Raft's pre-vote. So one that is itself
 cut off unseats nobody.
+
+Most servers may be dead, so most of those that answer are enough. But a group that is cut off from
+the other servers agrees too, and two such groups would unseat each other for ever. Both read the
+log, so a coordinator that misses several servers writes `Preside` there. While it does, only a
+stronger group elects another.
 """
 
 import asyncio
 import contextlib
 import logging
+import math
 from asyncio import FIRST_COMPLETED
+from collections.abc import Collection
 from dataclasses import dataclass
 
 from splitledger.concurrency import now_s, stop
-from splitledger.config.timing import CANDIDATES_APART_S, RETRY_S, timing
+from splitledger.config.timing import ANSWER_S, CANDIDATES_APART_S, RETRY_S, timing
 from splitledger.protocol.entries import Elect
+from splitledger.protocol.machines import FEWEST_ZONES
 from splitledger.protocol.messages import PreVote, PreVoted
 from splitledger.protocol.ports import LinkError, Network
 from splitledger.protocol.state import State
@@ -24,6 +32,11 @@ from splitledger.trunk.membership.peers import Peers
 log = logging.getLogger(__name__)
 
 
+def strength(state: State, group: Collection[str]) -> tuple[int, int]:
+    """Ranks a group of servers: first by whether it has the zones that a step needs."""
+    return min(FEWEST_ZONES, state.roster.machines.count_zones(group)), len(group)
+
+
 @dataclass
 class Election:
     _state: State
@@ -32,11 +45,17 @@ class Election:
     _attachment: Attachment
     _network: Network
 
+    def __post_init__(self) -> None:
+        self._presided_at, self._presided_s = 0, -math.inf
+
     async def run(self) -> None:
         state, elections, stand_at_s = self._state, -1, 0.0
         while True:
             await asyncio.sleep(RETRY_S)
+            if state.presided_at != self._presided_at:
+                self._presided_at, self._presided_s = state.presided_at, now_s()
             if state.elections != elections or not self._reader.ready:
+                self._attachment.expect_a_call()
                 # The coordinator needs time to dial.
                 elections, stand_at_s = state.elections, now_s() + timing().failover_s
             elif self._attachment.is_led or state.coordinator == self._peers.name:
@@ -68,16 +87,27 @@ class Election:
     def _others(self) -> list[str]:
         return self._peers.ring(self._peers.name)[1:]
 
+    def _is_outweighed(self, group: Collection[str]) -> bool:
+        """Whether the log shows that the coordinator is at work with a group at least as strong."""
+        state, said = self._state, self._state.presiding
+        is_new = state.presided_at != self._presided_at
+        if not said or said.election != state.elections or state.coordinator in group:
+            return False
+        is_recent = is_new or now_s() - self._presided_s < timing().failover_s
+        return is_recent and (said.zones, said.servers) >= strength(state, group)
+
     async def _others_agree(self) -> bool:
         """Most of those that answer, or that answer soon after the first."""
         self._network.learn(self._state.roster.addresses)  # no heartbeat may have told them yet
         others, answers = self._others(), list[bool]()
+        group = [self._peers.name]
 
         async def ask(server: str) -> None:
             with contextlib.suppress(LinkError):
                 async with self._network.dial(server) as channel:
                     await channel.send(PreVote())
-                    answers.append((await channel.receive(PreVoted)).agrees)
+                    answers.append(agrees := (await channel.receive(PreVoted)).agrees)
+                    group.extend([server] * agrees)
 
         asking = {asyncio.create_task(ask(server)) for server in others}
         try:
@@ -85,7 +115,9 @@ class Election:
             while asking and not answers and others == self._others():
                 _, asking = await asyncio.wait(asking, timeout=RETRY_S, return_when=FIRST_COMPLETED)
             if asking:
-                await asyncio.wait(asking, timeout=RETRY_S)
+                _, asking = await asyncio.wait(asking, timeout=RETRY_S)
+            if asking and self._is_outweighed(group):  # distant servers may yet make it stronger
+                await asyncio.wait(asking, timeout=ANSWER_S / 2)
         finally:
             await stop(*asking)
-        return not others or 2 * sum(answers) > len(answers)
+        return not others or (2 * sum(answers) > len(answers) and not self._is_outweighed(group))

@@ -93,6 +93,7 @@ class Archive:
         self._records = records
         self._recent: dict[tuple[str, int], bytes] = {}  # the records since the checkpoint
         self._writing_since_s: float | None = None
+        self.last_write_s = 0.0  # how long it took
         self._job, self._require_terms = job.identity(), require_terms
         checkpoint = self._last_checkpoint(State.initial(job, run))
         self.state, self.feed_lengths = checkpoint.state, checkpoint.feed_lengths
@@ -189,7 +190,7 @@ class Archive:
     async def _write(self, rows: list[Row]) -> None:
         self._writing_since_s = now_s()
         await self._records.write(rows)
-        self._writing_since_s = None
+        self.last_write_s, self._writing_since_s = self.disk_stall_s, None
 
     @property
     def disk_stall_s(self) -> float:

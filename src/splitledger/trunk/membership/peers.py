@@ -4,7 +4,9 @@ The log says which there are, and the coordinator's heartbeats say how they are.
 comes, the last one stands. It is only ever advice on whom to ask first.
 
 The *ring* is the servers in the roster's order, with the first following the last. A server
-that is not ready, or has lately been slow, is *suspected*: it still counts, but is asked last.
+that is not ready, or has lately been slow, is *suspected*: it still counts, but is asked last. So
+is a *straggler*, which the coordinator has found slow (`protocol/stragglers.py`). That also takes
+no steps, is in no team, and is no hospital's home.
 
 A closed job's log can name no new server, and retire none. So `serve` says which servers there are.
 Those that the log does not name are *spares*. They come last in the ring, and so hold replicas only
@@ -19,8 +21,9 @@ from collections.abc import Collection, Iterable, Mapping
 from splitledger.concurrency import now_s
 from splitledger.config.timing import ABSENT_S, SUSPECT_S, timing
 from splitledger.config.zones import NO_ZONES, Zones, latest
+from splitledger.monitoring.delays import Transfers
 from splitledger.protocol.machines import FEWEST_ZONES, Machines
-from splitledger.protocol.messages import Health, Heartbeat, Slowness
+from splitledger.protocol.messages import Cause, Health, Heartbeat, Slowness, Stragglers
 from splitledger.protocol.ports import Network
 from splitledger.protocol.roster import Roster
 from splitledger.protocol.steps import digest
@@ -37,6 +40,8 @@ class Peers:
         self.coordinator = ""  # the sender of the last heartbeat
         self.ready: list[str] = []  # the servers that take steps, in the order of the ring
         self.slowness = Slowness()  # of the hospitals
+        self.stragglers = Stragglers()
+        self.transfers = Transfers()
         self.pruned_at = 0, 0  # the coordinator's position, and the version that it has pruned to
         self._roster = roster
         self._network = network
@@ -65,7 +70,8 @@ class Peers:
         self.pruned_at = heartbeat.position, heartbeat.pruned
         self._network.learn(heartbeat.addresses)  # for a server that has yet to read of them
         ready = [server for server, health in self._healths.items() if health.ready]
-        self.ready = [server for server in ready if not self.is_draining(server)]
+        self.stragglers = heartbeat.stragglers
+        self.ready = [each for each in ready if not (self.is_draining(each) or self.is_slow(each))]
         missed = {*self._roster.places, *self._hosts} - self._healths.keys()
         self._missed_since_s = {name: self._missed_since_s.get(name, now_s()) for name in missed}
 
@@ -123,10 +129,10 @@ class Peers:
         return self.best_first(server for server in known if server not in gone)
 
     def best_first(self, servers: Iterable[str]) -> list[str]:
-        """In the same order, but with the suspected last, and then those that are not live."""
+        """In the same order, but ending with the suspected, the slow and those not live."""
 
-        def rank(server: str) -> tuple[bool, bool]:
-            return not self.is_live(server), self.is_suspected(server)
+        def rank(server: str) -> tuple[bool, ...]:
+            return not self.is_live(server), self.is_slow(server), self.is_suspected(server)
 
         return sorted(dict.fromkeys(servers), key=rank)
 
@@ -171,6 +177,17 @@ class Peers:
         """Since when no heartbeat has named it. Infinity if one does, or none has come lately."""
         is_fresh = now_s() - self._heard_s < timing().failover_s
         return self._missed_since_s.get(server, math.inf) if is_fresh else math.inf
+
+    @property
+    def thin(self) -> list[str]:
+        return [server for server, cause in self.stragglers.causes.items() if cause == "link"]
+
+    def lately_slow(self) -> dict[str, Cause]:
+        """Returns the stragglers, unless the last heartbeat is too old to be repeated to people."""
+        return self.stragglers.causes if now_s() - self._heard_s < timing().out_of_touch_s else {}
+
+    def is_slow(self, server: str) -> bool:
+        return server in self.stragglers.causes
 
     def is_suspected(self, server: str) -> bool:
         is_unready = server in self._healths and not self._healths[server].ready

@@ -2,6 +2,7 @@
 
 A blob is durable once three zones have it on disk. When only two can be reached two will do, since
 that still survives the loss of a zone, and `repair.py` makes the third replica later.
+A new blob goes to a straggler only if two zones cannot be had without it.
 `protocol/machines.py` says what a zone is, and how replicas are counted in a run that has fewer.
 """
 
@@ -56,6 +57,10 @@ class Replicas:
         self._team: tuple[object, list[str]] = None, []  # with all that it follows from
         self._gradients_kept = 0
 
+    def timed(self, server: str, size_bytes: int) -> contextlib.AbstractContextManager[None]:
+        """Times a transfer to or from another server, for `protocol/stragglers.py`."""
+        return self._peers.transfers.timed(server, patience_s(size_bytes) / SLOW_S)
+
     async def keep_gradient(
         self, blob: Blob, data: Buffer, serial: bytes = b"", turn: int = 0
     ) -> tuple[str, ...]:
@@ -69,14 +74,17 @@ class Replicas:
         start = self._gradients_kept % max(1, len(others))
         self._gradients_kept += 1
         ring = sorted((each for each in keepers if each in team), key=lambda each: each != summer)
-        return await self._keep(blob, data, ring + others[start:] + others[:start], (), serial)
+        ring += others[start:] + others[:start]
+        return await self._keep(blob, data, ring, serial=serial, is_awaited=True)
 
     async def keep_for_good(self, blob: Blob, data: Buffer) -> None:
         """Stores a version's sum or state where `repair.py` will look for it."""
         with self._waits.on("another trunk server to store a replica"):
             while True:
                 with contextlib.suppress(DeclinedError):
-                    await self._keep(blob, data, self._peers.keepers(int(blob.label)))
+                    await self._keep(
+                        blob, data, self._peers.keepers(int(blob.label)), is_awaited=True
+                    )
                     return
                 await asyncio.sleep(RETRY_S)
 
@@ -112,7 +120,10 @@ class Replicas:
         """
         peers, memory = self._peers, memory or self._memory
         likely = shard if blob.kind == "gradient" else peers.ring(int(blob.label))
-        unasked = filter(peers.is_live, peers.best_first([peers.name, *likely, *peers.ring(0)]))
+        servers = peers.best_first([peers.name, *likely, *peers.ring(0)])
+        if peers.is_slow(peers.name):  # which its link may be the cause of
+            servers.sort(key=lambda server: server != peers.name)
+        unasked = filter(peers.is_live, servers)
         reads: set[asyncio.Task[Buffer | None]] = set()
         try:
             while (server := next(unasked, None)) or reads:
@@ -188,11 +199,13 @@ class Replicas:
         ring: list[str],
         already: Sequence[str] = (),
         serial: bytes = b"",
+        is_awaited: bool = False,
     ) -> tuple[str, ...]:
         """Stores on the first servers of `ring` that will have it, and returns their names.
 
         Three writes run at once. For each that fails or is overdue, the next server is tried.
         An overdue write still counts if it ends, but is waited for only if it is needed.
+        If the blob `is_awaited` by a step or a round, a straggler is tried only if it is needed.
         """
         peers, machines = self._peers, self._peers.machines
         tried, holders = list(already), list(already)
@@ -203,7 +216,12 @@ class Replicas:
         try:
             while not machines.are_enough(holders, REPLICAS, ring):
                 on_time = [server for server in writes.values() if server not in overdue]
-                if server := self._next_to_try(ring, tried, holders + on_time, overdue):
+                expected, quick = holders + on_time, [s for s in ring if not peers.is_slow(s)]
+                server = self._next_to_try(quick if is_awaited else ring, tried, expected, overdue)
+                if is_awaited and quick != ring and not (server and peers.is_live(server)):
+                    is_needed = not machines.are_enough(expected, FEWEST_REPLICAS, ring)
+                    server = self._next_to_try(ring if is_needed else [], tried, expected, overdue)
+                if server:
                     tried.append(server)
                     is_summer = blob.kind == "gradient" and server == ring[0]
                     request = Store(blob, serial, more_bytes, is_summer)
@@ -272,7 +290,9 @@ class Replicas:
                 await channel.send(Fetch(blob))
                 if not (size_bytes := await chunks.announced_bytes(channel)):
                     return None
-                payload = await chunks.receive_chunks(channel, await memory.obtain(size_bytes))
+                room = await memory.obtain(size_bytes)
+                with self.timed(server, size_bytes):
+                    payload = await chunks.receive_chunks(channel, room)
         except LinkError:
             return None
         return payload if await digest_by_chunks(payload) == blob.digest else None
@@ -283,9 +303,10 @@ class Replicas:
                 lambda: self._blobs.write(request.blob, data, request.is_read_soon)
             )
         try:
-            async with self._network.dial(server) as channel:
-                await chunks.send_chunks(channel, request, data)
-                await channel.receive(Done)
+            with self.timed(server, len(data)):
+                async with self._network.dial(server) as channel:
+                    await chunks.send_chunks(channel, request, data)
+                    await channel.receive(Done)
         except LinkError as error:
             self._peers.suspect(server, f"it has not stored a replica ({error})")
             return False

@@ -1,0 +1,190 @@
+"""A server that is slow beside its peers costs the hospitals little, and neither does a split."""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import Callable, Iterator
+
+import pytest
+
+from splitledger.config.job import Job
+from splitledger.protocol.messages import Delays, Heartbeat
+from splitledger.trunk.aggregation.states import States
+from splitledger.trunk.coordination.coordinator import Coordinator
+from tests.signing import signing_by_hashes
+from tests.simulation.machines import Alliance, Machine
+from tests.simulation.nemesis import stutter
+from tests.simulation.network import End
+from tests.simulation.run import STALL_COST_S
+from tests.simulation.shape import Shape
+from tests.simulation.world import World
+
+CALM_S, STRUCK_S, SETTLED_S, MENDED_S = 3.0, 8.0, 12.0, 20.0
+KEPT = 0.8  # of the speed
+Mend = Callable[[], None]
+
+
+class Scene:
+    """Six servers and three hospitals, whose steps take about as long as the main job's."""
+
+    def __init__(self, monkeypatch, seed: int = 0) -> None:
+        job = Job(studies=(320_000,) * 3, trunk_servers=6, in_flight=2)
+        shape = Shape(job, 4, 0.002, 0.002, 0.06, 0, 0, "trunk", {})
+        self.alliance = Alliance(World(seed), shape)
+        self.world, self.servers, self.patch = (
+            self.alliance.world,
+            self.alliance.servers,
+            monkeypatch,
+        )
+        self.slow: dict[str, str] = {}
+        self.ever_slow: set[str] = set()
+        heartbeat_of = Coordinator._heartbeat
+
+        def overheard(coordinator: Coordinator) -> Heartbeat:
+            self.slow = (heartbeat := heartbeat_of(coordinator)).stragglers.causes
+            self.ever_slow.update(self.slow)
+            return heartbeat
+
+        monkeypatch.setattr(Coordinator, "_heartbeat", overheard)
+        for machine in self.servers + self.alliance.hospitals:
+            machine.start()
+
+    def run_until(self, at_s: float) -> None:
+        self.alliance.wires.refresh()
+        self.world.run(lambda: self.world.now_s > at_s)
+        assert not self.world.failure
+
+    @property
+    def elections(self) -> int:
+        return self.world.seen["coordinator elected"]
+
+    def _saved_s(self, from_s: float, until_s: float) -> list[list[float]]:
+        histories = self.alliance.oracle.histories.values()
+        return [[at for at in each.saved_s if from_s < at < until_s] for each in histories]
+
+    def speed(self, from_s: float, until_s: float) -> float:
+        return sum(map(len, self._saved_s(from_s, until_s))) / (until_s - from_s)
+
+    def require_little_cost(self) -> None:
+        self.run_until(MENDED_S)
+        times_s = ([STRUCK_S, *each, MENDED_S] for each in self._saved_s(STRUCK_S, MENDED_S))
+        gap_s = max(later - at for each in times_s for at, later in itertools.pairwise(each))
+        assert gap_s <= STALL_COST_S["trunk"]
+        assert self.speed(SETTLED_S, MENDED_S) >= KEPT * self.speed(CALM_S, STRUCK_S)
+
+    def split(self, *numbers: int) -> Mend:
+        near = [self.servers[number].name for number in numbers]
+        links = [(a, b.name) for a in near for b in self.servers if b.name not in near]
+        self.alliance.wires.cuts.update(links := links + [link[::-1] for link in links])
+        return lambda: self.alliance.wires.cuts.subtract(links)
+
+    # Each slows a server, and is named as the cause that the coordinator should find.
+
+    def processor(self, server: Machine) -> Mend:
+        return stutter(server.process, self.alliance.wires)
+
+    def disk(self, server: Machine) -> Mend:
+        server.disk.slowness = 200
+        return lambda: setattr(server.disk, "slowness", 1)
+
+    def link(self, server: Machine, ways: str = "in and out") -> Mend:
+        receive_payload = End.receive_payload
+
+        async def receiving(end: End, size: int | None = None, into=None) -> memoryview:
+            way = {end.process.name: "in", end.peer: "out"}.get(server.name)
+            if way and way in ways and end.unread_bytes:
+                await asyncio.sleep(1.1 if "hospital" not in end.peer + end.process.name else 0.3)
+            return await receive_payload(end, size, into)
+
+        self.patch.setattr(End, "receive_payload", receiving)
+        return lambda: self.patch.setattr(End, "receive_payload", receive_payload)
+
+
+@pytest.fixture
+def scene(monkeypatch) -> Iterator[Scene]:
+    with signing_by_hashes(), contextlib.ExitStack() as stack:
+        stack.callback((scene := Scene(monkeypatch)).alliance.end)
+        scene.run_until(STRUCK_S)
+        yield scene
+
+
+@pytest.mark.parametrize("cause", ["processor", "disk", "link"])
+@pytest.mark.parametrize("number", [0, 3], ids=["coordinator", "summer"])
+def test_a_slow_server_is_named_and_spared_until_it_has_recovered(scene, cause, number) -> None:
+    mend = getattr(scene, cause)(server := scene.servers[number])
+    scene.require_little_cost()
+    assert scene.slow == {server.name: cause}
+    mend()
+    scene.run_until(MENDED_S + (13 if cause == "link" else 6))
+    assert (scene.slow, scene.ever_slow) == ({}, {server.name})
+    assert scene.elections == (number == 0)
+
+
+@pytest.mark.parametrize("way", ["in", "out"])
+def test_a_link_that_is_thin_one_way_is_blamed_on_its_own_server(scene, way: str) -> None:
+    scene.link(scene.servers[0 if way == "out" else 3], way)
+    scene.require_little_cost()
+    assert scene.ever_slow == {"trunk-0" if way == "out" else "trunk-3"}
+
+
+@pytest.mark.parametrize("cause", ["processor", "disk"])
+def test_when_every_server_is_slow_nothing_changes(scene, cause: str) -> None:
+    for server in scene.servers:
+        getattr(scene, cause)(server)
+        server.disk.slowness = min(100, server.disk.slowness)  # so that rounds close in time
+    scene.run_until(30)
+    assert (scene.ever_slow, scene.elections) == (set(), 0)
+
+
+def test_neither_long_rounds_nor_distant_servers_are_slow(scene) -> None:
+    advance = States.advance
+
+    async def at_length(*arguments):
+        await asyncio.sleep(1.5)
+        return await advance(*arguments)
+
+    scene.patch.setattr(States, "advance", at_length)
+    scene.alliance.wires.slowness |= {"trunk-4": 20, "trunk-5": 20}  # 80 ms there and back
+    scene.run_until(30)
+    assert (scene.ever_slow, scene.elections) == (set(), 0)
+
+
+def test_a_role_that_slows_whoever_has_it_is_handed_on_ever_less_often(scene) -> None:
+    while scene.world.now_s < 36:
+        for server in scene.servers:
+            coordinates = server.name == scene.alliance.oracle.replay.coordinator
+            server.disk.slowness = 200 if coordinates else 1
+        scene.run_until(scene.world.now_s + 0.1)
+    assert 2 <= scene.elections <= 4
+
+
+def test_the_servers_leave_a_member_that_says_it_is_slow(scene) -> None:
+    """The simulated members do not check in, so the test tells the coordinator in their place."""
+    etcd, find = scene.alliance.log.etcds["ledger-0"], Coordinator._find_stragglers
+    watches = len(etcd.listeners)
+
+    def having_heard(coordinator: Coordinator) -> None:
+        coordinator.note_delays("ledger-0", Delays(writing_s=0.4))
+        find(coordinator)
+
+    scene.patch.setattr(Coordinator, "_find_stragglers", having_heard)
+    scene.run_until(STRUCK_S + 3)
+    assert scene.slow == {"ledger-0": "commits"}
+    assert len(etcd.listeners) == watches - len(scene.servers)
+    assert scene.speed(STRUCK_S + 2, STRUCK_S + 3)
+
+
+@pytest.mark.parametrize(("beside", "elections"), [((1, 2, 3), 0), ((2, 4), 0), ((1,), 1)])
+def test_the_stronger_of_two_groups_keeps_the_coordinator(scene, beside, elections) -> None:
+    scene.split(0, *beside)
+    scene.require_little_cost()
+    assert scene.elections == elections
+
+
+def test_the_weaker_group_takes_over_when_the_stronger_has_died(scene) -> None:
+    scene.split(0, 1, 2, 3)
+    scene.run_until(SETTLED_S)
+    for server in scene.servers[:4]:
+        server.go_down(power=True)
+    scene.run_until(SETTLED_S + 3)
+    assert scene.alliance.oracle.replay.coordinator in ("trunk-4", "trunk-5")
