@@ -7,8 +7,9 @@ it took 15 s after 51 snapshots, and once as long before the first checkpoint. N
 **Cause.** Before it joins, a hospital reads and checks all its records and the file of every snapshot. That is how it
 finds damage while it can still mend it. With no checkpoint yet, it also looks up every possible snapshot.
 
-**Fix.** None has been tried. The older records could be checked beside training. But the repair of lost parts and of
-damaged records relies on that check at the start, and we did not change it just before the release.
+**Fix.** A part of the time went into [searches that read whole snapshots](a-search-reads-whole-snapshots.md), which new records no longer make.
+The check itself remains, and took 2.3 s of processor time for 100 snapshots of 7 MiB. The older records could be checked beside training. But
+the repair of lost parts and of damaged records relies on that check at the start.
 
 **Test.** `test_a_restart_does_not_read_every_snapshot` in `tests/contracts/test_hospital_store.py`, which is expected
 to fail.

@@ -1,9 +1,11 @@
 """Damage to one of a hospital's records costs no other."""
 
 import asyncio
+import contextlib
 from pathlib import Path
 from unittest import mock
 
+import psutil
 import pytest
 
 from splitledger.concurrency import Waits
@@ -133,6 +135,18 @@ async def test_a_first_score_that_cannot_be_read_is_not_taken_for_none(bench: Be
     bench.garble_record("scores", 0)
     with pytest.raises(DamagedError):
         await store.first_score(0, Score("hospital-0", 1, 600))
+
+
+def test_finding_a_gradient_reads_no_snapshot(tmp_path: Path) -> None:
+    async def find() -> None:
+        with contextlib.closing(storage.SqliteRecords(tmp_path, Waits())) as records:
+            await records.write([("snapshots", number, bytes(1 << 20)) for number in range(20)])
+            await records.write([("gradients", 0, b"gradient")])
+            before = psutil.Process().io_counters().read_chars
+            assert records.read("gradients", 0) == b"gradient"
+            assert psutil.Process().io_counters().read_chars - before < 1 << 19
+
+    asyncio.run(find())
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="It checks all that it has kept.")

@@ -115,7 +115,7 @@ def test_nothing_is_concluded_from_large_records_whose_reads_fail_now_and_then(t
 
 @pytest.mark.usefixtures("too_large_for_an_image")
 def test_damage_to_large_records_is_believed(tmp_path: Path) -> None:
-    test_a_damaged_page_costs_only_its_own_records(tmp_path, page=8, most_lost=20)
+    test_a_damaged_page_costs_only_its_own_records(tmp_path, False, page=8, most_lost=20)
 
 
 def test_an_image_has_what_sqlite_finds_in_a_journal_that_is_torn_or_damaged(tmp_path) -> None:
@@ -147,8 +147,15 @@ def test_a_second_look_finds_all_damage_that_sqlite_finds(tmp_path: Path) -> Non
         assert is_malformed(tmp_path) != is_sound(tmp_path), at
 
 
-@pytest.mark.parametrize(("page", "most_lost"), [(0, 0), (8, 20)])
-def test_a_damaged_page_costs_only_its_own_records(tmp_path: Path, page, most_lost) -> None:
+@pytest.mark.parametrize(
+    ("is_of_0_2", "page", "most_lost"),
+    [(False, 0, 0), (False, 2, 0), (False, 8, 20), (True, 0, 0), (True, 8, 20)],
+)
+def test_a_damaged_page_costs_only_its_own_records(tmp_path, is_of_0_2, page, most_lost) -> None:
+    if is_of_0_2:
+        with contextlib.closing(sqlite3.connect(records_path(tmp_path))) as old:
+            columns = "kind TEXT, key INTEGER, checksum BLOB, value BLOB, PRIMARY KEY (kind, key)"
+            old.execute(f"CREATE TABLE records ({columns}) WITHOUT ROWID")
     with records_path(write(tmp_path, ROWS)).open("r+b") as file:
         file.seek(page * PAGE_BYTES)
         file.write(bytes(PAGE_BYTES))

@@ -39,13 +39,16 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-_SCHEMA = """
+# The keys have an index of their own. In a table `WITHOUT ROWID`, as those of release 0.2.0 are,
+# a search reads the whole value of each key that it passes, and a checkpoint may have many MB.
+_TABLE = """CREATE TABLE IF NOT EXISTS records (
+    kind TEXT, key INTEGER, checksum BLOB, value BLOB, PRIMARY KEY (kind, key)
+)"""
+_SCHEMA = f"""
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA wal_autocheckpoint = 0;  -- it would hide a sync that fails: see `_empty_the_journal`
-    CREATE TABLE IF NOT EXISTS records (
-        kind TEXT, key INTEGER, checksum BLOB, value BLOB, PRIMARY KEY (kind, key)
-    ) WITHOUT ROWID;
+    {_TABLE};
     BEGIN IMMEDIATE; COMMIT;  -- SQLite settles for reading if it cannot open a file for writing
 """
 _PASSING = (
@@ -63,6 +66,7 @@ _JOURNAL_BYTES = 2 << 20  # as estimated, at which it is emptied. It may have tw
 _INDEX_HEADER_BYTES = 48
 _IMAGE_MEMORY_PER_BYTE = 4  # twice what it takes
 _LOOKS = 3  # at records that are too large for an image
+_KINDS_WITHOUT_ROWID = (b"\x02", b"\x0a")  # the first byte of a page of such a table
 _PAGE_COUNT = slice(28, 32)  # in the file's header. If it is 0, the file's length counts.
 _WRITE_VERSION_AT = 18  # in the file's header. Any but these makes it read-only for good.
 _WRITE_VERSIONS = (b"", b"\0", b"\1", b"\2")
@@ -143,7 +147,9 @@ class RecordImage(RecordReader):
             return
         image = sqlite_image.read_image(self._path)
         if mends_header:
-            first_page = _first_page()
+            first_page = _first_page(
+                image[_PAGE_BYTES : _PAGE_BYTES + 1] not in _KINDS_WITHOUT_ROWID
+            )
             image[: len(first_page)] = first_page
         with _classified(self._path):
             self._reader = sqlite3.connect(":memory:")
@@ -162,11 +168,11 @@ class RecordImage(RecordReader):
         return ""
 
     def whole_rows(self, table: str) -> list[Row]:
-        """A damaged page ends a reading, so it reads from both ends."""
-        query, whole = "SELECT key, checksum, value FROM records WHERE kind = ? ORDER BY key", {}
-        for direction in "ASC", "DESC":
+        """A damaged page ends a reading, so it reads from both ends, and without the index."""
+        query, whole = "SELECT key, checksum, value FROM records WHERE", {}
+        for way in "kind = ? ORDER BY key", "kind = ? ORDER BY key DESC", "+kind = ?":
             with contextlib.suppress(DamagedError), _classified(self._path):
-                for key, checksum, value in self._reader.execute(f"{query} {direction}", [table]):
+                for key, checksum, value in self._reader.execute(f"{query} {way}", [table]):
                     if _is_whole(table, key, checksum, value):
                         whole[key] = value
         return [(table, key, whole[key]) for key in sorted(whole)]
@@ -193,10 +199,10 @@ def _believed(state: Path, look: Callable[[RecordImage], T], mends_header: bool 
     return found
 
 
-def _first_page() -> bytearray:
-    """It has only the header and the schema, which are the same for all records."""
+def _first_page(has_rowid: bool) -> bytearray:
+    """Returns the header and the schema, which do not depend on what the records hold."""
     with contextlib.closing(sqlite3.connect(":memory:")) as empty:
-        empty.executescript(_SCHEMA)
+        empty.execute(_TABLE if has_rowid else f"{_TABLE} WITHOUT ROWID")
         page = bytearray(empty.serialize()[: empty.execute("PRAGMA page_size").fetchone()[0]])
     page[_PAGE_COUNT] = bytes(4)
     return page
@@ -252,7 +258,7 @@ class SqliteRecords(RecordReader):
             if drop_below:
                 writer.execute("DELETE FROM records WHERE kind = ? AND key < ?", drop_below)
         self._require_in_place()
-        pages = 2 + len({table for table, _, _ in rows})  # about so many change besides the values
+        pages = 3 + len({table for table, _, _ in rows})  # about so many change besides the values
         self._journal_bytes += pages * _PAGE_BYTES + sum(len(value) for _, _, value in rows)
         if self._journal_bytes >= _JOURNAL_BYTES:
             self._empty_the_journal()
