@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Callable
 from unittest import mock
 
 import pytest
@@ -11,8 +12,9 @@ from splitledger.concurrency import race
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import load_kit
 from splitledger.config.node import NodeConfig
-from splitledger.ledger.member import calls
-from splitledger.protocol.messages import Addresses
+from splitledger.ledger.member import calls, checking_in
+from splitledger.ledger.member.checking_in import CheckingIn
+from splitledger.protocol.messages import Addresses, CheckIn
 from splitledger.protocol.release import QUEUE, job_in
 from tests.installation.lonely import Lonelies, alliance, lonely
 
@@ -30,16 +32,23 @@ def test_a_member_learns_of_open_jobs_and_later_servers_and_knows_those_after_a_
     @contextlib.asynccontextmanager
     async def dial(network: calls.TlsNetwork, server: str):
         yield (
-            channel := mock.AsyncMock(**{"receive.return_value": Addresses(addresses, {run: 3})})
+            channel := mock.AsyncMock(
+                **{"receive.return_value": Addresses(addresses, open={run: 3})}
+            )
         )
         called.add((server, job_in(network._label), channel.send.call_args.args[0].generation))
 
     async def until_called() -> None:
-        while not called >= {("trunk-3", QUEUE, 0), ("trunk-3", run, 3)}:
+        due = {("trunk-3", QUEUE, 0), ("trunk-3", run, 3)}
+        while not (called >= due and copy.kit.known_servers.exists()):
             await asyncio.sleep(0.001)
 
-    monkeypatch.setattr(calls, "CHECK_IN_EVERY_S", 0)
+    async def check_in(network: calls.TlsNetwork, generation: int, heed: Callable) -> None:
+        await CheckingIn(network, [], lambda: CheckIn(generation, ""), float, heed)._go_round()
+
+    monkeypatch.setattr(checking_in, "CHECK_IN_EVERY_S", 0)
+    monkeypatch.setattr(calls, "LOOK_S", 0)
     monkeypatch.setattr(calls.TlsNetwork, "dial", dial)
     monkeypatch.setattr(calls.TlsNetwork, "swap_lists_with_all", mock.AsyncMock())
-    asyncio.run(race(calls.Calls(load_kit(path)).run(0, str), until_called()))
+    asyncio.run(race(calls.Calls(load_kit(path)).run(0, check_in), until_called()))
     assert ("trunk-3", "", 0) not in called and load_kit(path).servers == addresses

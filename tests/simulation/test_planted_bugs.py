@@ -89,7 +89,9 @@ def around(patch: Patch, owner: type, name: str) -> Callable[[Callable[..., Any]
     """Replaces a method with a function that is handed the true one first."""
     true = getattr(owner, name)
     return lambda false: patch.setattr(
-        owner, name, lambda self, *args: false(functools.partial(true, self), self, *args)
+        owner,
+        name,
+        lambda self, *args, **more: false(functools.partial(true, self), self, *args, **more),
     )
 
 
@@ -259,19 +261,19 @@ def finished_jobs_mirror_is_never_written_again(patch: Patch) -> None:
 @breaks("durable", seeds=HOST_SEEDS)
 def placement_ignores_machines(patch: Patch) -> None:
     @around(patch, Replicas, "_keep")
-    async def _(true, self, *arguments):
+    async def _(true, self, *arguments, **more):
         peers = copy.copy(self._peers)
         peers.__class__ = type("Blind", (Peers,), {"machines": Machines()})
-        return await true.func(dataclasses.replace(self, _peers=peers), *arguments)
+        return await true.func(dataclasses.replace(self, _peers=peers), *arguments, **more)
 
 
 @breaks("durable", seeds=ZONE_SEEDS)
 def placement_ignores_zones(patch: Patch) -> None:
     @around(patch, Replicas, "_keep")
-    async def _(true, self, *arguments):
+    async def _(true, self, *arguments, **more):
         peers = copy.copy(self._peers)
         peers.__class__ = type("Blind", (Peers,), {"machines": Machines(peers.machines.hosts)})
-        return await true.func(dataclasses.replace(self, _peers=peers), *arguments)
+        return await true.func(dataclasses.replace(self, _peers=peers), *arguments, **more)
 
 
 @breaks("durable", seeds=ZONE_SEEDS)
@@ -559,7 +561,8 @@ def private_gradient_in_the_vote(patch: Patch) -> None:
 
 @breaks("memory")
 def no_budget(patch: Patch) -> None:
-    patch.setattr(Budget, "_fits", lambda self, claim: True)
+    patch.setattr(Budget, "_fits", lambda self, claim, now_s: True)
+    patch.setattr(Budget, "_make_way", lambda self, size_bytes, now_s: True)
 
 
 @breaks("stall", seeds=STALL_SEEDS)

@@ -1,26 +1,29 @@
 """Chooses the trunk server to which a hospital sends its next request.
 
 Any server can do anything. The hospital follows the log through one, its *home*, for as long as
-that answers. A step asks at the server that has just finished another, because on a long link only
-a connection that is in constant use runs at full speed. If that is full, it is redirected.
+that answers and takes steps. A step asks at the server that has just finished another, because on a
+long link only a connection in constant use runs at full speed. If that is full, it is redirected.
 If step after step at a server is slower on the wire than the link allows, the hospital leaves it.
 
 The servers of a zone often fail together, so after a failure it turns to another zone.
 """
 
+import asyncio
 import collections
+import contextlib
 import logging
 import math
 import random
+from collections.abc import AsyncIterator, Collection
 
 from splitledger.concurrency import now_s
 from splitledger.config.timing import AVOID_S, SLOW_PATH_S
-from splitledger.protocol.ports import Network
+from splitledger.protocol.ports import LinkError, Network
 
 log = logging.getLogger(__name__)
 
 SLOW_STEPS = 6  # in a row at one server, in one direction. Leaving costs a new connection.
-WARMING_STEPS = 16  # in stripes at one server, which do not count as slow: their lanes are new
+SLOW_STRIPED_STEPS = 32  # likewise. New lanes are slow for seconds, at this server and at the next.
 
 
 class Servers:
@@ -32,14 +35,14 @@ class Servers:
         self._heard_s = -math.inf
         self._failed_s: dict[str, float] = {}
         self._were_slow = collections.defaultdict[str, collections.deque[tuple[bool, bool]]](
-            lambda: collections.deque(maxlen=SLOW_STEPS)
+            lambda: collections.deque(maxlen=SLOW_STRIPED_STEPS)
         )
-        self._striped = collections.Counter[str]()  # steps, since it last left that server
         self._left_s: dict[str, float] = {}  # when, for a slow path
         self._vacated: list[str] = []  # one for each step that has ended and has no successor yet
         self._last: str | None = None  # where a step last voted
         self._has_lanes = False  # that step had
         self._refuge = ""  # where a step last went that could not go where it wanted
+        self._steps: dict[asyncio.Timeout, str] = {}  # the server of each that is under way
         self.home = chance.choice(network.servers)
 
     @property
@@ -50,11 +53,33 @@ class Servers:
         if not self._ready:
             self._failed_s.clear()  # no server is to blame for not being up before the first news
         self._ready, self._together, self._heard_s = ready, together, now_s()
+        if self.home not in ready and self._trusted():  # it is slow, or is leaving the run
+            self.leave_home()
+
+    @contextlib.asynccontextmanager
+    async def while_of_use(self, server: str) -> AsyncIterator[None]:
+        """Surrounds a step, and ends it with `LinkError` if its server's link is found thin."""
+        try:
+            async with (limit := asyncio.timeout(None)):
+                self._steps[limit] = server
+                yield
+        except TimeoutError:
+            if not limit.expired():
+                raise
+            raise LinkError(f"the link of {server} is too slow") from None
+        finally:
+            self._steps.pop(limit, None)
+
+    def take_steps_from(self, thin: Collection[str]) -> None:
+        """Such a step could take its whole lease, and all later steps would wait for it."""
+        for limit in [limit for limit, server in self._steps.items() if server in thin]:
+            limit.reschedule(now_s())
+            del self._steps[limit]
 
     def failed(self, server: str, why: object) -> None:
         if server in self._trusted():
             log.warning("avoids %s for a while: %s", server, why)
-        self._failed_s[server], self._striped[server] = now_s(), 0
+        self._failed_s[server] = now_s()
         if server == self.home or (self.home in self._beside_failures() and self._apart()):
             self.home = self._any()
 
@@ -64,22 +89,21 @@ class Servers:
 
     def vacate(self, server: str, were_slow: tuple[bool, bool], is_striped: bool = False) -> None:
         """Servers are left one by one, since it may be the link itself that has become slow."""
-        recent = self._were_slow[server]
-        self._striped[server] += is_striped
-        is_cold = is_striped and self._striped[server] <= WARMING_STEPS
-        recent.append((False, False) if is_cold else were_slow)
-        is_slow = any(sum(direction) == SLOW_STEPS for direction in zip(*recent, strict=True))
+        steps = SLOW_STRIPED_STEPS if is_striped else SLOW_STEPS
+        self._were_slow[server].append(were_slow)
+        recent = list(self._were_slow[server])[-steps:]
+        is_slow = any(sum(direction) == steps for direction in zip(*recent, strict=True))
         if is_slow and now_s() - max(self._left_s.values(), default=-math.inf) > AVOID_S:
             slowest = max(self._were_slow, key=self._share_of_slow_payloads)
             log.info("avoids %s for a while, because the network path to it is slow", slowest)
-            self._left_s[slowest], self._striped[slowest] = now_s(), 0
+            self._left_s[slowest] = now_s()
             self._were_slow.clear()
         self._vacated.append(server)
         self._last, self._has_lanes = server, is_striped
 
     def _share_of_slow_payloads(self, server: str) -> float:
         """A slow path holds up the payloads to other servers too, but not every one of them."""
-        recent = self._were_slow[server]
+        recent = list(self._were_slow[server])[-SLOW_STEPS:]
         return sum(map(sum, recent)) / max(len(recent), SLOW_STEPS // 2)
 
     def choose(self, named: str | None = None) -> str:

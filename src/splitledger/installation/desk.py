@@ -159,7 +159,7 @@ class Desk:
     def _check_in(self, member: str, said: CheckIn) -> Addresses:
         self._members[member] = said, now_s()
         generations = {job.label: self.generation_of(job).number for job in self._copy.queue.open}
-        return Addresses(self._copy.servers, generations)
+        return Addresses(self._copy.servers, open=generations)
 
     async def _status(self, request: Inspect) -> Status:
         """Tells `recover` of the queue, as a job's process tells it of that job's log."""

@@ -8,12 +8,14 @@ import numpy as np
 import torch
 
 from splitledger.config.job import Job
+from splitledger.errors import BadInputError
 from splitledger.learning import draws, hyperparameters, optimisers, privacy, settling, untrained
 from splitledger.learning.augmentation import augmented
 from splitledger.learning.fine_tuning import FineTuning
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.definition import Loss
 from splitledger.learning.network.parts import Part, PartPass
+from splitledger.learning.network.views import variable_gradients
 from splitledger.learning.network.zeros import last_arithmetic, without_minus_zero
 from splitledger.learning.optimisers import Rule
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
@@ -73,7 +75,7 @@ class BottomAndHead:
             self.loss = self.task.loss_of_answers(self.loss, job.privacy.label_epsilon)
         self.findings, self.held_out_identities = studies.findings, studies.held_out_identities
         self.cut, self.training_count = self._network.cut, job.studies_of(name)
-        self.has_trunk_statistics = bool(self._network.trunk.momenta)
+        self.has_trunk_statistics = self._network.has_own_statistics
         self.settles = settling.is_done_in(job)
         self._order = SampleOrder(job, name, secret)
         self.held_out_batches = math.ceil(studies.held_out_count / job.batch_size)
@@ -81,6 +83,8 @@ class BottomAndHead:
     def initial_state(self) -> bytes:
         drawn = self._bottom.initial | self._network.head.initial
         state = optimisers.first_state(drawn, self._start)
+        if self._start and self._job.network.one_model:
+            _require_public(self._bottom, decode(state))
         return untrained.with_first_record(state, self._job, self._network, self._start)
 
     def read(self, batch: int) -> Batch:
@@ -91,8 +95,10 @@ class BottomAndHead:
         true = self._studies.training(self._order.places_in(batch))
         labels, epsilon = true.labels, self._job.privacy.label_epsilon
         if epsilon is not None:
-            labels = self.task.answers(true, self._studies.noise_names, epsilon, self._secret)
-        scans = privacy.noisy_scans(true.scans, self._job.privacy, self._secret)
+            # By the first view alone, so that a job with other variables gets no new answers.
+            keyed = true._replace(scans=self._network.packing.views_in(true.scans)[:, 0])
+            labels = self.task.answers(keyed, self._studies.noise_names, epsilon, self._secret)
+        scans = self._noisy(true.scans)
         if (augment := self._network.augment) is None:
             return Batch(scans, labels)
         return augmented(augment, self._network.images(scans), labels, *self.chance_key(batch))
@@ -147,7 +153,9 @@ class BottomAndHead:
 
     def update(self, state: Tensors, gradients: Tensors, rules: dict[str, Rule]) -> None:
         parts = [self._bottom, self._network.head]
-        optimisers.update(state, gradients, parts, rules, self._network.optimisers)
+        # With one model, the head for which a network may bring an optimiser is at the servers.
+        factories = {} if self._job.network.one_model else self._network.optimisers
+        optimisers.update(state, gradients, parts, rules, factories)
         for part in parts:
             part.blend_statistics(state, gradients)
         untrained.note(state, gradients)
@@ -203,12 +211,23 @@ class BottomAndHead:
         return self.score(b"", results).measures
 
     def _images(self, held_out: Batch) -> torch.Tensor:
-        scans = privacy.noisy_scans(held_out.scans, self._job.privacy, self._secret)
-        return self._network.images(scans)
+        return self._network.images(self._noisy(held_out.scans))
+
+    def _noisy(self, scans: Floats) -> Floats:
+        return privacy.noisy_scans(scans, self._job.privacy, self._secret, self._network.packing)
 
     def _held_out(self, batch: int) -> Batch:
         first, count = batch * self._job.batch_size, self._studies.held_out_count
         return self._studies.held_out(np.arange(first, min(first + self._job.batch_size, count)))
+
+
+def _require_public(bottom: Part, state: Tensors) -> None:
+    """Refuses starting weights with another bottom than the one model is exported with."""
+    if not all(state[name].equal(weight) for name, weight in bottom.initial.items()):
+        raise BadInputError(
+            "The run that `start` names had another frozen bottom, so its trunk does not fit this "
+            "job's. Keep that run's `seed`, and the layers and the weights of its bottom."
+        )
 
 
 class _Pass:
@@ -243,8 +262,10 @@ class _Pass:
         network = self._network
         received = from_wire(features, network.feature_shape).requires_grad_()
         head = network.head.train(self._weights, received, *self._key, skips=self._bottom.skips)
+        given = network.packing, self._weights, head.output, self._bottom.skips
+        beside = variable_gradients(*given, lambda each: self._loss(each, self._targets.clone()))
         loss = self._loss(head.output, self._targets)
-        gradients = head.gradients(loss, torch.ones(()), features=received)
+        gradients = head.gradients(loss, torch.ones(()), features=received) | beside
         require_finite("the loss or its gradient is", [loss, *gradients.values()])
         self.loss = loss.item()
         feature_gradient = gradients.pop("features")
@@ -252,6 +273,8 @@ class _Pass:
         return bytes(to_wire(feature_gradient))
 
     def finish(self, activation_gradient: Buffer) -> bytes:
+        if not self._network.cut.has_gradient:
+            return encode(self._head_gradients | self._record)
         wire = self._network.wire
         received = wire.unpack_gradient(activation_gradient, wire.bitmaps_in(self.activations))
         gradients = self._bottom.gradients(self._bottom.output, received, self._head)

@@ -9,6 +9,9 @@ the flags of its batch, and applying the step sets those that the batch has. So 
 is exact for each snapshot, is rebuilt and replayed with the weights, goes with them into a job that
 has `[start]`, and never leaves the hospital. It is made from the labels as they are protected.
 
+With one model, any hospital's labels train a finding for all. So there the trunk has the flags for
+the findings (`pooling.py`), and a settlement puts those in the place of the hospital's own.
+
 A run with arithmetic 1 has no record, and all its outputs are shown, as they always were.
 """
 
@@ -24,6 +27,7 @@ from torch import Tensor
 from splitledger.config.job import Job
 from splitledger.learning.adding import KEPT
 from splitledger.learning.network.building import BuiltNetwork
+from splitledger.learning.packing import Packing
 from splitledger.learning.studies import Floats, Shape
 from splitledger.learning.tasks.task import Task
 from splitledger.learning.tensors import Tensors, decode_unaligned, encode
@@ -43,7 +47,7 @@ def with_first_record(state: bytes, job: Job, network: BuiltNetwork, start: byte
     if job.versions.arithmetic < 2:
         return state
     record = {_FINDINGS: torch.zeros(network.findings)}
-    if network.input_shape[0] > 1:
+    if network.packing.view_shape(network.input_shape)[0] > 1:
         record[_GREY] = torch.zeros(1)
     inherited = record_in(decode_unaligned(start)) if start else {}
     record |= {
@@ -68,6 +72,18 @@ def of_batch(
     return record
 
 
+def as_taught(outputs: Tensor, network: BuiltNetwork) -> Tensors:
+    """Returns the record of the findings, given the one model's flag for each of its outputs."""
+    is_one_each = len(outputs) == network.findings
+    return {_FINDINGS: outputs if is_one_each else outputs.amax().repeat(network.findings)}
+
+
+def of_one_model(outputs: Tensor, network: BuiltNetwork) -> Tensors:
+    """Returns a whole record. No hospital says what it has seen, so only colours may be grey."""
+    takes_grey = network.packing.view_shape(network.input_shape)[0] in (1, 3)
+    return as_taught(outputs, network) | {_GREY: torch.tensor([float(takes_grey)])}
+
+
 def note(state: Tensors, gradients: Tensors) -> None:
     """Updates the record in place, for a step that is being applied."""
     for name, seen in record_in(gradients).items():
@@ -84,11 +100,14 @@ class Ends(Protocol):
     def input_shape(self) -> Shape: ...
 
     @property
+    def packing(self) -> Packing: ...
+
+    @property
     def logit_shape(self) -> Shape: ...
 
 
 def is_grey(scan: Floats, network: Ends) -> bool:
-    return scan.ndim < len(network.input_shape) or bool((scan == scan[:1]).all())
+    return scan.ndim < len(network.input_shape) or network.packing.has_grey_view(scan)
 
 
 class Untrained:

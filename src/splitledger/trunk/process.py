@@ -110,8 +110,9 @@ async def run_server(config: NodeConfig, share: Share | None = None) -> None:
         make = functools.partial(TrunkServer, config.name, config.run, own, terms, model, credits)
 
         def run(server: TrunkServer) -> Work:
+            model.limit_bytes = server.bytes_for_passes
             work = server.run_closed(closing) if closing else server.run()
-            sharing = [_keep_sharing(server, share)] if share and not closing else []
+            sharing = [_keep_sharing(server, model, share)] if share and not closing else []
             return race(work, model.end_with_the_fork_server(), *sharing)
 
         rounds_bytes = beside_the_rounds(model.sizes)
@@ -134,13 +135,14 @@ async def run_server(config: NodeConfig, share: Share | None = None) -> None:
         await _live(config, job, make, lambda it: it.run_closed(kept), is_open=False, share=share)
 
 
-async def _keep_sharing(server: TrunkServer, share: Share) -> None:
+async def _keep_sharing(server: TrunkServer, model: ForkedTrunk, share: Share) -> None:
     bookmarks, known = BookmarkFile(Path(share.queue)), 1
     while True:
         with contextlib.suppress(OSError, RuntimeError):  # the latter for want of a thread
             if (count := max(1, len((await asyncio.to_thread(bookmarks.read)).open))) != known:
                 log.info("takes 1/%d of its memory and credits, by the number of open jobs", count)
                 server.share_with(known := count)
+                model.limit_bytes = server.bytes_for_passes
         await asyncio.sleep(LOOK_S)
 
 
@@ -182,6 +184,7 @@ async def _live(
     """
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     members = members_nearest_first(config)
+    names = {member.client: name for name, member in config.members.items()}
     passes = AwaitedWorkers(job.numerics.passes_at_once(config.threads))
     rounds, gauge = ThreadWorkers(_ROUNDS_THREADS, "rounds"), Gauge(state)
     log.info("starting in run %s, on %s", config.run, config.listen)
@@ -196,7 +199,7 @@ async def _live(
             _require_whole_ledger(config, generation)
         async with contextlib.AsyncExitStack() as stack:
             records = await stack.enter_async_context(own_records(state, owner, waits))
-            ledger = EtcdLedger(members, tls, share.ledger if share else generation.number)
+            ledger = EtcdLedger(members, tls, share.ledger if share else generation.number, names)
             stack.push_async_callback(ledger.close)
             files = stack.enter_context(contextlib.closing(BlobFiles(state)))
             blobs, parts = BlobStore(files), PartFiles(state, waits)

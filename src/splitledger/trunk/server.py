@@ -14,8 +14,9 @@ from splitledger.config.timing import (
     LONGEST_LEASE_S,
     RETRY_SOON_S,
 )
+from splitledger.monitoring.delays import Pulse
 from splitledger.protocol import messages
-from splitledger.protocol.budget import Budget, bytes_for_passes, most_shares
+from splitledger.protocol.budget import Budget, bytes_for_passes, most_shares, room_bytes
 from splitledger.protocol.entries import (
     Add,
     Begin,
@@ -59,6 +60,7 @@ from splitledger.trunk.passes.serving import Passes
 from splitledger.trunk.passes.shares import ENTRY_BYTES, Shares
 from splitledger.trunk.passes.statistics import Statistics
 from splitledger.trunk.passes.stripes import Stripes
+from splitledger.trunk.passes.watch import Watch
 from splitledger.trunk.probes import Probes
 from splitledger.trunk.share import Closing
 
@@ -84,10 +86,12 @@ class TrunkServer(Keeper):
         self._tasks = asyncio.TaskGroup()
 
         # The coordinator. Each part is given only parts that are made before it.
+        self._pulse = Pulse()
+        self._coordinator: Coordinator | None = None  # the last that this server has been
         self._attendance = Attendance(state, ports.sightings)
         self._attachment = attachment = Attachment(
             *(archive, reader, peers, self._attendance, self._credits_to_offer, self._memory),
-            self._has_room,
+            *(self._has_room, self._delays, ports.ledger.heed),
         )
         self._election = Election(state, reader, peers, attachment, network)
         self._stranding = Stranding(state, peers, lambda: reader.ready, waits)
@@ -111,14 +115,15 @@ class TrunkServer(Keeper):
         # Steps.
         pass_bytes = model.held_bytes(job.batch_size)
         self._needs = needs = pass_bytes, weights_bytes, ports.rounds_bytes
-        shares_at_most = most_shares(job.trunk_memory_mib << 20, *needs)
-        self._budget = Budget(0, 1.0, job.in_flight, pass_bytes, most_shares=shares_at_most)
+        self._budget = Budget(0, 1.0, job.in_flight, pass_bytes, room_bytes(model, job.batch_size))
+        self._budget.most_shares = most_shares(job.trunk_memory_mib << 20, *needs)
         self._all_credits = credits
         self.share_with(open_jobs=1)
         limit_bytes = self._budget.limit_bytes
         self._admission = admission = Admission(
             *(self._budget, job.usual_lease_s, lambda: peers.slowness, peers.is_for_the_slow),
             lambda: 0.5 if len(state.accounts) > 1 else 1.0,  # as a hospital may be admitted
+            lambda: len(peers.ready) == 1,
         )
         self._shares = shares = Shares(job.in_flight)
         proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)
@@ -127,6 +132,7 @@ class TrunkServer(Keeper):
         striped_bytes = pass_bytes + messages.MOST_STRIPES * ports.stripe_bytes
         has_room = limit_bytes // striped_bytes >= min(2, self._most_passes)
         self._stripes = Stripes(messages.MOST_STRIPES if has_room else 0, ports.stripe_bytes)
+        self._watch = Watch(archive)
         self._passes = Passes(
             name,
             model,
@@ -139,6 +145,7 @@ class TrunkServer(Keeper):
             shares,
             self._statistics,
             self._stripes,
+            self._watch,
             ports.passes,
             job.lease_s,
         )
@@ -166,6 +173,10 @@ class TrunkServer(Keeper):
         self._credits = math.ceil(self._all_credits / open_jobs)
         self._most_passes = budget.limit_bytes // budget.pass_bytes
 
+    @property
+    def bytes_for_passes(self) -> int:
+        return self._budget.limit_bytes
+
     async def run(self) -> None:
         """Serves until it is cancelled, or raises `FatalError` or `DamagedError` in a group."""
         async with self._tasks:
@@ -175,6 +186,7 @@ class TrunkServer(Keeper):
                 self.archive.keep_writing(),
                 self._versions.run(renewed=self._attachment.report_credits),
                 self._admission.run(),
+                self._watch.run(),
                 self._rounds.watch(),
                 self._states.stand_by(self._election.is_next, self._versions.weights_bytes),
                 self._snapshots.keep_holding(),
@@ -182,6 +194,7 @@ class TrunkServer(Keeper):
                 self._census.run(),
                 self._lifecycle.run(),
                 self._election.run(),
+                self._pulse.run(),
                 self._stranding.run(),
                 self._reserve.run(),
                 self._room.run(),
@@ -191,7 +204,7 @@ class TrunkServer(Keeper):
 
     async def run_closed(self, closing: Closing) -> None:
         async with self._tasks:
-            await race(super().run_closed(closing), self._admission.run())
+            await race(super().run_closed(closing), self._admission.run(), self._watch.run())
 
     async def _coordinate_when_elected(self) -> None:
         state = self._state
@@ -207,7 +220,7 @@ class TrunkServer(Keeper):
     async def _coordinate(self, election: int) -> None:
         """All that one server does for the rest, until the log names another."""
         reader, attendance, rounds = self._reader, self._attendance, self._rounds
-        coordinator = Coordinator(
+        self._coordinator = coordinator = Coordinator(
             self._name,
             self.archive,
             reader,
@@ -216,6 +229,7 @@ class TrunkServer(Keeper):
             self._network,
             lambda: rounds.keeps_up,
             self._peers.slowness,
+            self._peers.stragglers,
         )
         await race(
             self.archive.until(lambda: self._state.elections != election),
@@ -274,7 +288,10 @@ class TrunkServer(Keeper):
                 await self._versions.answer(channel, opening)
             case messages.CheckIn():
                 self._inspection.note(channel.peer, opening)
-                await channel.send(messages.Addresses(self._state.roster.addresses))
+                if opening.delays and self._coordinator:
+                    self._coordinator.note_delays(channel.peer, opening.delays)
+                state = self._state
+                await channel.send(messages.Addresses(state.roster.addresses, state.coordinator))
             case messages.Probe():
                 await self._probes.answer(channel, opening)
             case messages.Examine():
@@ -345,6 +362,10 @@ class TrunkServer(Keeper):
             has_long_passes=self._job.has_long_passes,
         )
         return offer(own, self._job.lease_s or LONGEST_LEASE_S, state.staleness_steps)
+
+    def _delays(self) -> messages.Delays:
+        writing_s = max(self.archive.last_write_s, self.archive.disk_stall_s)
+        return messages.Delays(self._pulse.waking_s, writing_s, self._peers.transfers.lately_s())
 
     def _has_room(self) -> bool:
         return self._reserve.has_room()

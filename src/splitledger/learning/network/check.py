@@ -4,7 +4,6 @@ Building it has shown that its parts fit together. This shows that they are pure
 replay needs, that its loss and optimisers work, and that its bottom does not hand on the scans.
 """
 
-import functools
 import logging
 import random
 from collections.abc import Callable, Mapping
@@ -22,6 +21,7 @@ from splitledger.learning import draws, optimisers
 from splitledger.learning.network.agreement import check_agreement, require_agreement
 from splitledger.learning.network.building import (
     BuiltNetwork,
+    as_cut,
     as_defined,
     as_received,
     blamed,
@@ -30,7 +30,7 @@ from splitledger.learning.network.building import (
     network_of,
 )
 from splitledger.learning.network.check_task import check_task
-from splitledger.learning.network.own_files import files_read
+from splitledger.learning.network.own_files import files_read, how_to_list
 from splitledger.learning.network.parts import Part
 from splitledger.learning.network.shared_draws import require_no_shared_draw
 from splitledger.learning.network.sizes import require_same_calls
@@ -70,13 +70,14 @@ def check_network(job: Job, findings: int | None = None, node: str = "") -> None
     for part in network.parts:
         _check_short_batch(network, part, inputs[torch.arange(fewest) % len(inputs)])
         inputs = _check_pure(network, part, inputs)
+    for part in network.in_rounds if job.network.one_model else network.parts:
         _check_optimiser(network, part)
     if job.network.cut_after:
         with blamed(job.network, "the model fails on a batch", "Fix its `forward`."):
-            check_agreement(build_network(job.network, network.setting), (fewest, job.batch_size))
+            check_agreement(as_cut(job.network, network.setting), (fewest, job.batch_size))
     _check_scores_one_study(network)
     _check_keeps_nothing(network)
-    if not job.privacy.common_start:
+    if not job.has_common_bottom:
         require_no_shared_draw(network, secret_bottom)
     if node != TRUNK:  # a server should start quickly, and every hospital will try this
         _check_every_size(network, fewest, job.batch_size)
@@ -99,20 +100,16 @@ def check_last_batch(network: BuiltNetwork, hospital: str, studies: int) -> None
             skips = network.made_up_skips(part, studies)
             values = as_received(part.train(part.initial, values, skips=skips).output)
         if network.choice.cut_after:
-            whole = build_network(network.choice, network.setting)
+            whole = as_cut(network.choice, network.setting)
             require_agreement(whole, studies, training=True)
             if studies == 1:  # the one size that `check_network` may have left out
-                require_same_calls(whole, network.choice.cut_after, [1], training=True)
+                whole, sizes = as_defined(network.choice, network.setting), [network.packing.views]
+                require_same_calls(whole, network.choice.cut_after, sizes, training=True)
 
 
 def _check_files(choice: NetworkChoice) -> None:
     if unlisted := [name for name in files_read(choice) if name not in choice.files]:
-        table = ", ".join(f'"{name}" = ""' for name in [*choice.files, *unlisted])
-        raise fault(
-            choice,
-            f"it reads {', '.join(unlisted)}, which the code's digest does not cover. In the job "
-            f"file, write `files = {{ {table} }}` under `[network]`.",
-        )
+        raise fault(choice, how_to_list(choice, unlisted))
 
 
 def _check_initial_weights(network: BuiltNetwork, secret_bottom: Part) -> None:
@@ -185,8 +182,7 @@ def _check_scores_one_study(network: BuiltNetwork) -> None:
 
 def _check_keeps_nothing(network: BuiltNetwork) -> None:
     with blamed(network.choice, "the model fails on a batch", "Fix its `forward`."):
-        plain = functools.partial(as_defined, network.choice, network.setting)
-        kept = kept_by_forward(plain, network.made_up_scans(2))
+        kept = kept_by_forward(network.uncut, network.made_up_scans(2))
     if kept:
         raise fault(
             network.choice,
@@ -198,9 +194,10 @@ def _check_keeps_nothing(network: BuiltNetwork) -> None:
 def _check_every_size(network: BuiltNetwork, fewest: int, batch_size: int) -> None:
     """A batch of one study, on which BatchNorm may fail, is trained only if it is a last batch."""
     if cut_after := network.choice.cut_after:
-        whole, sizes = as_defined(network.choice, network.setting), range(1, batch_size + 1)
+        whole, views = as_defined(network.choice, network.setting), network.packing.views
+        sizes = range(views, views * batch_size + 1, views)
         with blamed(network.choice, "the model fails on a batch", "Fix its `forward`."):
-            require_same_calls(whole, cut_after, {fewest, *sizes[1:]}, training=True)
+            require_same_calls(whole, cut_after, {views * fewest, *sizes[1:]}, training=True)
             require_same_calls(whole, cut_after, sizes, training=False)
 
 
@@ -234,7 +231,7 @@ def _check_optimiser(network: BuiltNetwork, part: Part) -> None:
     with blamed(network.choice, f"the {part.name}'s optimiser cannot be saved with a step", fix):
         afresh = _left_in(last[0])
         plain = build_network(network.choice, network.setting)
-        own = dict(plain.parts[part.name].named_parameters(part.name))
+        own = dict(nn.ModuleDict(plain.parts).named_parameters())
         weights = {name: own[name] for name in part.trained}
         if -1 in chain(*(groups := _groups(factory([*weights.values()]), weights))):
             raise ValueError("it has other weights than it was given")

@@ -39,6 +39,7 @@ from splitledger.ledger import layout
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
 from splitledger.ledger.member import etcd, member_ids
 from splitledger.ledger.member.calls import Calls
+from splitledger.ledger.member.checking_in import CheckingIn
 from splitledger.ledger.member.disk import Disk
 from splitledger.ledger.member.member_ids import Admission
 from splitledger.ledger.member.recovery_endpoint import (
@@ -50,6 +51,8 @@ from splitledger.ledger.member.rules import QUORUM, Found
 from splitledger.ledger.member.slow_leader import keep_relieving
 from splitledger.ledger.member.startup import Startup
 from splitledger.process import ThreadWorkers, say_waiting, waiting_path
+from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, Addresses, CheckIn
+from splitledger.protocol.ports import Network
 from splitledger.storage.files import exclusive
 from splitledger.transport.trust import Trust
 
@@ -81,7 +84,7 @@ async def run_member(config: NodeConfig) -> None:
                 await race(
                     member.run(),
                     revocations.until_later_than(number, is_ending=True),
-                    calls.run(number, member.describe_wait),
+                    calls.run(number, member.keep_checking_in),
                 )
                 log.warning(
                     "starts with a new ledger, because the operator has recovered the ledger"
@@ -133,9 +136,6 @@ class _Member:
         self._has_ever_voted = False  # any etcd of this process
         self._others_wait = False  # any of them, when it last looked
 
-    def describe_wait(self) -> str:
-        return self.waiting_on or ""
-
     async def run(self) -> None:
         while True:
             way_in = await self._wait_for_a_way_in()
@@ -155,6 +155,19 @@ class _Member:
             # On a very slow disk or link, impatience would start it over and over for ever.
             if not self._has_voted:
                 self._patience_s = min(self._patience_s * 1.5, LONGEST_MEMBER_PATIENCE_S)
+
+    async def keep_checking_in(
+        self, network: Network, generation: int, heed: Callable[[Addresses], None]
+    ) -> None:
+        def check_in() -> CheckIn:
+            waiting = (self.waiting_on or "")[:MAX_WAITING_CHARACTERS]
+            return CheckIn(generation, waiting, self.zones.named_s)
+
+        def commit_s() -> float:
+            return 0.0 if self.waiting_on else self._commits_s[-1]
+
+        others = [self._timed[name] for name in self._others]
+        await CheckingIn(network, others, check_in, commit_s, heed).run()
 
     async def _try_the_disk(self) -> None:
         """If the disk is why our etcd failed, we need not stand back once it works again."""

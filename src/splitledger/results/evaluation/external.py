@@ -12,10 +12,9 @@ import numpy as np
 import torch
 from msgspec.structs import replace
 
-from splitledger.config.names import plain
 from splitledger.config.scans import Scans
 from splitledger.config.versions import NEWEST
-from splitledger.data import cells, sources, split
+from splitledger.data import sources, split
 from splitledger.data.cache import Known
 from splitledger.data.decoders import decoded
 from splitledger.data.own_studies import identities_of, known_of, some_of
@@ -65,20 +64,9 @@ class Tested:
 
 
 def thresholds_in(given: Sequence[str], model: ExportedModel) -> dict[str, float]:
-    """Reads options such as `0.3`, which is for every finding, and `effusion=0.2`."""
     if given and model.network.task.label_kind != "yes or no":
         raise BadInputError(f"{model.path} gives no probability for a study. Omit `--threshold`.")
-    found: dict[str, float] = {}
-    for words in sorted(given, key=lambda words: "=" in words):
-        name, _, number = words.rpartition("=")
-        findings = [each for each in model.findings if not name or plain(each) == plain(name)]
-        if not findings or (threshold := cells.number(number)) is None or not 0 <= threshold <= 1:
-            raise BadInputError(
-                f"`--threshold` cannot be {words!r}. Give a probability from 0 to 1, or one of the "
-                f"model's findings with its own, as in `{model.findings[0]}=0.3`."
-            )
-        found |= dict.fromkeys(findings, threshold)
-    return found
+    return model.probabilities_in(given, "--threshold")
 
 
 def evaluate(
@@ -93,8 +81,9 @@ def evaluate(
     columns = [grouping.column for grouping in groupings]
     if twice := [each for each in columns if columns.count(each) > 1]:
         raise BadInputError(f"`--by` names `{twice[0]}` twice. Give it once, with all its limits.")
-    wanted = sources.Wanted(findings, task, model.network.input_shape)._replace(
-        arithmetic=model.reading.version, is_for_a_test=True, by=columns
+    packing = model.network.packing
+    wanted = sources.Wanted(findings, task, packing.view_shape(model.network.input_shape))._replace(
+        arithmetic=model.reading.version, is_for_a_test=True, by=columns, packing=packing
     )
     scans = replace(scans, window=scans.window or model.reading.window)
     listing = (
@@ -144,26 +133,32 @@ def _scored(
 
     If any study cannot be used there is no result, since to leave some out could bias it.
     """
-    studies, problems, shape = listing.studies, list(listing.problems), wanted.shape
-    read = decoded([study.decode for study in studies], in_parallel=scans.folder is not None)
-    waiting, batches = zip(studies, read, strict=True), []
+    problems = list(listing.problems)
+    every = [view.decode for study in listing.studies for view in study.views]
+    read = decoded(every, in_parallel=scans.folder is not None)
+    waiting, batches = iter(listing.studies), []
+    newest = wanted._replace(arithmetic=NEWEST.arithmetic)
     while some := list(itertools.islice(waiting, model.batch_size)):
         pairs = []
-        for study, scan in some:
-            if isinstance(scan, str):
-                problems.append(f"{study.name}: {scan}")
+        for study in some:
+            views = []
+            for view in study.views:
+                if isinstance(scan := next(read), str):
+                    problems.append(f"{view.name}: {scan}")
+                else:
+                    known[view.name] = known_of(view, scan, newest)
+                    views.append(scan)
+            if not views:
                 continue
-            known[study.name] = known_of(study, scan, wanted._replace(arithmetic=NEWEST.arithmetic))
-            channels = scan.reshape(-1, *shape[1:])
-            pair = (channels[:-1], channels[-1:]) if wanted.has_masks else (channels, study.labels)
+            pairs.append(pair := wanted.pair(study, views))
             if not model.untrained.takes_grey and is_grey(pair[0], model.network):
                 problems.append(f"{study.name}: {ONLY_GREY}")
-            pairs.append((np.broadcast_to(pair[0], shape), pair[1]))
         if not problems:
             pictures, labels = map(np.stack, zip(*pairs, strict=True))
             scored = torch.from_numpy(model.score(pictures)), torch.from_numpy(labels)
             batches.append(model.network.task.condense(*scored))
-        tell(f"read {len(known):,} of {len(studies):,} scans")
+        tell(f"read {len(known):,} of {len(every):,} scans")
+    next(read, None)  # which ends the decoders
     if problems:
         heading = f"{listing.origin}: {len(problems):,} studies cannot be used."
         raise BadInputError("\n  ".join([heading, *some_of(problems, scans)]))

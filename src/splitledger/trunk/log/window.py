@@ -8,7 +8,7 @@ place that is known to be inside, and reads every entry from there on.
 
 import asyncio
 import contextlib
-from collections.abc import AsyncGenerator, Callable, Sequence
+from collections.abc import AsyncGenerator, Callable, Collection, Sequence
 
 import msgspec
 
@@ -56,6 +56,9 @@ class Window:
             await self._ledger.append(labelled(ARCHIVED, encode((self._run, through))))
         else:
             await self._ledger.trim(through)
+
+    def heed(self, position: int, slow: Collection[str]) -> None:
+        self._ledger.heed(self._turns[-1].in_ledger(position) if self._turns else 0, slow)
 
     async def raft_roles(self) -> dict[str, RaftRole]:
         return await self._ledger.raft_roles()
