@@ -37,6 +37,15 @@ def test_held_bytes_never_pass_the_budget() -> None:
     assert budget.held == claims[1:]
 
 
+def test_passes_run_to_their_end_when_another_job_takes_half_of_the_budget() -> None:
+    budget = for_passes(2, room=10)
+    claims = [ask(budget, hospital) for hospital in "abc"]
+    budget.grant(now_s=1)
+    budget.limit_bytes, budget.ready = 42, dict.fromkeys(claims[:2], 1.0)
+    budget.grant(now_s=1)
+    assert (budget.held, len(budget.working)) == (claims[:2], 1)
+
+
 def test_sites_take_turns_so_that_none_starves() -> None:
     budget, turns = for_passes(1), ""
     for hospital in "aaabbc":

@@ -68,6 +68,7 @@ class Scribe:
         mark = bookmarks.read()
         self._position = mark.position if mark.chain == copy.chain else 0
         self._stored = Bookmark()
+        self.saved = dict(mark.saved)  # steps, by run, which it keeps with the bookmark
         self.once_stored = 0  # by some server, though no disk may have the queue that far any more
         self.generation = Generation()
         self.is_in_touch = False  # it has lately read the ledger to its end
@@ -308,7 +309,8 @@ class Scribe:
 
     async def _store(self) -> None:
         turns = {job.run: job.turn for job in self._copy.queue.open}
-        mark = Bookmark(self.position, self._copy.chain, self._copy.queue.generation, turns)
+        saved = {run: self.saved.get(run, 0) for run in turns}
+        mark = Bookmark(self.position, self._copy.chain, self._copy.queue.generation, turns, saved)
         await self._copy.save()
         if mark != self._stored:
             await self._bookmarks.write(mark)

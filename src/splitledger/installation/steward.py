@@ -107,7 +107,9 @@ class Steward:
                 with desk.waits.on(lambda: watch.awaited):
                     stalled = self._until_stalled(watch, patience_s)
                     close = await race(self._keep_telling(watch), stalled, watch.until_ended())
-            await self._scribe.say(replace(close, turn=turn))  # or else the next watch decides anew
+            saved = close.saved if watch.last else self._scribe.saved.get(run, 0)
+            # If this does not count, the next watch decides anew.
+            await self._scribe.say(replace(close, turn=turn, saved=saved))
         finally:
             desk.saved.pop(run, None)
             desk.awaited.pop(run, None)
@@ -125,7 +127,7 @@ class Steward:
             desk.saved[run], saved[run] = status.saved, max(status.saved, saved.get(run, 0))
             desk.is_left_open = self._is_for_one_job and status.finished and not _failure_in(status)
             job, count = copy.job(run), len(status.roster.places)
-            self._most_jobs[run] = status.most_jobs
+            self._most_jobs[run], self._scribe.saved[run] = status.most_jobs, status.saved
             if sum(each.place <= job.place for each in copy.queue.open) > status.most_jobs:
                 log.info("job %s has too little memory beside the other jobs, and waits", job.name)
                 return Close(run, job.turn, saved=status.saved, gives_way=True, runs_alone=True)

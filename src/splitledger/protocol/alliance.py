@@ -315,7 +315,7 @@ class Alliance:
                 job.place = 1 + max(each.place for each in self.jobs)
                 job.turns.append(Turn(position, job.end))
             case Close():
-                job.saved = max(job.saved, statement.saved)
+                job.saved = max(0 if statement.has_final_snapshot else job.saved, statement.saved)
                 job.runs_alone |= statement.runs_alone
                 job.ended, job.closed_by = None if statement.gives_way else statement, signer.serial
             case Kept():

@@ -115,6 +115,7 @@ class Bookmark(msgspec.Struct, frozen=True):
     chain: bytes = b""  # of the queue's records up to there
     generation: int = 0
     open: dict[str, int] = {}  # the number of each turn that had not ended there, by run
+    saved: dict[str, int] = {}  # the steps of those jobs, in case no process starts again to tell
 
     def open_through(self, run: str, generation: int, turn: int) -> int:
         """Returns a position in the ledger up to which that turn is known not to have ended."""
