@@ -61,7 +61,6 @@ def test_serve_shares_one_evaluation_however_often_it_has_to_try(
         return Outcome("done")
 
     monkeypatch.setattr(sites, "run_command", run_command)
-    Path(copy.config.state).mkdir(parents=True)
     for _ in evaluations:  # as after a restart
         served = sites.Site(copy, mock.AsyncMock(), "text", None)
         asyncio.run(served._finish(Duty(copy.config.run, 0), is_retired=False))
