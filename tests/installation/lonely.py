@@ -41,7 +41,7 @@ from splitledger.protocol.notices import (
     Warranted,
     signed,
 )
-from splitledger.protocol.ports import DeclinedError, LinkError
+from splitledger.protocol.ports import LinkError
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.roster import Place, Roster
 from splitledger.storage.files import make_folder
@@ -172,7 +172,11 @@ class Desks:
         self.cut_off: set[str] = set()  # from the ledger
         self.lying: set[str] = set()  # each keeps a queue of its own, and calls that current
         self._alliance, self.nodes = alliance, {name: lonely(name) for name in SERVERS}
-        asyncio.run(self.append())
+        asyncio.run(self._start())
+
+    async def _start(self) -> None:
+        self.desks = {name: self.desk_of(name) for name in SERVERS}
+        await self.append()
 
     async def append(self, *notices: Notice) -> None:
         for name in self.nodes.keys() - self.cut_off - self.lying:
@@ -183,30 +187,45 @@ class Desks:
         names = self.nodes.keys() - self.cut_off - self.lying
         return [await story(self.nodes[name]) for name in names].pop()
 
+    def desk_of(self, server: str) -> Desk:
+        """Returns the desk of a server that has just started."""
+
+        async def read_to_the_end() -> bool:
+            return server not in self.cut_off
+
+        async def submit(notice: Notice) -> bool:
+            if server in self.lying:
+                await extend(self._alliance, copy, notice)
+            elif server not in self.cut_off:
+                await self.append(notice)
+            return server not in self.cut_off
+
+        scribe = mock.Mock(position=0, stored_to=0, read_to_the_end=read_to_the_end, submit=submit)
+        desk = Desk(copy := self.nodes[server].copy, scribe, Waits(), bool)
+        desk.withdrawals.read()
+        return desk
+
     @contextlib.asynccontextmanager
-    async def opened(self, server: str, opening: object, *_: object) -> AsyncIterator[object]:
+    async def opened(
+        self, caller: Copy, server: str, opening: Any, *_: object
+    ) -> AsyncIterator[object]:
         if server in self.down:
             raise LinkError(f"{server} is down")
-        copy, channel = self.nodes[server].copy, mock.AsyncMock()
+        desk, channel = self.desks[server], mock.AsyncMock(peer=caller.config.name)
+        channel.peer_serial = caller.serial.to_bytes(20)
         if isinstance(opening, AskQueue):
-            scribe = mock.AsyncMock(position=0, stored_to=0)
-            scribe.read_to_the_end.return_value = server not in self.cut_off
-            await Desk(copy, scribe, Waits(), bool)._tell(channel, opening)
+            await desk._tell(channel, opening)
             news, payload = channel.send.call_args.args
             channel.receive.return_value, channel.receive_payload.return_value = news, payload
-        elif server in self.cut_off or not isinstance(opening, Notice):
-            raise DeclinedError("not-ready")
-        elif server in self.lying:
-            await extend(self._alliance, copy, opening)
         else:
-            await self.append(opening)
+            await desk._take(channel, opening)
         yield channel
 
 
 @pytest.fixture
 def desks(alliance: RunFolder, lonely: Lonelies, monkeypatch: pytest.MonkeyPatch) -> Desks:
     desks = Desks(alliance, lonely)
-    monkeypatch.setattr(Contacts, "opened", lambda _, *words: desks.opened(*words))
+    monkeypatch.setattr(Contacts, "opened", lambda own, *words: desks.opened(own._copy, *words))
     monkeypatch.setattr(commands, "QUEUE_PATIENCE_S", 0)
     return desks
 

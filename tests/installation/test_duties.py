@@ -181,7 +181,8 @@ def test_a_count_that_no_server_has_confirmed_is_shown_as_a_lower_bound(lonely: 
         await node.hears("trunk-0", Close(node.first, 0, saved=100, gives_way=True))
         assert "at least 100 steps saved" in next(shown.listed(node.copy, {}))
         assert "   190 steps saved" in next(shown.listed(node.copy, {node.first: 190}))
-        await node.hears_that_first_has_finished()
+        await node.hears_it_open(node.first)
+        await node.hears("trunk-0", Close(node.first, 1, has_final_snapshot=True, saved=100))
         assert "   100 steps saved" in next(shown.listed(node.copy, {}))
 
 
@@ -197,11 +198,12 @@ def test_a_node_counts_the_servers_that_have_come_and_not_those_that_have_left(
             await node.hears(server, Enrolled(node.first, addresses[server]))
         await node.hears("trunk-1", Enrolled(node.first, "elsewhere:1"))
         assert node.copy.servers == addresses
-        node.contacts.current |= {"trunk-1", "trunk-2"}
-        assert node.copy.survive_a_loss(SERVERS[2:]) and node.contacts.has_heard_all
+        node.contacts.current |= {*SERVERS[2:]}
+        node.contacts.waiting |= dict.fromkeys(SERVERS[2:], "")
+        assert node.copy.survive_a_loss(SERVERS[2:]) and not node.contacts.has_heard_all
         for turn, server in enumerate(SERVERS[:2]):
             await node.hears(OPERATOR, Dismissed(node.first, server, has_left=True, turn=turn))
-        assert not node.contacts.has_heard_all and node.contacts.servers == [*SERVERS[2:]]
+        assert node.contacts.has_heard_all and node.contacts.servers == [*SERVERS[2:]]
 
 
 def test_a_drain_waits_for_an_answer_that_each_server_gives_after_it_was_told(

@@ -25,7 +25,7 @@ from splitledger.installation.duties import Duty
 from splitledger.installation.folders import folder_of, is_mirrored, lay_out
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import encode
-from splitledger.protocol.notices import Ended, Inheritance, Offer, Plan
+from splitledger.protocol.notices import Inheritance, Offer, Plan
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.steps import Blob, private_digest
 from splitledger.storage.files import make_folder, part_path
@@ -177,7 +177,7 @@ def test_a_start_that_the_site_cannot_rebuild_outlasts_its_disk(lonely: Lonelies
     @played
     async def _() -> None:
         node = lonely(SITE)
-        await node.hears("trunk-0", Ended(node.first, 0, "", (), final_position=9))  # without it
+        await node.hears_it_end(node.first, "", ())  # without it
         heir = await heir_of(node, node.first)
         make_folder((part := part_path(node.state, 0)).parent)
         part.write_bytes(b"part")

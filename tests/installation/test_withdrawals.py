@@ -7,6 +7,7 @@ from unittest import mock
 
 import pytest
 
+from splitledger.config.folder import OPERATOR
 from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError, FatalError
 from splitledger.installation import commands, consent
@@ -42,9 +43,13 @@ async def awaited_by(node: Lonely) -> str:
 
 @pytest.mark.parametrize(
     ("down", "cut_off", "awaited"),
-    [(SERVERS[:2], (), ""), (SERVERS[:3], (), "trunk-0, trunk-1"), ((), SERVERS[:3], "the ledger")],
+    [
+        (SERVERS[:1], SERVERS[:2], ""),
+        (SERVERS[:2], (), "trunk-0, trunk-1"),
+        ((), SERVERS[:3], "the ledger"),
+    ],
 )
-def test_a_site_starts_no_job_until_two_machines_have_read_the_ledger_for_it(
+def test_a_site_starts_no_job_until_it_would_have_heard_of_its_withdrawal(
     lonely: Lonelies, desks: Desks, down: tuple[str], cut_off: tuple[str], awaited: str
 ) -> None:
     desks.down, desks.cut_off = {*down}, {*cut_off}
@@ -74,6 +79,34 @@ def test_a_lying_server_hides_no_withdrawal_from_a_site_with_an_old_disk(
         assert await awaited_by(node) and SITE in node.copy.queue.first.declined
 
 
+OUT_OF_REACH = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="No honest node that answers has heard of it."
+)
+
+
+@pytest.mark.parametrize("lies", [False, pytest.param(True, marks=OUT_OF_REACH)])
+def test_two_servers_hold_a_withdrawal_while_the_ledger_is_down(
+    lonely: Lonelies, desks: Desks, lies: bool
+) -> None:
+    @played
+    async def _() -> None:
+        node, desks.cut_off, desks.down = lonely(SITE), {*SERVERS}, {*SERVERS[2:]}
+        await commands.decline(node.copy, "first")
+        await commands.look(operators := lonely(OPERATOR).copy)
+        assert SITE in operators.queue.first.declined
+
+        shutil.rmtree(node.copy.kit.queue)
+        if lies:
+            next(desks.nodes["trunk-1"].copy.kit.queue.glob("*.withdrawal")).unlink()
+        desks.desks["trunk-1"] = desk = desks.desk_of("trunk-1")
+        desks.cut_off, desks.down = {"trunk-1"}, {"trunk-0"}
+        assert await awaited_by(node) and SITE in node.copy.queue.first.declined
+        desks.cut_off.clear()
+        await desk.withdrawals.hand_in()
+        assert SITE in desks.nodes["trunk-2"].copy.queue.first.declined
+        assert not desks.desk_of("trunk-1").withdrawals.held
+
+
 @pytest.mark.parametrize("has_ended", [False, True])
 def test_decline_stops_the_site_before_any_server_has_answered(
     lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, has_ended: bool
@@ -101,15 +134,13 @@ def test_decline_stops_the_site_before_any_server_has_answered(
         command.cancel()
 
 
-def test_serve_hands_in_a_withdrawal_once_the_ledger_is_back(
-    lonely: Lonelies, desks: Desks
-) -> None:
+def test_serve_hands_in_a_withdrawal_once_a_server_is_back(lonely: Lonelies, desks: Desks) -> None:
     @played
     async def _() -> None:
-        node, desks.cut_off = lonely(SITE), {*SERVERS}
+        node, desks.down = lonely(SITE), {*SERVERS}
         with pytest.raises(FatalError, match="recorded here"):
             await commands.decline(node.copy, "first")
-        desks.cut_off.clear()
+        desks.down.clear()
         with Contacts(node.copy, node.copy.config.answers_egress_path) as node.contacts:
             await node.as_site()._hand_in_answers()
         assert SITE in desks.nodes["trunk-0"].copy.queue.first.declined
@@ -127,6 +158,7 @@ def test_a_site_scores_no_job_that_is_said_to_have_ended_before_it_has_heard_the
         node.contacts.waiting["trunk-0"], node.contacts.current = "", {"trunk-0"}
         assert "trunk-1, trunk-2, trunk-3" in await site._prepare(refill)
         node.contacts.current.add("trunk-1")
+        node.contacts.waiting |= dict.fromkeys(SERVERS[:3], "")
         assert not await site._prepare(refill)
 
 

@@ -26,6 +26,7 @@ At a trunk server:
     server.py    its `serve`
     scribe.py    how it reads the queue from the ledger, and adds to it
     desk.py      what it answers about the queue
+    withdrawals.py  what it holds for the ledger while that is down
     steward.py   how it opens and closes jobs
     wishes.py    which closed jobs it starts for its callers
     upgrade/     how it takes over the jobs of release 0.2.0

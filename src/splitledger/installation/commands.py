@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import tempfile
 from collections.abc import AsyncIterator, Iterator
@@ -31,6 +32,7 @@ from splitledger.protocol.messages import Revoked
 from splitledger.protocol.notices import (
     Cancelled,
     LeftOut,
+    Notice,
     Offer,
     Plan,
     Removed,
@@ -144,6 +146,9 @@ async def look(copy: Copy, name: str | None = None) -> tuple[dict[str, int], dic
         if not contacts.current:
             log.warning("The ledger did not answer, and may know more than is shown here.")
         copy.job(copy.config.run).is_left_open = contacts.is_left_open
+        for site, answer in itertools.chain(*contacts.withdrawals.values()):
+            if site != own and answer.run in copy.queue.by_run:  # only to be shown
+                copy.job(answer.run).declined.add(site)
         return contacts.saved, contacts.waiting
 
 
@@ -286,15 +291,26 @@ async def decline(copy: Copy, name: str) -> Queued:
         await look(copy)
     job = _offered(copy, name)
     copy.record(withdrawal := consent.answer(copy, job, "declined"))
-    try:
-        async with up_to_date(copy) as contacts:
-            await say(copy, contacts, withdrawal)
-    except FatalError as error:
-        raise FatalError(
-            f"The answer is recorded here, so this site takes no part in job {name}. The queue has "
-            f"yet to hear of that, from `serve` or from this command. {error}"
-        ) from None
+    with _in_touch(copy) as contacts:
+        await contacts.compare_with_all()
+        if not (contacts.current and await contacts.say(withdrawal) and await contacts.confirm()):
+            await _have_it_held(copy, contacts, copy.sign(withdrawal))
     return copy.job(job.run)
+
+
+async def _have_it_held(copy: Copy, contacts: Contacts, withdrawal: Notice) -> None:
+    """Has servers in two zones hold a withdrawal until the ledger is back."""
+    holders = await contacts.with_each(lambda server: contacts.hand(server, withdrawal))
+    if not copy.survive_a_loss(holders):
+        raise FatalError(
+            "The answer is recorded here, so this site takes no part in the job. But too few trunk "
+            "servers have stored it, so it would be lost with this site's disk. `serve` tells them "
+            "when it can. Or run the command again when more servers answer."
+        )
+    log.warning(
+        "The ledger did not answer, so trunk servers hold this answer until it does. If you "
+        "restore this kit from a backup before then, run the command again."
+    )
 
 
 def _offered(copy: Copy, name: str) -> Queued:

@@ -13,7 +13,7 @@ import itertools
 import logging
 import operator
 import random
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 
 import msgspec
@@ -68,6 +68,7 @@ class Contacts(contextlib.ExitStack):
         self.saved: dict[str, int] = {}  # the most steps that any server has told of, by run
         self.waiting: dict[str, str] = {}  # what each server last said that it waits for
         self.current: set[str] = set()  # the servers that have given this process such an answer
+        self.withdrawals: dict[str, list[tuple[str, Answer]]] = {}  # that each server holds
         self.is_left_open = False  # some server has said so of the first job
         self._copy, self._name = copy, config.name
         self._is_disputed = False  # by half of the servers, when all were last asked
@@ -88,17 +89,27 @@ class Contacts(contextlib.ExitStack):
 
     @property
     def has_heard_all(self) -> bool:
-        """Whether it knows all that the queue had when this process began, despite a liar."""
-        return self._are_two(self.current)
+        """Whether it knows of every command that had succeeded when this process began.
+
+        Two current machines tell of all that the ledger has, even if one of them lies.
+        """
+        count = Machines.at(servers := self._copy.servers).count_machines
+        return self._are_few_silent() and count(servers.keys() & self.current) >= min(
+            2, count(servers)
+        )
 
     @property
     def awaited(self) -> str:
         """Names whom it waits for, until it has heard all."""
-        return "the ledger" if self._are_two(self.waiting) else ", ".join(self.silent)
+        return "the ledger" if self._are_few_silent() else ", ".join(self.silent)
 
-    def _are_two(self, servers: Iterable[str]) -> bool:
-        count = Machines.at(known := self._copy.servers).count_machines
-        return count(known.keys() & servers) >= min(2, count(known))
+    def _are_few_silent(self) -> bool:
+        """Says whether some server has answered of any two zones that hold a withdrawal."""
+        servers, silent = self._copy.servers, self.silent
+        machines = Machines.at(servers, self._copy.config.zones)  # which no lying server has named
+        has_zones = all(map(machines.zone_of, silent))
+        counts = machines.count_machines, *[machines.count_zones] * has_zones
+        return any(count(silent) <= min(1, max(0, count(servers) - 2)) for count in counts)
 
     async def say(self, statement: Statement) -> bool:
         """Returns whether the statement has counted, or cannot. False means unknown."""
@@ -111,10 +122,13 @@ class Contacts(contextlib.ExitStack):
         for server in sorted(servers, key=self.current.__contains__, reverse=True):
             if not is_decided():
                 with contextlib.suppress(LinkError, TimeoutError):  # another may do better
-                    async with self.opened(server, notice) as channel:
-                        await channel.receive(Done)
+                    await self.hand(server, notice)
                     await self._compare(server)
         return is_decided()
+
+    async def hand(self, server: str, notice: Notice) -> None:
+        async with self.opened(server, notice) as channel:
+            await channel.receive(Done)
 
     async def compare_with_all(self) -> list[str]:
         """Brings the copy up to date, and returns the servers that have answered.
@@ -198,6 +212,8 @@ class Contacts(contextlib.ExitStack):
         copy = self._copy
         count, chain = copy.count, copy.chain
         news, after, records = await self.hear(server, may_wait, reads_on)
+        self.withdrawals[server] = news.withdrawals
+        self._take_own_withdrawals()
         self.waiting[server] = news.waiting
         if any(map(operator.gt, news.revoked, copy.revoked)):
             await self.network.trust.revocations.take(await self.revoked(server))
@@ -215,7 +231,13 @@ class Contacts(contextlib.ExitStack):
             self.saved[run] = max(news.saved[run], self.saved.get(run, 0))
         return None
 
+    def _take_own_withdrawals(self) -> None:
+        for site, answer in itertools.chain(*self.withdrawals.values()):
+            if self._egress and site == self._name and (job := self._copy.find(answer.run)):
+                self._copy.answers.add(answer, job.plan)
+
     async def _save(self) -> None:
+        self._take_own_withdrawals()  # as it may only now know their jobs
         with contextlib.suppress(OSError):  # a full disk must not keep a node from the news
             await self._copy.save()
 

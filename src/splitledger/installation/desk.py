@@ -20,11 +20,13 @@ from splitledger.installation import code, upgrade
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import folder_of
 from splitledger.installation.scribe import Scribe
+from splitledger.installation.withdrawals import Withdrawals
 from splitledger.protocol.alliance import Record
 from splitledger.protocol.entries import encode
 from splitledger.protocol.generations import UNCUT, Generation
 from splitledger.protocol.messages import (
     MAX_WAITING_CHARACTERS,
+    MOST_HELD,
     Addresses,
     AskQueue,
     CheckIn,
@@ -36,7 +38,7 @@ from splitledger.protocol.messages import (
     Status,
     StoreCode,
 )
-from splitledger.protocol.notices import Notice, SiteNotice
+from splitledger.protocol.notices import Answer, Notice, SiteNotice
 from splitledger.protocol.ports import Channel, DeclinedError
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.roster import Place, Roster
@@ -57,6 +59,7 @@ class Desk:
         self.waits = waits  # of `serve`, which `splitledger jobs` shows
         self.awaited: dict[str, str] = {}  # by this server's process of each open job, by run
         self._copy, self._scribe, self._has_log = copy, scribe, has_log
+        self.withdrawals = Withdrawals(copy, scribe)
         self._members: dict[str, tuple[CheckIn, float]] = {}  # what each has last said, and when
         self._written_s, self._is_full = now_s(), False
         self._called_s: dict[str, float] = {}  # when each hospital's `serve` last called
@@ -134,11 +137,16 @@ class Desk:
             waiting=words[:MAX_WAITING_CHARACTERS],
             revoked=copy.revoked,
             is_left_open=self.is_left_open,
+            withdrawals=self._withdrawals_for(channel.peer),
             generation=copy.queue.generation,
             read_to=scribe.position * agrees(),
             stored_to=scribe.stored_to * agrees(),
         )
         await channel.send(news, told)
+
+    def _withdrawals_for(self, caller: str) -> list[tuple[str, Answer]]:
+        held = self.withdrawals.held
+        return [e for e in held if caller == e[0] or role_of(caller) == "operator"][:MOST_HELD]
 
     async def _take(self, channel: Channel, told: Notice | SiteNotice) -> None:
         """A revoked key can still sign, so a notice must come with the key that has signed it."""
@@ -152,7 +160,7 @@ class Desk:
                 kind,
             )
             raise DeclinedError("forbidden")
-        if not await self._scribe.submit(notice):
+        if not (await self._scribe.submit(notice) or await self.withdrawals.hold(notice)):
             raise DeclinedError("not-ready")
         await channel.send(Done())
 

@@ -66,6 +66,7 @@ class Server(Party):
         self._code_due_s: dict[str, float] = {}  # by run: when a waiting job's is next checked
 
     async def run(self, *beside: Work) -> None:
+        self._desk.withdrawals.read()
         jobs = self._inboxes, self.open, self.running_label
         answering = self._door.serve_jobs(self._desk.answer, *jobs)
         await super().run(answering, self._keep_doing(self._read), *beside)
@@ -106,7 +107,8 @@ class Server(Party):
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         steward = Steward(self._copy, self._scribe, self._desk, self._contacts, self.is_for_one_job)
         own = self._found, self._enrol, self._pass_on_revocations, self._free_the_ledger
-        return [*super()._chores(), steward.keep_jobs_going, self._desk.try_the_disk, *own]
+        desks = self._desk.try_the_disk, self._desk.withdrawals.hand_in
+        return [*super()._chores(), steward.keep_jobs_going, *desks, *own]
 
     async def _found(self) -> None:
         """Begins the queue, with whatever release 0.2.0 has left."""

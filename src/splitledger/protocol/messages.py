@@ -39,7 +39,7 @@ from splitledger.protocol.entries import (
     Tagged,
 )
 from splitledger.protocol.generations import Generation
-from splitledger.protocol.notices import Notice, RunId, SiteNotice
+from splitledger.protocol.notices import Answer, Notice, RunId, SiteNotice
 from splitledger.protocol.release import NUMBERS
 from splitledger.protocol.roster import Roster
 from splitledger.protocol.snapshots import Snapshot
@@ -524,6 +524,9 @@ class AskQueue(Tagged, frozen=True):
     reads_on: bool = False  # the server first reads the ledger to its end
 
 
+MOST_HELD = 500
+
+
 class QueueNews(Tagged, frozen=True):
     """+ Carries a list of `Record`."""
 
@@ -535,6 +538,8 @@ class QueueNews(Tagged, frozen=True):
     waiting: Waiting = ""  # its `serve`
     revoked: tuple[Number, Number] = (0, 0)  # certificates, on its core and its edge list
     is_left_open: bool = False  # the first job has finished, but `start` does not close it
+    # With their sites. The ledger has yet to take these, and a hospital is told only of its own.
+    withdrawals: Annotated[list[tuple[str, Answer]], msgspec.Meta(max_length=MOST_HELD)] = []
     # These are for the other servers. The positions are 0 if its queue differs from the caller's.
     generation: Number = 0  # of the ledger
     read_to: Number = 0  # the position in the ledger up to which the queue has no other entry
