@@ -120,7 +120,9 @@ trims in the ledger, and skips a trimmed stretch only if it finds no such entry.
 
 **What it costs.**
 
-- No command changes the queue while two members are down.
+- No command changes the queue while two members are down. Members that are all replaced between two jobs now need `recover`.
+- The members run etcd between jobs too. Over 15 s of an idle alliance, a server's `serve` took 83 MiB and 2.5% of a core, a member
+  85 MiB and 3.2% without its etcd, and a hospital's `serve` 72 MiB and 1.3%.
 - It does not shorten the code, although we had expected 1,900 lines fewer. See the count below.
 - A server that falls behind the trimmed ledger takes the queue's order from one other server, as it takes a job's log. No notice can be
   forged so, but a hostile server could leave some out. Deleting that server's `jobs/.queue` makes it copy again.
@@ -151,3 +153,14 @@ trims in the ledger, and skips a trimmed stretch only if it finds no such entry.
 A server opens a further job only if every open job's smaller share holds two passes. It cannot know that of the new job before its
 network is built. So that job gives way if it does not fit, and runs alone from then on. A job for which a large budget was chosen is not
 even tried, as building it could exhaust the machine. No job passes an earlier one that it would hold up.
+
+We ran two small jobs on two servers, once, on seven busy cores. Each row is the longest time between two saved steps of one job.
+
+| The other job | Longest gap |
+|---|---|
+| is not open | 0.47 s |
+| opens | 0.50 s |
+| trains | 0.38 s |
+| has its hospital's process paused for 15 s | 0.38 s |
+| has its process paused at both servers for 15 s | 0.23 s |
+| is killed at both servers, keeps crashing, and fails | 0.36 s |
