@@ -172,7 +172,7 @@ class Desk:
     async def _status(self, request: Inspect) -> Status:
         """Tells `recover` of the queue, as a job's process tells it of that job's log."""
         copy, scribe, name = self._copy, self._scribe, self._copy.config.name
-        is_ready = await scribe.read_to_the_end() if request.reads_on else scribe.is_in_touch
+        is_ready = scribe.is_in_touch and (not request.reads_on or await scribe.write())
         since_s, number = now_s() - 1.5 * CHECK_IN_EVERY_S, scribe.generation.number
         fresh = ((member, said) for member, (said, at_s) in self._members.items() if at_s > since_s)
         waiting = {member: said.waiting for member, said in fresh if said.generation == number}
@@ -193,6 +193,7 @@ class Desk:
             once_stored=scribe.once_stored,
             waiting={node: words for node, words in waiting.items() if words},
             logs={job.label: self.generation_of(job) for job in here},
+            unready=[job.label for job in copy.queue.open if job.run not in self.saved],
             ends={job.label: UNCUT if job.run in may_grow else job.end for job in copy.queue.jobs},
         )
 

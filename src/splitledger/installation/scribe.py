@@ -141,18 +141,27 @@ class Scribe:
 
     async def submit(self, notice: Notice) -> bool:
         """Returns whether the queue has decided the notice. False means unknown, never no."""
-        if not (await self.read_to_the_end() and self._ledger):
+        if not await self.read_to_the_end():
             return False
         if self._copy.queue.would_count(notice):
-            try:
-                position = await self._ledger.append(labelled(QUEUE, encode(notice)))
-            except LedgerUnavailableError:
-                return False
-            if not await self._until_read(position):
+            if not await self.write(encode(notice)):
                 return False
             with contextlib.suppress(OSError):  # as the ledger has it
                 await self._copy.save()
         return self._copy.queue.is_founded or isinstance(notice.statement, Imported)
+
+    async def write(self, content: bytes = b"") -> bool:
+        """Returns whether it was read back. A spoilt ledger may take every call but this."""
+        if not self._ledger:
+            return False
+        try:
+            return await self._until_read(await self._ledger.append(labelled(QUEUE, content)))
+        except LedgerUnavailableError as error:
+            self._note_failure(error)
+            return False
+
+    def _note_failure(self, error: LedgerUnavailableError) -> None:
+        self._loss = str(error) if isinstance(error, LedgerSpoiltError) else self._loss
 
     async def carry(self, run: str, after: int, entries: list[bytes]) -> Turn:
         """Puts the last entries of a log in the ledger, for an `Imported` to name."""
@@ -190,7 +199,7 @@ class Scribe:
                     self._take(position, values)
                     position += len(values)
             except LedgerUnavailableError as error:
-                self._loss = str(error) if isinstance(error, LedgerSpoiltError) else self._loss
+                self._note_failure(error)
                 await asyncio.sleep(RETRY_S)
             except TrimmedError as trimmed:
                 self.once_stored = max(self.once_stored, trimmed.through)

@@ -146,7 +146,7 @@ class _Recovery:
             # A job's own servers may all have left, and only a ledger that works can add others.
             counted = statuses.keys() & _counted(statuses) or statuses
             # A server stays ready for some seconds without the ledger.
-            are_ready, asking = all(statuses[s].ready for s in counted), self._operator
+            are_ready, asking = self._are_ready([statuses[s] for s in counted]), self._operator
             if are_ready and all(await asyncio.gather(*map(asking.reaches_the_ledger, counted))):
                 return False
             if now_s() >= until_s:
@@ -158,6 +158,9 @@ class _Recovery:
                     f"members that are down, on new machines if necessary, and try again.{waits}"
                 )
             await asyncio.sleep(2 * RETRY_S)
+
+    def _are_ready(self, statuses: list[Status]) -> bool:
+        return all(status.ready for status in statuses)
 
     def _lack_a_log(self, statuses: dict[str, Status]) -> bool:
         return all(AWAITED_LOG in of.waiting.get(server, "") for server, of in statuses.items())
@@ -247,6 +250,11 @@ class _Recovery:
 
 class _ServedRecovery(_Recovery):
     """Its operator talks to each server's `serve`, whose log is the queue."""
+
+    def _are_ready(self, statuses: list[Status]) -> bool:
+        """A job's processes may be about to find that the ledger lacks some of their log."""
+        stuck = set.intersection(*({*status.unready} for status in statuses))
+        return super()._are_ready(statuses) and not stuck
 
     def _lack_a_log(self, statuses: dict[str, Status]) -> bool:
         """A job may run on only some of the servers."""

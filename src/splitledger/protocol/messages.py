@@ -642,6 +642,7 @@ class Status(Tagged, frozen=True, kw_only=True):
     releases: dict[str, Sighting] = {}  # of this server, and of the nodes that have called it
     slow: dict[str, Cause] = {}  # the servers and members that are slow beside their peers
     logs: dict[str, Generation] = {}  # of a `serve`: the jobs that it has in the ledger, by label
+    unready: list[str] = []  # the open jobs that have no ready process there
     ends: dict[str, int] = {}  # and where its queue says that the logs of the other jobs end
 
     def unmirrored(self, number: int) -> list[str]:

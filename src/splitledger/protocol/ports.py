@@ -55,6 +55,10 @@ class LedgerSpoiltError(LedgerUnavailableError):
     """The ledger is corrupt: several members hold data that no trunk server would write."""
 
 
+class LedgerGapError(LedgerUnavailableError):
+    """The ledger has deleted entries, and it is not known yet how many of them are of this log."""
+
+
 class LedgerBehindError(Exception):
     """The ledger lacks entries that it had committed, which is beyond the fault model."""
 

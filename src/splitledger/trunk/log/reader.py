@@ -45,6 +45,7 @@ from splitledger.protocol.ports import (
     DeclinedError,
     Ledger,
     LedgerBehindError,
+    LedgerGapError,
     LedgerSpoiltError,
     LedgerUnavailableError,
     LinkError,
@@ -97,7 +98,7 @@ class LogReader:
         self._caught_up = False
         self.has_closed_log = False  # as much of it as can be had
         self._closed_at = 0  # the position, if the job is closed and has finished
-        self._spoilt = ""  # how the ledger has seemed so, since the last entry
+        self._spoilt = ""  # what it waits for, if the ledger has seemed so since the last entry
         self._halted: asyncio.Future[str] = asyncio.get_running_loop().create_future()  # and why
         if self._generation.is_ending or self._generation != self._archive.generation:
             self._halt("an earlier `recover` has not finished")
@@ -173,14 +174,16 @@ class LogReader:
 
     def _note_failure(self, error: LedgerUnavailableError) -> None:
         if isinstance(error, LedgerSpoiltError):
-            self._spoilt = str(error)
+            self._spoilt = f"{AWAITED_RECOVERY}, because {error}"
+        elif isinstance(error, LedgerGapError):
+            self._spoilt = _AWAITED_TRIMMED
 
     async def _tell_if_spoilt(self) -> None:
         """It goes on trying, since a recovery may have yet to reach those members."""
         while True:
             await asyncio.sleep(LOOK_S)
             if self._spoilt:
-                with self._waits.on(f"{AWAITED_RECOVERY}, because {self._spoilt}"):
+                with self._waits.on(self._spoilt):
                     await self._archive.until(lambda: not self._spoilt)
 
     def _halt(self, why: str) -> None:

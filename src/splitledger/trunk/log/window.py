@@ -15,7 +15,7 @@ import msgspec
 from splitledger.protocol.entries import NO_OP, encode
 from splitledger.protocol.messages import RaftRole
 from splitledger.protocol.notices import decode_notice, ends_turn
-from splitledger.protocol.ports import Ledger, LedgerUnavailableError, TrimmedError
+from splitledger.protocol.ports import Ledger, LedgerGapError, LedgerUnavailableError, TrimmedError
 from splitledger.protocol.release import QUEUE
 from splitledger.protocol.steps import MOST_NUMBER
 from splitledger.protocol.turns import ARCHIVED, Turn, labelled, unlabelled
@@ -109,7 +109,7 @@ class Window:
                         return
         except TrimmedError as trimmed:
             if self._inside_up_to(trimmed.through) < trimmed.through:
-                raise LedgerUnavailableError("the job's turn may have ended") from None
+                raise LedgerGapError("the job's turn may have ended") from None
             raise TrimmedError(turn.in_log(trimmed.through)) from None
 
     def _inside_up_to(self, wanted: int) -> int:
