@@ -62,7 +62,7 @@ def steward_of(queue: Alliance, monkeypatch: pytest.MonkeyPatch) -> steward.Stew
     monkeypatch.setattr(steward, "LOOK_S", 0)
     monkeypatch.setattr(steward.Steward, "_in_line", lambda _: queue.in_line)
     copy = mock.Mock(queue=queue, job=queue.by_run.get)
-    return steward.Steward(copy, mock.Mock(), mock.MagicMock(), mock.Mock(saved={}), False)
+    return steward.Steward(copy, mock.MagicMock(), mock.MagicMock(), mock.Mock(saved={}), False)
 
 
 def lined_up(**sites: str) -> Alliance:
