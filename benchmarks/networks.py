@@ -42,7 +42,7 @@ MODELS = {  # the function that builds each, its options, and its cuts
     "vit-b16": ("vit", ", patch = 16, layers = 12, width = 768", None),
 }
 _COMMAND = (sys.executable, "-P", "-m", "splitledger")
-_LOOK_S, _MEMORY_LOOK_S = 0.1, 20
+_LOOK_S, _MEMORY_LOOK_S = 0.1, 60
 
 Figures = dict[str, Any]
 
@@ -163,6 +163,9 @@ class _Costs:
                 for mode in "user", "system":
                     key = str(process.pid), work if role == "trunk" else role, mode
                     spent[key] = getattr(process.cpu_times(), mode)
+        machine = psutil.cpu_times()
+        spent["", "idle", ""] = machine.idle + machine.iowait
+        spent["", "this benchmark", ""] = time.process_time()
         return spent
 
     def _weigh(self) -> None:
@@ -179,6 +182,7 @@ class _Costs:
 def on_a_cluster(asked: argparse.Namespace, job_file: Path) -> Figures:
     folder, said = RunFolder(job_file.with_name("run")), job_file.with_name("said")
     running = [*_COMMAND, "run", job_file, "--dir", folder.root]
+    began_s = time.time()
     with said.open("w") as out, subprocess.Popen(running, stdout=out, stderr=out) as training:
         try:
             while not folder.node_file(OPERATOR).exists() and training.poll() is None:
@@ -193,6 +197,7 @@ def on_a_cluster(asked: argparse.Namespace, job_file: Path) -> Figures:
     log = read_facts(folder)
     figures = progress(log, looks, asked.warm_rounds)
     figures |= costs.figures(figures["studies_per_s"] / asked.batch)
+    figures["first_step_s"] = round(next(each.time_s for each in looks if each.saved) - began_s)
     files = (path for path in folder.root.rglob("*") if path.is_file())
     figures["disk_mib"] = sum(path.stat().st_blocks for path in files) * 512 >> 20
     figures["settings"] = {

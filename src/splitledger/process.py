@@ -8,7 +8,7 @@ import logging
 import os
 import signal
 import threading
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +28,8 @@ log = logging.getLogger(__name__)
 # On a saturated machine, heartbeats and decisions must not queue for a processor behind passes.
 PASS_NICENESS = 10
 NODE_BYTES = 512 << 20  # that Python, PyTorch and a library of networks take by themselves
+# In the environment of a node of `run`: the digest of the code that the launcher has checked.
+CHECKED_CODE = "SPLITLEDGER_CHECKED_CODE"
 _PR_SET_PDEATHSIG = 1
 
 # On a worker's thread: an event that is set once nobody wants the result of its work.
@@ -172,6 +174,25 @@ def usable_memory_bytes() -> int:
     with contextlib.suppress(OSError, ValueError):  # there is no limit
         memory_bytes = min(memory_bytes, int(Path("/sys/fs/cgroup/memory.max").read_text()))
     return int(USABLE_SHARE * memory_bytes)
+
+
+@contextlib.contextmanager
+def in_background(work: Callable[[], None]) -> Iterator[None]:
+    """Does the work in a fork, which is killed as the context ends. Enter it before any thread."""
+    die_with_us = dying_with_us()
+    if not (child := os.fork()):
+        try:
+            die_with_us()
+            work()
+        except Exception:
+            log.exception("Work in the background has failed.")
+        finally:
+            os._exit(0)  # it must never return into its parent's work
+    try:
+        yield
+    finally:
+        os.kill(child, signal.SIGKILL)
+        os.waitpid(child, 0)
 
 
 def dying_with_us() -> Callable[[], None]:

@@ -1,6 +1,7 @@
 """The commands that run a whole alliance on this machine."""
 
 import asyncio
+import contextlib
 import logging
 import signal
 from pathlib import Path
@@ -86,13 +87,12 @@ def drill(
 async def _train(job_file: Path, root: Path, console: str | None) -> list[Exception]:
     """Returns the errors of hospitals that have finished without a part of some snapshot."""
     from splitledger.cluster.launcher import launch
-    from splitledger.cluster.machine import usable_cores
     from splitledger.console.terminal.progress import show_progress
     from splitledger.console.web.following import Following
     from splitledger.console.web.server import serve
     from splitledger.console.web.watch import keep_watch
     from splitledger.learning.network.approval import load_approved_job
-    from splitledger.operations.estimates import on_one_machine
+    from splitledger.process import in_background
 
     # Preparing the folder never awaits, and can take minutes, so only an exception can stop it.
     # Once nodes run, a signal cancels this task instead, which stops them in good order.
@@ -109,12 +109,26 @@ async def _train(job_file: Path, root: Path, console: str | None) -> list[Except
             return []
         verb = "Resuming" if len(cluster.logbook.stretches) > 1 else "Starting"
         print(f"{verb} run {cluster.logbook.run} in {root}: {_describe(cluster.job)}", flush=True)
-        if verb == "Starting":
-            print(*on_one_machine(cluster.job, root, usable_cores()), sep="\n", flush=True)
-        following = Following(cluster.folder)
-        serving = [serve(following, console)] if console else []
-        await race(cluster.finish(), show_progress(cluster), keep_watch(following), *serving)
+        with contextlib.ExitStack() as stack:
+            if verb == "Starting" and cluster.job.has_long_passes:  # whose advice takes a minute
+                stack.enter_context(in_background(lambda: _advise(cluster.job, root)))
+            elif verb == "Starting":
+                _advise(cluster.job, root)
+            following = Following(cluster.folder)
+            serving = [serve(following, console)] if console else []
+            await race(cluster.finish(), show_progress(cluster), keep_watch(following), *serving)
         return [node.loss for node in cluster.nodes.values() if node.loss]
+
+
+def _advise(job: Job, root: Path) -> None:
+    """Says what a new run will need, and warns if its network cannot be exported."""
+    from splitledger.cluster.machine import usable_cores
+    from splitledger.operations.estimates import on_one_machine
+    from splitledger.results.export import export_warning
+
+    print(*on_one_machine(job, root, usable_cores()), sep="\n", flush=True)
+    if warning := export_warning(job):
+        logging.getLogger(__name__).warning(warning)
 
 
 def _describe(job: Job) -> str:

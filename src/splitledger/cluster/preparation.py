@@ -35,7 +35,7 @@ from splitledger.config.node import Member, role_of
 from splitledger.config.timing import LONGEST_SILENCE_S
 from splitledger.config.training import length_warning
 from splitledger.config.versions import require_known_format, versions_of_run
-from splitledger.data.opening import check_data
+from splitledger.data.opening import check_data, findings_of
 from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import write_private
@@ -100,14 +100,16 @@ def _tried(job: Job, job_file: Path, folder: RunFolder) -> Job:
     """
     if job.network.build == STAND_IN:
         return job
-    from splitledger.crashes import in_child
+    from splitledger.crashes import check_side_by_side, in_child
     from splitledger.learning.network.building import listing_files
-    from splitledger.learning.network.check import check_network
     from splitledger.learning.network.lacking_files import require_files_listed
+
+    check_data(job)
+    findings = len(findings_of(job, job.hospitals[0]))
 
     def tried(job: Job) -> Job:
         listed = job if _is_the_folders(job_file, folder) else listing_files(job)
-        check_network(listed)
+        check_side_by_side(listed, findings, "", usable_cores())
         return listed if listed is job else require_files_listed(listed)
 
     try:
@@ -132,11 +134,7 @@ def _is_the_folders(job_file: Path, folder: RunFolder) -> bool:
 
 
 def _warn(job: Job) -> None:
-    from splitledger.results.export import export_warning
-
-    for warning in filter(
-        None, [export_warning(job), length_warning(job.total_steps, job.trunk_servers)]
-    ):
+    if warning := length_warning(job.total_steps, job.trunk_servers):
         log.warning(warning)
     if chosen := in_words(job):
         log.info("For this machine, the job runs with %s.", chosen)

@@ -24,7 +24,7 @@ from splitledger.concurrency import Signal, now_s
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError, FatalError
-from splitledger.process import dying_with_us
+from splitledger.process import CHECKED_CODE, dying_with_us
 
 Command = Callable[[str, Path], Sequence[str]]  # given a node's name and its file
 
@@ -164,7 +164,7 @@ class NodeProcess:
         log = self._folder.log(self.name)
         log.parent.mkdir(exist_ok=True)
         command = self._command(self.name, self._folder.node_file(self.name))
-        process = _spawn(command, log)
+        process = _spawn(command, log, self._logbook.code)
         with contextlib.suppress(OSError):  # its threads, which it starts later, inherit this
             os.sched_setaffinity(process.pid, self._cores)
         self.pid, self.is_struck, self._earlier_cpu_s = process.pid, False, self.usage.cpu_s
@@ -222,14 +222,14 @@ def group_of(leader: int) -> list[int]:
     return members
 
 
-def _spawn(command: Sequence[str], log: Path) -> subprocess.Popen[bytes]:
+def _spawn(command: Sequence[str], log: Path, checked_code: str) -> subprocess.Popen[bytes]:
     with log.open("ab") as output:
         return subprocess.Popen(
             command,
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,
-            env=os.environ | preloading_tcmalloc(),
+            env=os.environ | preloading_tcmalloc() | {CHECKED_CODE: checked_code},
             process_group=0,
             preexec_fn=dying_with_us(),
         )

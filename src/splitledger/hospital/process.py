@@ -111,7 +111,7 @@ async def _take_part(
     if (has_ended or is_served) and (trained := as_trained(job, credentials.folder)) != job:
         log.warning("this job keeps the `scans.window` that it began with, and not the node file's")
         job = trained
-    check_in_child(job, len(findings_of(job, config.name)), config.name)
+    check_in_child(job, len(findings_of(job, config.name)), config.name, config.threads)
     studies, fingerprint = open_held(job, config.name, secret, credentials.studies)
     job = counted(job, config.name, studies)
     if fingerprint:

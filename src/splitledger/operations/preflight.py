@@ -275,7 +275,7 @@ class _Machine:
         from splitledger.learning.trunk import sizes_of
         from splitledger.trunk.process import check_budget
 
-        check_in_child(self._job, self._findings, self._config.name)
+        check_in_child(self._job, self._findings, self._config.name, self._config.threads)
         if role_of(self._config.name) == "trunk":
             check_budget(self._job, Path(self._config.job), sizes_of(self._job))
         cut_format = network_of(self._job, self._findings).cut_format

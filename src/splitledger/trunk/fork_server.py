@@ -205,7 +205,7 @@ def _build(job: Job, start: bytes | None) -> tuple["Trunk", Built]:
     gc.enable()
     if slowness := numerics.slowness_of(job.numerics.trunk):
         log.warning("%s", slowness)
-    check_in_child(job, node=TRUNK)
+    check_in_child(job, node=TRUNK, cores=len(os.sched_getaffinity(0)))
     trunk = Trunk(job, start, in_bfloat16=job.numerics.trunk == "bfloat16")
     terms = own_terms(job) if job.numerics.trunk == "portable" else None
     _ = trunk.frozen_weights  # which all forks then share

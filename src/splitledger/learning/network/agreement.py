@@ -7,7 +7,9 @@ as training moves them, to show up anything that is stale. Only some sizes of ba
 """
 
 import collections
+import functools
 import random
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -22,15 +24,25 @@ _TRAINED_STUDIES = 4  # more than either recording had
 _MOVED_BY = 0.02
 
 
-def check_agreement(network: SplitNetwork, batches: tuple[int, int]) -> None:
-    """Raises `CutError`. `batches` are the sizes of the shortest batch and of a full one."""
+def agreement_trials(fewest: int, batch_size: int) -> list[Callable[[SplitNetwork], None]]:
+    """Returns trials that raise `CutError`, given the sizes of the shortest batch and a full one.
+
+    Each may have a network of its own. If they share one, they must run in this order.
+    """
+    sizes = sorted({fewest, batch_size} - {_TRAINED_STUDIES})
+    return [
+        *(functools.partial(require_agreement, studies=each, training=True) for each in sizes),
+        functools.partial(_try_with_moved_weights, batch_size=batch_size),
+    ]
+
+
+def _try_with_moved_weights(network: SplitNetwork, batch_size: int) -> None:
     assert network.model is not None
-    for studies in sorted({*batches, _TRAINED_STUDIES}):
-        require_agreement(network, studies, training=True)
+    require_agreement(network, _TRAINED_STUDIES, training=True)
     move_weights(network.model)
     # A layer that starts at zero has hidden every gradient before it until now.
     require_agreement(network, _TRAINED_STUDIES, training=True)
-    for studies in sorted({1, batches[1]}):
+    for studies in sorted({1, batch_size}):
         require_agreement(network, studies, training=False)
 
 

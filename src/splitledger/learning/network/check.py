@@ -18,7 +18,8 @@ from torch.utils._pytree import tree_leaves
 from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN, NetworkChoice
 from splitledger.learning import draws, optimisers
-from splitledger.learning.network.agreement import check_agreement, require_agreement
+from splitledger.learning.chains.routing import using_chains
+from splitledger.learning.network.agreement import agreement_trials, require_agreement
 from splitledger.learning.network.building import (
     BuiltNetwork,
     as_cut,
@@ -30,6 +31,7 @@ from splitledger.learning.network.building import (
     network_of,
 )
 from splitledger.learning.network.check_task import check_task
+from splitledger.learning.network.definition import SplitNetwork
 from splitledger.learning.network.own_files import files_read, how_to_list
 from splitledger.learning.network.parts import Part
 from splitledger.learning.network.shared_draws import require_no_shared_draw
@@ -47,6 +49,9 @@ _PURE = (
 )
 _SCANS_COMPARED = 16
 _PIXELS_FOLLOWED = 64
+_STUDIES = 4
+
+Check = Callable[[], object]
 
 
 def check_network(job: Job, findings: int | None = None, node: str = "") -> None:
@@ -54,38 +59,75 @@ def check_network(job: Job, findings: int | None = None, node: str = "") -> None
 
     If `node` is a hospital, its own last batch is tried, and otherwise the shortest of any.
     """
+    for check in checks_of(job, findings, node):
+        check()
+
+
+def checks_of(job: Job, findings: int | None = None, node: str = "") -> list[Check]:
+    """Builds the network, and returns the pieces of `check_network`.
+
+    No piece needs another to have run, so each may have a process of its own. Only the first that
+    fails is sure to name the right cause.
+    """
     network = network_of(job, findings)
     if job.privacy.label_epsilon is not None:
         network.task.protection(job.privacy.label_epsilon)
     if job.network.build == STAND_IN:
-        return  # the tests have checked it, and a node should start quickly
+        return []  # the tests have checked it, and a node should start quickly
     _check_files(job.network)
-    secret_bottom = network.secret_bottom(b"made up")
-    _check_initial_weights(network, secret_bottom)
-    inputs = network.made_up_scans(4)
-    sites = [node] if node in job.hospitals else job.hospitals
-    fewest = min(job.batch_studies(name, job.batches_of(name) - 1) for name in sites)
-    if job.data.findings:  # only a hospital knows how many it has: see `check_last_batch`
-        fewest = min(job.batch_size, len(inputs))
-    for part in network.parts:
-        _check_short_batch(network, part, inputs[torch.arange(fewest) % len(inputs)])
-        inputs = _check_pure(network, part, inputs)
+    fewest = _last_batch(job, node)
+    secret_bottom = functools.cache(functools.partial(network.secret_bottom, b"made up"))
+    whole = functools.cache(functools.partial(as_cut, job.network, network.setting))
+
+    @functools.cache
+    def values_after(parts: int) -> Tensor:
+        """Returns what so many parts make of some scans, as the next part would receive it."""
+        if not parts:
+            return network.made_up_scans(_STUDIES)
+        part, inputs = network.parts[parts - 1], values_after(parts - 1).detach().clone()
+        skips = network.made_up_skips(part, _STUDIES)
+        return as_received(part.train(part.initial, inputs, "check", skips=skips).output)
+
+    def given(parts: int, check: Callable[..., object], *first: object) -> Check:
+        return lambda: check(*first, values_after(parts))
+
+    checks: list[Check] = [lambda: _check_initial_weights(network, secret_bottom())]
+    for place, part in enumerate(network.parts):
+        checks.append(given(place, _check_short_batch, network, part, fewest))
+        checks.append(given(place, _check_pure, network, part))
     for part in network.in_rounds if job.network.one_model else network.parts:
-        _check_optimiser(network, part)
+        checks.append(functools.partial(_check_optimiser, network, part))
     if job.network.cut_after:
-        with blamed(job.network, "the model fails on a batch", "Fix its `forward`."):
-            check_agreement(as_cut(job.network, network.setting), (fewest, job.batch_size))
-    _check_scores_one_study(network)
-    _check_keeps_nothing(network)
+        for trial in agreement_trials(fewest, job.batch_size):
+            checks.append(functools.partial(_check_agreement, network, whole, trial))
+    checks += [
+        functools.partial(_check_scores_one_study, network),
+        functools.partial(_check_keeps_nothing, network),
+    ]
     if not job.has_common_bottom:
-        require_no_shared_draw(network, secret_bottom)
+        checks.append(lambda: require_no_shared_draw(network, secret_bottom()))
     if node != TRUNK:  # a server should start quickly, and every hospital will try this
-        _check_every_size(network, fewest, job.batch_size)
-    _check_loss(network, inputs)
-    check_task(job, network, inputs)
+        checks.append(functools.partial(_check_every_size, network, fewest, job.batch_size))
+    of_logits = functools.partial(given, len(network.parts))
+    checks += [of_logits(_check_loss, network), of_logits(check_task, job, network)]
     if job.data.findings and network.task.label_kind != "mask":
-        _check_missing_labels(network, inputs)
-    _check_scans_stay(network)
+        checks.append(of_logits(_check_missing_labels, network))
+    return [*checks, functools.partial(_check_scans_stay, network)]
+
+
+def own_checks(job: Job, findings: int | None, node: str) -> list[Check]:
+    """Returns what a node has left to check, once its machine has passed the checks of no node."""
+    if (studies := _last_batch(job, node)) in (_last_batch(job, ""), job.batch_size):
+        return []
+    return [functools.partial(check_last_batch, network_of(job, findings), node, studies)]
+
+
+def _last_batch(job: Job, node: str) -> int:
+    """Returns the size of a hospital's last batch, or for another node the shortest of any."""
+    if job.data.findings:  # only a hospital knows how many it has: see `check_last_batch`
+        return min(job.batch_size, _STUDIES)
+    sites = [node] if node in job.hospitals else job.hospitals
+    return min(job.batch_studies(name, job.batches_of(name) - 1) for name in sites)
 
 
 def check_last_batch(network: BuiltNetwork, hospital: str, studies: int) -> None:
@@ -127,7 +169,19 @@ def _check_initial_weights(network: BuiltNetwork, secret_bottom: Part) -> None:
         )
 
 
-def _check_short_batch(network: BuiltNetwork, part: Part, inputs: Tensor) -> None:
+def _check_agreement(
+    network: BuiltNetwork,
+    whole: Callable[[], SplitNetwork],
+    trial: Callable[[SplitNetwork], None],
+) -> None:
+    with blamed(network.choice, "the model fails on a batch", "Fix its `forward`."):
+        built = whole()
+        with using_chains(network.uses_chains):
+            trial(built)
+
+
+def _check_short_batch(network: BuiltNetwork, part: Part, studies: int, inputs: Tensor) -> None:
+    inputs = inputs[torch.arange(studies) % len(inputs)]
     problem = (
         f"the {part.name} cannot train on a batch of {len(inputs)}, which is the size of a site's "
         "last batch"
@@ -137,9 +191,7 @@ def _check_short_batch(network: BuiltNetwork, part: Part, inputs: Tensor) -> Non
         part.train(part.initial, inputs.detach().clone(), skips=skips)
 
 
-def _check_pure(network: BuiltNetwork, part: Part, inputs: Tensor) -> Tensor:
-    """Returns the part's output, as the next part would receive it."""
-
+def _check_pure(network: BuiltNetwork, part: Part, inputs: Tensor) -> None:
     skips = network.made_up_skips(part, len(inputs))
 
     def results(scale: float) -> Tensors:
@@ -162,7 +214,6 @@ def _check_pure(network: BuiltNetwork, part: Part, inputs: Tensor) -> Tensor:
         problem = f"the {part.name} is not deterministic, so a run could not be replayed."
         statistics = "Of running statistics, only those of torch's own norm layers are supported."
         raise fault(network.choice, f"{problem} {_PURE} {statistics}")
-    return as_received(first["output"])
 
 
 def _check_scores_one_study(network: BuiltNetwork) -> None:
