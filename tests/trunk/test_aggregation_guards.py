@@ -14,7 +14,7 @@ from splitledger.config.timing import REMAKE_S, RETRY_S
 from splitledger.errors import FatalError
 from splitledger.protocol import points
 from splitledger.protocol.budget import Budget
-from splitledger.protocol.entries import TRUNK, Mark, Part, Round, Saved
+from splitledger.protocol.entries import TRUNK, Join, Mark, Part, Round, Saved
 from splitledger.protocol.messages import AddUp, Content, Recompute, Version
 from splitledger.protocol.models import ModelError, NonFiniteError
 from splitledger.protocol.ports import DeclinedError
@@ -22,12 +22,13 @@ from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.aggregation.rounds import Rounds
 from splitledger.trunk.aggregation.snapshots import Snapshots
+from splitledger.trunk.aggregation.running import RunningSubtotal
 from splitledger.trunk.aggregation.states import STANDBY_BYTES, States
 from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.aggregation.versions import Served, Versions
 from splitledger.trunk.passes.admission import Admission
 from splitledger.trunk.passes.serving import Passes
-from tests.protocol.scripts import DIGEST, prepare, save, step
+from tests.protocol.scripts import DIGEST, B, prepare, save, step
 from tests.simulation.model import Overflows, TrunkHashes
 from tests.trunk.lone import OPENING, T0, T1, T2, T3, T4, Lone, alone, encoded, started
 
@@ -44,7 +45,8 @@ async def run(function: Callable[..., object], *args: object) -> object:
 def sums_of(server: Lone) -> Sums:
     """Its gradients are so large that it reads the fewest at once."""
     parts = server.peers, server.replicas, server.blobs, server.network
-    return Sums(MODEL, 1 << 30, *parts, mock.Mock(run=run), Waits())
+    running = RunningSubtotal(T0, server.archive, 3)
+    return Sums(MODEL, 1 << 30, *parts, mock.Mock(run=run), Waits(), running)
 
 
 def states_of(server: Lone) -> States:
@@ -117,6 +119,30 @@ async def test_no_sum_is_made_without_a_gradient_that_cannot_be_found(server: Lo
     await sums.answer(channel, AddUp([saved]))
     channel.send.assert_awaited_once_with(Content(), subtotal := MODEL.add(None, [(1.0, gradient)]))
     assert await summing == MODEL.add(None, [(1.0, subtotal)])
+
+
+@pytest.mark.parametrize(
+    ("first", "end", "reads"), [(0, 5, 0), (0, 6, 1), (0, 3, 3), (1, 5, 4)], ids=str
+)
+@alone
+async def test_a_running_subtotal_counts_only_if_it_begins_what_is_asked_for(
+    server: Lone, first: int, end: int, reads: int
+) -> None:
+    sums, channel, gradients = sums_of(server), mock.AsyncMock(), [b"%d" % n for n in range(6)]
+    server.state.coordinator = T1
+    await started(sums.keep_adding())
+    for number, gradient in enumerate(gradients):
+        entry = replace(prepare(step(number)), shard=(T0, T1), trunk_digest=digest(gradient))
+        await server.blobs.write(entry.blob, gradient)
+        server.state.unapplied.append(Saved(entry, number, 1 / (1 + number), 0.0))
+    server.reads(Join(B, 2, DIGEST, ()))  # any entry, so that it looks at the state again
+    await asyncio.sleep(RETRY_S)  # in which it adds five steps, as no round has more
+    steps = server.state.unapplied[first:end]
+    with mock.patch.object(sums, "_read", wraps=sums._read) as read:
+        await sums.answer(channel, AddUp(steps))
+    expected = MODEL.add(None, [(each.weight, gradients[each.index]) for each in steps])
+    channel.send.assert_awaited_once_with(Content(), expected)
+    assert read.call_count == reads
 
 
 # Rounds.

@@ -300,6 +300,8 @@ class BlobFiles:
             file.seek(part.start)
             if file.readinto(data) < len(data):
                 raise OSError(f"{path} has become shorter")
+        if blob.kind == "gradient" and len(data) > chunks.CHUNK_BYTES:
+            drop_from_cache(path)  # it is added only once, and the next one can have its pages
         so_far.update(data)
         return data, size_bytes
 

@@ -40,6 +40,7 @@ from splitledger.protocol.scheduler import Means, offer
 from splitledger.protocol.screening import could_count
 from splitledger.trunk.aggregation.pruning import Pruning
 from splitledger.trunk.aggregation.rounds import Rounds
+from splitledger.trunk.aggregation.running import RunningSubtotal
 from splitledger.trunk.aggregation.states import States
 from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.aggregation.versions import Versions
@@ -100,8 +101,9 @@ class TrunkServer(Keeper):
             model, archive, peers, replicas, states, network, workers, waits, job.epochs > 1
         )
         weights_bytes = versions.weights_bytes
+        running = RunningSubtotal(name, archive, job.round_steps)
         self._sums = sums = Sums(
-            model, weights_bytes, peers, replicas, blobs, network, workers, waits, ports.aside
+            model, weights_bytes, peers, replicas, blobs, network, workers, waits, running, ports.aside
         )
         self._rounds = Rounds(
             job.round_steps, archive, reader, peers, replicas, versions, states, sums
@@ -178,6 +180,7 @@ class TrunkServer(Keeper):
                 self._admission.run(),
                 self._watch.run(),
                 self._rounds.watch(),
+                self._sums.keep_adding(),
                 self._states.stand_by(self._election.is_next, self._versions.weights_bytes),
                 self._snapshots.keep_holding(),
                 self._repair.run(),

@@ -21,12 +21,14 @@ from splitledger.buffers import Recycler
 from splitledger.concurrency import Waits, every, race, stop
 from splitledger.config.timing import RETRY_S
 from splitledger.protocol import chunks
+from splitledger.protocol.budget import SMALL_BYTES
 from splitledger.protocol.entries import Saved
 from splitledger.protocol.messages import AddUp, Content, Done
 from splitledger.protocol.models import Allocate, Buffer, TrunkModel
 from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network, Workers
 from splitledger.protocol.rounds import by_first_of_shard
 from splitledger.trunk import shared_memory
+from splitledger.trunk.aggregation.running import RunningSubtotal
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.placement import Replicas, patience_s
 
@@ -44,6 +46,7 @@ class Sums:
     _network: Network
     _workers: Workers
     _waits: Waits
+    _running: RunningSubtotal
     _aside: Allocate | None = None
 
     def __post_init__(self) -> None:
@@ -53,6 +56,12 @@ class Sums:
         self._at_once = buffers // batches - 1  # beside the subtotal that they join
         # Fetching may wait for a server that is away, and must not hold up the answers.
         self._reading, self._fetching = asyncio.Semaphore(batches), asyncio.Semaphore(batches)
+
+    async def keep_adding(self) -> None:
+        """Keeps a running subtotal, unless gradients are so small that a batch costs less."""
+        if self._gradient_bytes > SMALL_BYTES:
+            await self._running.run(self._read_if_whole, self._add)
+        await asyncio.Future()
 
     async def total(self, steps: list[Saved]) -> Buffer:
         """Returns a round's sum, in memory that the fork for rounds can read without a copy."""
@@ -129,16 +138,23 @@ class Sums:
         async def add(total: Buffer | None, some: list[Saved]) -> Buffer:
             gradients = await every(map(gradient_of, some))
             terms = [(saved.weight, each) for saved, each in zip(some, gradients, strict=True)]
-            return await self._workers.run(self._model.add, total, terms, self._memory.allocate)
+            return await self._add(total, terms)
 
-        total = None
-        for start in range(0, len(steps), at_once):
+        is_own = steps[0].save.shard[:1] == (self._peers.name,)
+        total, added = await self._running.take(steps) if is_own else (None, 0)
+        for start in range(added, len(steps), at_once):
             total = await add(total, steps[start : start + at_once])
         assert total is not None
         return total
 
+    async def _add(self, total: Buffer | None, terms: list[tuple[float, Buffer]]) -> Buffer:
+        return await self._workers.run(self._model.add, total, terms, self._memory.allocate)
+
+    async def _read_if_whole(self, saved: Saved) -> Buffer | None:
+        return await self._blobs.read(saved.save.blob, self._memory.allocate)
+
     async def _read(self, saved: Saved) -> Buffer:
-        if gradient := await self._blobs.read(saved.save.blob, self._memory.allocate):
+        if gradient := await self._read_if_whole(saved):
             return gradient
         raise DeclinedError("not-found")
 
