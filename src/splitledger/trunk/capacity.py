@@ -50,5 +50,14 @@ def credits_for(job: Job, cores: int) -> int:
     return math.ceil((1.5 if job.has_long_passes else 2) * job.numerics.passes_at_once(cores))
 
 
+def computing_at_once(job: Job, cores: int) -> int:
+    """Returns how many passes may compute at once on so many cores.
+
+    The threads of a pass often wait for each other, and further passes use their cores meanwhile.
+    """
+    has_gaps = job.has_long_passes and job.numerics.threads_a_pass > 1
+    return credits_for(job, cores) if has_gaps else job.numerics.passes_at_once(cores)
+
+
 def _whole_bytes(sizes: TrunkSizes) -> int:
     return sizes.pass_bytes + beside_a_pass(sizes.weights_bytes) + MOST_STRIPES * CHUNK_BYTES

@@ -33,7 +33,13 @@ from splitledger.transport.routes import is_inbox
 from splitledger.transport.session import CHUNK_BYTES
 from splitledger.transport.upkeep import keep_up, watch
 from splitledger.trunk.calls import AwaitedWorkers
-from splitledger.trunk.capacity import FEWEST_PASSES, budget_mib_for, credits_for, own_budget_mib
+from splitledger.trunk.capacity import (
+    FEWEST_PASSES,
+    budget_mib_for,
+    computing_at_once,
+    credits_for,
+    own_budget_mib,
+)
 from splitledger.trunk.forks import ForkedTrunk, beside_a_pass, beside_the_rounds
 from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
 from splitledger.trunk.log.salvage import start_again_for, take_back_if_due
@@ -142,7 +148,7 @@ async def _live(
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     members = _members_nearest_first(config)
     names = {member.client: name for name, member in config.members.items()}
-    passes = AwaitedWorkers(job.numerics.passes_at_once(config.threads))
+    passes = AwaitedWorkers(computing_at_once(job, config.threads))
     rounds, gauge = ThreadWorkers(_ROUNDS_THREADS, "rounds"), Gauge(state)
     log.info("starting in run %s, on %s", config.run, config.listen)
 

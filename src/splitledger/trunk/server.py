@@ -103,7 +103,16 @@ class TrunkServer(Keeper):
         weights_bytes = versions.weights_bytes
         running = RunningSubtotal(name, archive, job.round_steps)
         self._sums = sums = Sums(
-            model, weights_bytes, peers, replicas, blobs, network, workers, waits, running, ports.aside
+            model,
+            weights_bytes,
+            peers,
+            replicas,
+            blobs,
+            network,
+            workers,
+            waits,
+            running,
+            ports.aside,
         )
         self._rounds = Rounds(
             job.round_steps, archive, reader, peers, replicas, versions, states, sums
