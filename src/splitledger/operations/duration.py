@@ -1,6 +1,6 @@
 """Estimates how long a job takes with all its nodes on this machine.
 
-It times one step's arithmetic and one round, with the job's own kernels and threads. What the nodes
+It times one step's arithmetic and one round, with the job's own kernels. What the nodes
 spend on moving, storing and deciding is added by the byte and by the step. The run then lasts as
 long as the slowest of its cores, its rounds, its largest hospital and its links needs.
 journal/disks.md compares the result with real runs.
@@ -12,6 +12,8 @@ import math
 import time
 from collections.abc import Callable
 from typing import NamedTuple, TypeVar
+
+from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.numerics import PORTABLE
@@ -28,6 +30,7 @@ _STEP_S = 0.06  # for the messages and the log
 _PAYLOAD_BYTE_S = 1.5e-9
 _GRADIENT_BYTE_S = 10e-9
 _VERSION_BYTE_S = 2e-9  # for each server in each round
+_THREADS_COST = 0.1  # a pass takes more processor time by this power of its threads
 _NODE_START_S = 3.0
 _BUILDING_BYTE_S = 35e-9  # for each server and hospital, and for frozen weights too
 _WAITING_S = 5.0  # for the ledger at the start, and for the last snapshot at the end
@@ -46,16 +49,17 @@ class _Arithmetic(NamedTuple):
 def duration(job: Job, cores: int) -> datetime.timedelta:
     network, weights_bytes = network_of(job), sizes_of(job).weights_bytes
     took, threads = _time_arithmetic(job), min(cores, job.numerics.threads_a_pass)
+    pass_s = took.pass_s * threads**_THREADS_COST
     payload_bytes = job.batch_size * network.cut.activation_bytes
     moved_bytes = job.batch_size * network.cut.both_ways_bytes
     moving_s = _STEP_S + moved_bytes * _PAYLOAD_BYTE_S + weights_bytes * _GRADIENT_BYTE_S
     rounds = math.ceil(job.total_steps / job.round_steps)
     spreading_s = weights_bytes * _VERSION_BYTE_S
-    arithmetic_s = took.hospital_s + threads * took.pass_s
+    arithmetic_s = took.hospital_s + pass_s
     processor_s = job.total_steps * (arithmetic_s + moving_s)
     processor_s += _batches_forward(job) * (arithmetic_s / 3 + payload_bytes * _PAYLOAD_BYTE_S)
     processor_s += rounds * (took.round_s + job.trunk_servers * spreading_s)
-    step_s = took.hospital_s + took.pass_s + moving_s
+    step_s = took.hospital_s + pass_s / threads + moving_s
     limits_s = [
         processor_s / cores,
         # Rounds that fall behind are twice as large.
@@ -84,6 +88,7 @@ def _batches_forward(job: Job) -> int:
 
 
 def _time_arithmetic(job: Job) -> _Arithmetic:
+    job = replace(job, numerics=replace(job.numerics, threads_a_pass=1))
     network = network_of(job)
     scans = network.made_up_scans(max(job.batch_studies(name, 0) for name in job.hospitals))
     bottom_s, output = _timed(lambda: network.bottom.infer(network.bottom.initial, scans))
