@@ -4,6 +4,7 @@ import contextlib
 import errno
 import gc
 import os
+import time
 from pathlib import Path
 from unittest import mock
 
@@ -86,8 +87,25 @@ def test_the_bits_do_not_depend_on_the_number_of_owners(optimiser) -> None:
 def test_only_a_large_trunk_gets_several_owners() -> None:
     with mock.patch.object(os, "sched_getaffinity", return_value=range(32)):
         assert owners.owners_for([1 << 18] * 4) == owners.owners_for([]) == 1
-        assert owners.owners_for([9 << 20] * 36) == 14
-        assert owners.owners_for([9 << 20] * 360) == 32
+        assert owners.owners_for([9 << 20] * 3 + [1 << 20] * 63) == 10
+        assert owners.owners_for([9 << 20] * 360) == 16
+
+
+def test_owners_have_at_most_two_fifths_of_the_trunk_in_hand() -> None:
+    weights = {f"weight{n}": torch.ones(10_000) for n in range(10)}
+    in_hand: list[object] = []
+    counts = []
+
+    def update(tensors: object, sums: dict[str, torch.Tensor]) -> None:
+        in_hand.extend(sums)
+        time.sleep(0.02)
+        counts.append(len(in_hand))
+        for name in sums:
+            in_hand.remove(name)
+
+    state = memoryview(bytearray(encode(weights)))
+    owners.update_in_place(state, encode(weights), update, 10, layout.private_memory)
+    assert max(counts) <= 4
 
 
 def test_a_reader_of_shared_memory_copies_nothing_and_can_spoil_nothing() -> None:

@@ -21,8 +21,8 @@ from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.aggregation.rounds import Rounds
-from splitledger.trunk.aggregation.snapshots import Snapshots
 from splitledger.trunk.aggregation.running import RunningSubtotal
+from splitledger.trunk.aggregation.snapshots import Snapshots
 from splitledger.trunk.aggregation.states import STANDBY_BYTES, States
 from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.aggregation.versions import Served, Versions

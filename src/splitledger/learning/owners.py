@@ -9,8 +9,10 @@ arithmetic. So a round that fails leaves the state spoilt, and the caller must h
 """
 
 import collections
+import contextlib
 import os
-from collections.abc import Callable, Collection
+import threading
+from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -22,6 +24,9 @@ from splitledger.learning.tensors import Tensors
 from splitledger.protocol.models import Buffer, NonFiniteError
 
 _BYTES_AN_OWNER = 4 << 20  # less is not worth a thread
+_MOST_OWNERS = 16  # more would mainly wait for Python's lock
+# An owner needs about five times its weight's size, and the budget has twice the trunk's for all.
+_SHARE_IN_HAND = 2 / 5
 
 # It changes some of a state's tensors in place and may add others, given the sums for some weights.
 Update = Callable[[Tensors, Tensors], None]
@@ -30,11 +35,29 @@ Update = Callable[[Tensors, Tensors], None]
 def owners_for(weights: Collection[int]) -> int:
     """Returns how many owners suit this machine, and weights of these sizes in bytes.
 
-    The largest weight sets the least time anyway. An owner needs about five times that weight's
-    size, so all of them together need at most twice the trunk's.
+    More could not be quicker, as the largest weight sets the least time.
     """
-    useful = sum(weights) // max(_BYTES_AN_OWNER, 5 * max(weights, default=0) // 2)
-    return max(1, min(useful, len(os.sched_getaffinity(0))))
+    useful = sum(weights) // max(_BYTES_AN_OWNER, max(weights, default=0))
+    return max(1, min(useful, _MOST_OWNERS, len(os.sched_getaffinity(0))))
+
+
+class _InHand:
+    """Limits the size of the weights that are being updated at once. One alone may be larger."""
+
+    def __init__(self, most_bytes: float) -> None:
+        self._most_bytes, self._bytes, self._freed = most_bytes, 0, threading.Condition()
+
+    @contextlib.contextmanager
+    def holding(self, size_bytes: int) -> Iterator[None]:
+        with self._freed:
+            self._freed.wait_for(lambda: self._bytes <= max(0, self._most_bytes - size_bytes))
+            self._bytes += size_bytes
+        try:
+            yield
+        finally:
+            with self._freed:
+                self._bytes -= size_bytes
+                self._freed.notify_all()
 
 
 def update_in_place(
@@ -64,13 +87,18 @@ def update_in_place(
             np.copyto(rooms[key], results.pop(key))  # which costs nothing if it lies there
         return results
 
+    def own_in_turn(keys: list[str]) -> Arrays:
+        with in_hand.holding(sum(sums[key].nbytes for key in keys if key in sums)):
+            return own(keys)
+
+    in_hand = _InHand(_SHARE_IN_HAND * len(total))
     shares = [list(rooms)] if owners is None else _shares(rooms, sums)
     if (owners or 1) == 1:
         left_over = list(map(own, shares))
     else:
         # A thread takes on the process's number of threads for an operation when it first asks.
         with ThreadPoolExecutor(owners, "owners", torch.get_num_threads) as threads:
-            left_over = list(threads.map(own, shares))
+            left_over = list(threads.map(own_in_turn, shares))
     new = {key: array for results in left_over for key, array in results.items()}
     return pack(rooms | new, allocate) if new else state
 

@@ -4,6 +4,7 @@ Building it has shown that its parts fit together. This shows that they are pure
 replay needs, that its loss and optimisers work, and that its bottom does not hand on the scans.
 """
 
+import functools
 import logging
 import random
 from collections.abc import Callable, Mapping
