@@ -53,6 +53,7 @@ class Look(NamedTuple):
     time_s: float
     saved: int
     version: int
+    answer_s: float  # what the server took to answer, which shows a stall of its event loop
 
 
 def job_text(asked: argparse.Namespace) -> str:
@@ -81,8 +82,9 @@ async def watch(config: NodeConfig, is_enough: Callable[[list[Look]], bool]) -> 
         servers = itertools.cycle(config.servers)
         server = next(servers)
         while not is_enough(looks):
+            asked_s = time.time()
             if status := await operator.inspect(server):
-                looks.append(Look(time.time(), status.saved, status.version))
+                looks.append(Look(time.time(), status.saved, status.version, time.time() - asked_s))
             else:
                 server = next(servers)
             await asyncio.sleep(_LOOK_S)
@@ -116,7 +118,8 @@ def progress(log: Log, looks: list[Look], first: int) -> Figures:
         "staleness": _spread(staleness),
         "longest_gap_s": round(max(b - a for a, b in itertools.pairwise(saved_s)), 1),
         "elections": log.state.elections,
-        "refused": len(log.facts(Refused)),
+        "longest_answer_s": round(max(look.answer_s for look in looks if look.saved), 2),
+        "refused": collections.Counter(each.reason for each in log.facts(Refused)),
     }
 
 

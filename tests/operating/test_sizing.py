@@ -63,6 +63,7 @@ def test_a_pass_has_the_fewest_threads_that_fit_the_memory(gib: int, threads: in
     assert job.numerics.threads_a_pass == threads
     assert 3 * job.trunk_memory_mib + 294 * job.open_steps < gib << 10
     assert job.usual_lease_s > 60 / threads
+    assert job.timing_of_nodes.reclaim_s > 4 / threads > UNEVEN.timing_of_nodes.reclaim_s
 
 
 def test_what_a_job_sets_is_obeyed() -> None:

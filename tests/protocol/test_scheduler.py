@@ -189,13 +189,16 @@ def test_nobody_waits_for_a_largest_site_that_is_absent_or_has_stalled() -> None
 # Where.
 
 
-def place(running_here: int, offered_here: int, may_move: bool = True, step_s: float = 0.3) -> str:
+def place(
+    running_here: int, offered_here: int, may_move: bool = True, step_s: float = 0.3, **changes
+) -> str:
     now = situation(
         EQUALS,
         waiting=[Waiting("here", request("hospital-0", may_move))],
         running=[runs("hospital-1", NOW_S)] * running_here,
         credits={"here": offered_here, "small": 1, "large": 8},
         step_s_at={"here": step_s},
+        **changes,
     )
     (server,) = schedule(now, NOW_S).values()
     return server
@@ -204,6 +207,11 @@ def place(running_here: int, offered_here: int, may_move: bool = True, step_s: f
 def test_a_step_stays_where_it_asked_unless_that_server_is_full() -> None:
     assert place(running_here=1, offered_here=2) == "here"
     assert place(running_here=4, offered_here=2) == "large"
+
+
+def test_long_passes_do_not_queue_at_a_server_while_another_has_credits() -> None:
+    assert place(running_here=2, offered_here=2) == "here"
+    assert place(running_here=2, offered_here=2, has_long_passes=True) == "large"
 
 
 def test_a_slow_server_is_full_sooner_but_never_while_it_is_idle() -> None:

@@ -191,7 +191,7 @@ def _started(role: str, kit: Path, form: LogFormat) -> Iterator[NodeConfig]:
     from splitledger.identity.credentials import Credentials
 
     start_logging(config.name, form)
-    adopt(load_job(Path(config.job)).timing)
+    adopt(load_job(Path(config.job)).timing_of_nodes)
     try:
         Credentials(Path(config.credentials)).require_valid(config.name)
         yield config

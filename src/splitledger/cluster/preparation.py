@@ -45,6 +45,7 @@ from splitledger.operations.provision import node_config, write_node_file, zones
 from splitledger.operations.sizing import as_begun, in_words, sized
 from splitledger.protocol.lease import lease_for
 from splitledger.storage.files import exclusive, files_in, make_folder
+from splitledger.trunk.capacity import credits_for
 from splitledger.whole_files import DRAFT
 
 log = logging.getLogger(__name__)
@@ -280,7 +281,7 @@ def _credits(job: Job) -> int:
     Long passes have a few more, so that one is ready to begin whenever another ends.
     """
     cores = math.ceil(usable_cores() / len(job.servers))
-    return math.ceil(1.25 * job.numerics.passes_at_once(cores)) if job.has_long_passes else cores
+    return credits_for(job, cores) if job.has_long_passes else cores
 
 
 def _threads(job: Job, role: str) -> int:

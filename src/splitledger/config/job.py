@@ -316,6 +316,14 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
         return wait_s * max(1, (self.chosen.pass_s or 0) / USUAL_LEASE_S)
 
     @property
+    def timing_of_nodes(self) -> Timing:
+        """`[timing]`, but that by default a hospital may lag for longer if passes are long."""
+        if self.timing.reclaim_s != Timing().reclaim_s:
+            return self.timing
+        reclaim_s = min(USUAL_LEASE_S, self.lengthened(self.timing.reclaim_s))
+        return replace(self.timing, reclaim_s=reclaim_s)
+
+    @property
     def open_steps(self) -> int:
         """How many steps all the hospitals together keep in flight."""
         return sum(map(self.in_flight_of, self.hospitals))

@@ -162,8 +162,10 @@ async def _take_part(
 
     async def train_on(records: SqliteRecords, waits: Waits) -> None:
         note_asked(job, config)
+        # On a shared machine, a long pass must not keep its memory while this waits behind others.
+        niceness = 0 if job.has_long_passes else PASS_NICENESS
         # New at each start: a thread in which oneDNN once lacked memory never makes a kernel again.
-        passes = ThreadWorkers(config.threads, "passes", PASS_NICENESS)
+        passes = ThreadWorkers(config.threads, "passes", niceness)
         updates = ThreadWorkers(1, "updates")
         with (
             closing(TlsNetwork(credentials, config.servers, proxy=config.proxy)) as network,

@@ -18,6 +18,7 @@ coordinator runs `schedule`, which hands them out by four rules:
    A spacing is at most 2 s or 12 of the largest site's cycles, whichever is longer.
 4. **Where it asked, unless that server is full,** because on a long link only a connection in
    constant use runs at full speed. A server at which steps take longer than most is full sooner.
+   If passes are long, a new connection costs little, and a server is full at its credits.
 
 A step that takes far longer than most is *overdue*. It holds no credit, and its site sets no
 pace in rule 3. So nobody waits for a site that is stalled.
@@ -94,6 +95,7 @@ class Situation(NamedTuple):
     on_trial: Collection[str] = ()  # the sites that may yet prove slow, and so set no pace
     are_slow: bool = False  # the sites are, so that a queue at a server would be long
     owed: int = 0  # further credits, which only sites that have no step running may take
+    has_long_passes: bool = False  # so each credit stands for cores that would otherwise be idle
 
 
 class Means(NamedTuple):
@@ -134,7 +136,9 @@ def schedule(now: Situation, now_s: float) -> dict[Waiting, str]:
         at_work, own = {step.hospital for step in now.running}, max(0, free)
         due[own:] = [step for step in due[own:] if step.request.hospital not in at_work]
     for step in due[: free + now.owed]:
-        starts[step] = server = _place(step, loads, shares, 1 if now.are_slow else FULL)
+        starts[step] = server = _place(
+            step, loads, shares, 1 if now.are_slow or now.has_long_passes else FULL
+        )
         loads[server] += 1
     return starts
 
@@ -205,7 +209,14 @@ class _Usual:
 
 
 class Scheduler:
-    def __init__(self, in_flight: int, staleness_steps: int, lags: Lags | None = None) -> None:
+    def __init__(
+        self,
+        in_flight: int,
+        staleness_steps: int,
+        lags: Lags | None = None,
+        has_long_passes: bool = False,
+    ) -> None:
+        self._has_long_passes = has_long_passes
         self._lags = lags or Lags(Slowness())
         self._in_flight, self._staleness_steps = in_flight, staleness_steps
         self._reports: dict[str, Report] = {}
@@ -319,10 +330,11 @@ class Scheduler:
             batches=batches,
             started_s=self._started_s,
             step_s=(step_s := self._steps.among(proven)),
-            step_s_at=self._step_s_at,
+            step_s_at={} if self._has_long_passes else self._step_s_at,
             cycle_s=self._cycle_s(proven, step_s),
             turns={name: self._lags.turns(name) for name in asking},
             on_trial=on_trial,
+            has_long_passes=self._has_long_passes,
         )
 
     def _of_the_slow(

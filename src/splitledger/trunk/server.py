@@ -232,6 +232,7 @@ class TrunkServer(Keeper):
             lambda: rounds.keeps_up,
             self._peers.slowness,
             self._peers.stragglers,
+            _has_long_passes=self._job.has_long_passes,
         )
         await race(
             self.archive.until(lambda: self._state.elections != election),

@@ -65,13 +65,16 @@ class Coordinator:
     _closes_rounds: Callable[[], bool]
     _slowness: Slowness = field(default_factory=Slowness)  # by its predecessor's last heartbeat
     _stragglers: Stragglers = field(default_factory=Stragglers)  # likewise, until it has judged
+    _has_long_passes: bool = False
 
     def __post_init__(self) -> None:
         self._state = state = self._archive.state
         self._election = state.elections
         self._lags = Lags(self._slowness, state.accounts)
-        self._scheduler = Scheduler(state.in_flight, state.staleness_steps, self._lags)
         self._judge = Judge(self._name, self._stragglers)
+        self._scheduler = Scheduler(
+            state.in_flight, state.staleness_steps, self._lags, self._has_long_passes
+        )
         self._posts: dict[str, Callable[[Heartbeat | Credits], None]] = {}
         self._heard: dict[str, Report] = {}  # the last from each live server
         self._silences: collections.Counter[str] = collections.Counter()  # in looks
