@@ -19,7 +19,8 @@ from typing import TYPE_CHECKING
 
 from splitledger.cli.calls import evaluate, train
 from splitledger.errors import BadInputError, FatalError
-from splitledger.learning.network.definition import Setting, SplitNetwork, loss_of_known_labels
+from splitledger.learning.losses import loss_of_known_labels
+from splitledger.learning.network.definition import Setting, SplitNetwork
 from splitledger.learning.network.joined import load_model
 from splitledger.protocol.models import Measure
 from splitledger.results.about import read_scans

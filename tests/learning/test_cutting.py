@@ -20,8 +20,9 @@ from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training
 from splitledger.data.opening import open_hospital, open_studies
 from splitledger.errors import BadInputError
-from splitledger.learning.network.building import listing_files, network_of
+from splitledger.learning.network.building import network_of
 from splitledger.learning.network.check import check_network
+from splitledger.learning.network.lacking_files import listing_files
 from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import RoundFacts

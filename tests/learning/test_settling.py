@@ -28,8 +28,8 @@ from splitledger.config.network import NetworkChoice
 from splitledger.config.versions import FIRST
 from splitledger.learning import own_statistics, settling
 from splitledger.learning.hospital import BottomAndHead
+from splitledger.learning.losses import Loss
 from splitledger.learning.network.building import network_of
-from splitledger.learning.network.definition import Loss
 from splitledger.learning.offsets import Scored, fit_offsets, shifted
 from splitledger.learning.studies import Batch, Studies
 from splitledger.learning.tensors import decode

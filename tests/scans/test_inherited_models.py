@@ -18,8 +18,9 @@ from splitledger.config.network import NetworkChoice
 from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials
-from splitledger.learning.network.building import as_defined, listing_files, network_of
+from splitledger.learning.network.building import as_defined, network_of
 from splitledger.learning.network.constants import require_same_constants
+from splitledger.learning.network.lacking_files import listing_files
 from splitledger.operations import orders
 from splitledger.storage.files import part_path
 from tests.clusters import splitledger

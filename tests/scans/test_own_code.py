@@ -24,7 +24,7 @@ from splitledger.crashes import in_child
 from splitledger.data.sources import datasets
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning.network import approval, own_files
-from splitledger.learning.network.building import listing_files
+from splitledger.learning.network.lacking_files import listing_files
 from splitledger.learning.network.user_code import code_digest, load_function
 from splitledger.protocol.entries import Begin
 from splitledger.results import export

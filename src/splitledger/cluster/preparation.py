@@ -102,8 +102,7 @@ def _tried(job: Job, job_file: Path, folder: RunFolder) -> Job:
     if job.network.build == STAND_IN:
         return job
     from splitledger.crashes import check_side_by_side, in_child
-    from splitledger.learning.network.building import listing_files
-    from splitledger.learning.network.lacking_files import require_files_listed
+    from splitledger.learning.network.lacking_files import listing_files, require_files_listed
 
     check_data(job)
     findings = len(findings_of(job, job.hospitals[0]))

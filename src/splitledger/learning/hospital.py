@@ -12,8 +12,8 @@ from splitledger.errors import BadInputError
 from splitledger.learning import draws, hyperparameters, optimisers, privacy, settling, untrained
 from splitledger.learning.augmentation import augmented
 from splitledger.learning.fine_tuning import FineTuning
+from splitledger.learning.losses import Loss
 from splitledger.learning.network.building import BuiltNetwork, network_of
-from splitledger.learning.network.definition import Loss
 from splitledger.learning.network.parts import Part, PartPass
 from splitledger.learning.network.views import variable_gradients
 from splitledger.learning.network.zeros import last_arithmetic, without_minus_zero

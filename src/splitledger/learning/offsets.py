@@ -27,7 +27,7 @@ import torch
 from torch import Tensor, nn
 
 from splitledger.errors import is_passing
-from splitledger.learning.network.definition import Loss
+from splitledger.learning.losses import Loss
 from splitledger.learning.tensors import pull_back
 
 STANDARD_ERRORS = 2.0  # a slope within so many of zero is put down to chance entirely

@@ -17,9 +17,9 @@ from torch import Tensor
 
 from splitledger.config.job import Job
 from splitledger.learning import draws, pooling, untrained
+from splitledger.learning.losses import Loss
 from splitledger.learning.measuring import add_batch
 from splitledger.learning.network.building import BuiltNetwork
-from splitledger.learning.network.definition import Loss
 from splitledger.learning.network.joined import OFFSETS
 from splitledger.learning.network.parts import Part, Skips
 from splitledger.learning.offsets import Scored, fit_offsets, shifted

@@ -8,7 +8,7 @@ import numpy as np
 import safetensors.numpy
 import torch
 from numpy.typing import NDArray
-from torch import Tensor
+from torch import Tensor, nn
 
 from splitledger.learning.adding import MISSING, marks_missing
 from splitledger.learning.layout import header_of, views
@@ -43,6 +43,17 @@ def in_place(table: memoryview) -> Tensors:
 def _aligned(array: NDArray[Any]) -> Tensor:
     is_usable = array.flags.writeable and array.ctypes.data % 64 == 0
     return torch.from_numpy(array) if is_usable else torch.tensor(array)
+
+
+def tensors_of(model: nn.Module) -> dict[str, Tensor]:
+    """Returns more than its `state_dict`, as a bottom may have drawn any of these from a secret."""
+    plain = {
+        f"{place}.{name}".lstrip("."): value
+        for place, module in model.named_modules()
+        for name, value in vars(module).items()
+        if isinstance(value, Tensor)
+    }
+    return plain | dict(model.named_buffers()) | dict(model.named_parameters())
 
 
 def to_wire(tensor: Tensor) -> memoryview:

@@ -163,8 +163,7 @@ def tried(job: Job, path: Path, machine: Machine | None, is_new: bool) -> Job:
     if job.network.build == STAND_IN:
         return job
     from splitledger.crashes import in_child
-    from splitledger.learning.network.building import listing_files
-    from splitledger.learning.network.lacking_files import require_files_listed
+    from splitledger.learning.network.lacking_files import listing_files, require_files_listed
     from splitledger.learning.trunk import sizes_of
     from splitledger.results.export import export_warning
     from splitledger.trunk.process import check_budget

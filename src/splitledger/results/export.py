@@ -36,14 +36,13 @@ from splitledger.learning.network.joined import (
     fill,
     joined,
     restored,
-    tensors_of,
     withholding,
 )
 from splitledger.learning.network.one_model import as_one_model
 from splitledger.learning.network.user_code import folder_of, load_function, sources
 from splitledger.learning.offsets import shifted
 from splitledger.learning.packing import Packing
-from splitledger.learning.tensors import decode
+from splitledger.learning.tensors import decode, tensors_of
 from splitledger.learning.trunk import Trunk
 from splitledger.results.exported import task_in_words
 from splitledger.results.model import OwnModel

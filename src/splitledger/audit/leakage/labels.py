@@ -29,8 +29,8 @@ from splitledger.audit.leakage.wiretap import Overheard, Victim
 from splitledger.config.job import Privacy
 from splitledger.learning.draws import Key
 from splitledger.learning.hospital import BottomAndHead
+from splitledger.learning.losses import Loss
 from splitledger.learning.network.building import BuiltNetwork, network_of
-from splitledger.learning.network.definition import Loss
 from splitledger.learning.network.parts import Skips
 from splitledger.learning.studies import Batch, Indices
 from splitledger.learning.tasks.guesses import margin, score

@@ -4,12 +4,15 @@ definition.py    what that function is given and returns: the public API
 user_code.py     finds the function, and digests its code
 approval.py      lets a hospital import only what that digest covers
 own_files.py     finds the files beside that code that it reads
+lacking_files.py lists those in the job, and names any that it lacks
 building.py      calls it, and measures the network that it returns
 recording.py     writes down what a whole model's `forward` does
 cutting.py       cuts that in three, after two layers
 agreement.py     shows that the three compute what the whole model does
 candidates.py    lists where else it could be cut
 pretrained.py    starts a whole model from a file of weights
+views.py         lets it take several views, and clinical variables
+one_model.py     moves all that is learned into the trunk
 parts.py         makes each of its three modules a pure function of named weights
 torch_draws.py   makes dropout and initial weights a pure function of a key
 check.py         tries a user's network for what would spoil a run

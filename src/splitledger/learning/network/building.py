@@ -30,7 +30,7 @@ from splitledger.learning.network.cutting import CutError, cut
 from splitledger.learning.network.definition import Setting, SplitNetwork
 from splitledger.learning.network.joined import layers_of, start_in_training
 from splitledger.learning.network.one_model import OF_THE_HEAD, as_one_model
-from splitledger.learning.network.own_files import watched, with_files
+from splitledger.learning.network.own_files import watched
 from splitledger.learning.network.parts import Part, Skips
 from splitledger.learning.network.pretrained import load_weights, loaded_matrices
 from splitledger.learning.network.torch_draws import KeyedDraws
@@ -378,22 +378,6 @@ def _findings_of_one_model(job: Job, in_the_studies: int) -> int:
             f"findings `data.npz` has. Write `npz_findings = {in_the_studies}` under `[data]`."
         )
     return job.data.npz_findings
-
-
-def listing_files(job: Job) -> Job:
-    """With all that its network reads in `network.files`, as it is built or as it trains."""
-    from splitledger.learning.network.check_task import check_task
-
-    with watched(job.network):
-        network = network_of(job)
-        with contextlib.suppress(Exception):  # `check_network` says what is wrong
-            values = network.made_up_scans(2)
-            for part in network.parts:
-                skips = network.made_up_skips(part, 2)
-                values = part.train(part.initial, values, skips=skips).output
-            network.loss(values, torch.zeros(2, *network.label_shape))
-            check_task(job, network, values)  # which calls its task, `augment` and `schedule`
-    return replace(job, network=with_files(job.network))
 
 
 @functools.lru_cache(maxsize=4)

@@ -10,6 +10,8 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any, Literal
 
+from splitledger.learning.losses import Loss
+
 if TYPE_CHECKING:
     from torch import Tensor, nn
     from torch.optim import Optimizer
@@ -17,20 +19,9 @@ if TYPE_CHECKING:
     from splitledger.learning.tasks.task import Task
 
 PartName = Literal["bottom", "trunk", "head"]
-Loss = Callable[["Tensor", "Tensor"], "Tensor"]  # of logits and labels
 Augment = Callable[[dict[str, Any]], Mapping[str, Any]]  # of one study's `image` and `label`
 Schedule = Callable[[float], float]  # from the share of the work done to that of a learning rate
 OptimiserFactory = Callable[[list["nn.Parameter"]], "Optimizer"]
-
-
-def loss_of_known_labels(logits: Tensor, labels: Tensor) -> Tensor:
-    """Returns the mean binary cross-entropy of the labels that are not missing (NaN)."""
-    from torch.nn.functional import binary_cross_entropy_with_logits
-
-    known = ~labels.isnan()
-    if not known.any():
-        return logits.sum() * 0
-    return binary_cross_entropy_with_logits(logits[known], labels[known])
 
 
 def _findings() -> Task:

@@ -62,6 +62,7 @@ def restored(
     from splitledger.learning.network.torch_draws import KeyedDraws
     from splitledger.learning.network.views import for_studies
     from splitledger.learning.packing import Packing
+    from splitledger.learning.tensors import tensors_of
 
     setting = Setting(len(about["findings"]), (about["seed"],))
     with KeyedDraws("initial weights", *setting.key):
@@ -110,20 +111,9 @@ def joined(network: SplitNetwork, offsets: Tensor | None = None) -> nn.Sequentia
     return nn.Sequential(in_order).eval().requires_grad_(False)
 
 
-def tensors_of(model: nn.Module) -> dict[str, Tensor]:
-    """More than its `state_dict`: a bottom may have drawn any of these from a hospital's secret."""
-    from torch import Tensor
-
-    plain = {
-        f"{place}.{name}".lstrip("."): value
-        for place, module in model.named_modules()
-        for name, value in vars(module).items()
-        if isinstance(value, Tensor)
-    }
-    return plain | dict(model.named_buffers()) | dict(model.named_parameters())
-
-
 def fill(model: nn.Module, tensors: Mapping[str, Tensor]) -> None:
+    from splitledger.learning.tensors import tensors_of
+
     held = tensors_of(model)
     for name, tensor in tensors.items():
         if not held[name].equal(tensor):  # a constant may be a view that cannot be written to

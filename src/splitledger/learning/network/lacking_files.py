@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from types import ModuleType
 
+import torch
 from blake3 import blake3
 from msgspec.structs import replace
 
@@ -21,9 +22,10 @@ from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN, NetworkChoice
 from splitledger.errors import BadInputError, is_passing
 from splitledger.learning.network.building import as_defined, fault, network_of
+from splitledger.learning.network.check_task import check_task
 from splitledger.learning.network.definition import Setting
 from splitledger.learning.network.joined import layers_of
-from splitledger.learning.network.own_files import how_to_list
+from splitledger.learning.network.own_files import how_to_list, watched, with_files
 from splitledger.learning.network.user_code import (
     PIP_FOLDERS,
     copy_code,
@@ -34,6 +36,20 @@ from splitledger.learning.network.user_code import (
 from splitledger.learning.tensors import encode
 
 _MOST_BUILDS = 40  # after which the message names folders, or more files than are needed
+
+
+def listing_files(job: Job) -> Job:
+    """Returns the job with every file in `network.files` that building or training opens."""
+    with watched(job.network):
+        network = network_of(job)
+        with contextlib.suppress(Exception):  # `check_network` says what is wrong
+            values = network.made_up_scans(2)
+            for part in network.parts:
+                skips = network.made_up_skips(part, 2)
+                values = part.train(part.initial, values, skips=skips).output
+            network.loss(values, torch.zeros(2, *network.label_shape))
+            check_task(job, network, values)  # which calls its task, `augment` and `schedule`
+    return replace(job, network=with_files(job.network))
 
 
 def require_files_listed(job: Job) -> Job:

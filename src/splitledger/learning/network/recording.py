@@ -23,8 +23,8 @@ import torch
 from torch import Tensor, fx, nn
 from torch.overrides import TorchFunctionMode
 
-from splitledger.learning.network.joined import tensors_of
 from splitledger.learning.network.torch_draws import KeyedDraws
+from splitledger.learning.tensors import tensors_of
 
 BATCHES = (2, 3)  # BatchNorm may need more than one study
 

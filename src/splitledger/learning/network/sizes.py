@@ -24,7 +24,6 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from splitledger.learning.network.cutting import enclosing, own_name, untraceable
 from splitledger.learning.network.definition import SplitNetwork
-from splitledger.learning.network.joined import tensors_of
 from splitledger.learning.network.recording import (
     BATCHES,
     UntraceableError,
@@ -34,6 +33,7 @@ from splitledger.learning.network.recording import (
     tensors_in,
 )
 from splitledger.learning.network.torch_draws import KeyedDraws
+from splitledger.learning.tensors import tensors_of
 
 
 class _Call(NamedTuple):

@@ -15,8 +15,9 @@ from torch.nn.modules.batchnorm import _NormBase
 
 from splitledger.learning.network.agreement import move_weights
 from splitledger.learning.network.definition import SplitNetwork
-from splitledger.learning.network.joined import layers_of, tensors_of
+from splitledger.learning.network.joined import layers_of
 from splitledger.learning.network.torch_draws import KeyedDraws
+from splitledger.learning.tensors import tensors_of
 from splitledger.protocol.steps import digest
 
 _FAR = 1000.0

@@ -10,7 +10,7 @@ from torch import Tensor
 from splitledger.config.names import plain
 from splitledger.errors import BadInputError
 from splitledger.learning import privacy
-from splitledger.learning.network.definition import Loss
+from splitledger.learning.losses import Loss
 from splitledger.learning.studies import Batch, Floats, Shape
 from splitledger.learning.tasks import ranking
 from splitledger.learning.tasks.findings import auroc

@@ -7,7 +7,7 @@ from torch import Tensor
 from torch.nn.functional import logsigmoid
 
 from splitledger.learning import privacy
-from splitledger.learning.network.definition import Loss, loss_of_known_labels
+from splitledger.learning.losses import Loss, loss_of_known_labels
 from splitledger.learning.studies import Batch, Floats
 from splitledger.learning.tasks import ranking
 from splitledger.learning.tasks.showing import Figure, Plot

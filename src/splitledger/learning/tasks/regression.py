@@ -12,7 +12,7 @@ from torch import Tensor
 from splitledger.config.names import plain
 from splitledger.errors import BadInputError
 from splitledger.learning import draws, privacy
-from splitledger.learning.network.definition import Loss
+from splitledger.learning.losses import Loss
 from splitledger.learning.studies import Batch, Floats, Shape
 from splitledger.learning.tasks.showing import Figure, Plot
 from splitledger.learning.tasks.task import Task

@@ -16,7 +16,7 @@ import torch
 from torch import Tensor, nn
 
 from splitledger.errors import BadInputError
-from splitledger.learning.network.definition import Loss
+from splitledger.learning.losses import Loss
 from splitledger.learning.studies import Batch, Floats, Shape
 from splitledger.learning.tasks.showing import Figure, Plot
 from splitledger.protocol.models import Measure
