@@ -18,9 +18,9 @@ import msgspec
 
 from splitledger.config.versions import NEWEST
 from splitledger.errors import BadInputError, is_passing
-from splitledger.learning.packing import PLAIN, Packing
 
 if TYPE_CHECKING:
+    from splitledger.learning.packing import Packing
     from splitledger.learning.studies import Floats
 
 ABOUT = "about.json"
@@ -52,7 +52,13 @@ class About(msgspec.Struct, frozen=True):
     task_options: dict[str, Any]
     takes_grey: bool
     untrained: tuple[str, ...] = ()
-    packing: Packing = PLAIN
+    packing_keys: dict[str, Any] = msgspec.field(default_factory=dict, name="packing")
+
+    @property
+    def packing(self) -> Packing:
+        from splitledger.learning.packing import Packing  # which imports NumPy
+
+        return msgspec.convert(self.packing_keys, Packing)
 
 
 def read_scans(
