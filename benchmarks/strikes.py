@@ -162,6 +162,13 @@ class Struck(Rig):
     def steps_per_s(self, began: float, ended: float) -> float:
         return sum(map(len, self.saved_between(began, ended))) / (ended - began)
 
+    def step_s(self, began: float, ended: float) -> float:
+        """Returns the median time from a step's submission until it was saved."""
+        told = [line for name in self.hospitals for line in self.told["first", name]]
+        since = {line["step_id"]: line["time"] for line in told if line["event"] == "submitted"}
+        saved = (line for line in told if line["event"] == "saved" and began < line["time"] < ended)
+        return statistics.median(line["time"] - since[line["step_id"]] for line in saved)
+
     def is_well(self) -> bool:
         statuses = self.statuses().values()
         able = [each for each in statuses if each["ready"] and not each.get("slow")]
@@ -186,6 +193,7 @@ class Struck(Rig):
             "began": began,
             "gap_s": max(b - a for each in times for a, b in itertools.pairwise(each)),
             "calm_steps_per_s": calm,
+            "calm_step_s": self.step_s(began - CALM_S, began),
             "speed": self.steps_per_s(began + SETTLING_S, ended) / calm,
             "elections": self.election()[0] - elections,
         }
@@ -229,8 +237,11 @@ def show(rows: list[dict]) -> None:
         cells = [cell([r for r in rows if r["case"] == f"{kind}, {at}"]) for at in TARGETS]
         if any(cells):
             print(f"| {kind.capitalize()} |", " | ".join(cells), "|")
-    calm = statistics.median(row["calm_steps_per_s"] for row in rows)
-    print(f"\n{len(rows)} strikes. Between them, the median speed was {calm:.1f} steps a second.")
+    speed = statistics.median(row["calm_steps_per_s"] for row in rows)
+    step_s = statistics.median(row["calm_step_s"] for row in rows)
+    print(
+        f"\n{len(rows)} strikes. Between them: {speed:.1f} steps a second, of {step_s:.3f} s each."
+    )
 
 
 def main() -> None:
