@@ -35,6 +35,13 @@ def test_half_of_the_servers_may_be_slow_but_not_most() -> None:
     assert Court().hears(3, dict.fromkeys([T1, T2, T3], SLOW_DISK)) == {}
 
 
+def test_a_coordinator_may_be_the_slowest_on_a_crowded_machine() -> None:
+    crowded = {T1: Delays(0.01), T2: Delays(0.01), T3: Delays(0.05)}
+    assert Court().hears(30, crowded | {T0: Delays(0.2)}) == {}
+    assert Court().hears(3, crowded | {T0: Delays(0.4)}) == {T0: "processor"}
+    assert Court().hears(3, {T0: Delays(0.2)}) == {T0: "processor"}
+
+
 def test_a_delay_must_matter_beside_a_step() -> None:
     assert Court(step_s=20).hears(60, {T0: Delays(0.3, 1.5, {T1: 1.5, T2: 1.5})}) == {}
     assert Court(step_s=20).hears(15, {T0: Delays(writing_s=5)}) == {}
@@ -72,8 +79,8 @@ def test_a_server_that_its_thin_link_silences_is_found_as_soon_as_it_is_heard() 
 
 
 def test_members_are_compared_with_members() -> None:
-    assert Court().hears(3, {"ledger-1": SLOW_DISK}) == {"ledger-1": "commits"}
-    assert Court().hears(3, {f"ledger-{n}": SLOW_DISK for n in range(4)}) == {}
+    assert Court().hears(4, {"ledger-1": SLOW_DISK}) == {"ledger-1": "commits"}
+    assert Court().hears(4, {f"ledger-{n}": SLOW_DISK for n in range(4)}) == {}
 
 
 def test_a_successor_goes_on_from_the_last_verdict() -> None:

@@ -188,3 +188,14 @@ def test_the_weaker_group_takes_over_when_the_stronger_has_died(scene) -> None:
         server.go_down(power=True)
     scene.run_until(SETTLED_S + 3)
     assert scene.alliance.oracle.replay.coordinator in ("trunk-4", "trunk-5")
+
+
+def test_groups_that_each_lack_some_gradient_say_so_and_elect_ever_less_often(scene) -> None:
+    """Each group is a whole team, so no server can close the round that is due."""
+    mend = scene.split(0, 4, 5)
+    scene.run_until(STRUCK_S + 60)
+    assert 1 <= scene.elections <= 6
+    assert any("that holds" in server.says() for server in scene.servers)
+    mend()
+    scene.run_until(STRUCK_S + 65)
+    assert scene.speed(STRUCK_S + 60, STRUCK_S + 65)

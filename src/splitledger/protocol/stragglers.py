@@ -40,6 +40,7 @@ from splitledger.protocol.messages import Cause, Delays, Stragglers
 SLOWER_TIMES = 3
 NOTICEABLE = 0.1  # of a step's time: a shorter delay costs less than doing without the node
 MOST_DOUBLINGS = 5
+_BUSY_LOOKS = 16
 _PROVING_TIMES = 3  # a coordinator that is quick for so many patiences shows that the role can be
 _STEP_MEMORY_S = 10.0  # so that a straggler is found before the steps that it slows excuse it
 
@@ -53,6 +54,10 @@ SYMPTOMS: Mapping[Cause, str] = {
 
 def is_far_slower(delay_s: float, usual_s: float, least_s: float = LEAST_DELAY_S) -> bool:
     return delay_s > least_s + SLOWER_TIMES * usual_s
+
+
+def _delay_s(delays: Delays) -> float:
+    return max(delays.waking_s, delays.writing_s)
 
 
 @dataclass
@@ -94,6 +99,7 @@ class Judge:
         self._standings |= {name: _Standing(cause) for name, cause in inherited.causes.items()}
         self._standings |= {name: _Standing(slow_s=s) for name, s in inherited.doubts_s.items()}
         self._judged_s = math.inf
+        self._busiest_s = 0.0  # a running mean of the longest delay of a quick server
 
     def note(self, node: str, delays: Delays, now_s: float) -> None:
         self._told[node] = delays, now_s
@@ -124,6 +130,8 @@ class Judge:
         # A member says nothing while it is quick.
         of_members = {name: fresh.get(name, Delays()) for name in MEMBERS}
         seen = self._slow_in_themselves(of_servers, "disk")
+        if self._is_only_busy(of_servers, seen):
+            seen.pop(self._coordinator, None)
         seen |= dict.fromkeys(self._slow_on_links(of_servers | silent, seen), "link")
         seen |= self._slow_in_themselves(of_members, "commits")
         patience_s = max(STRAGGLING_S, self._step_s)
@@ -133,7 +141,8 @@ class Judge:
                 del self._standings[name]
         for name in *of_servers, *of_members:
             # If it is the role that makes its holder slow, each holder keeps it twice as long.
-            doublings = self._handovers if name == self._coordinator else 0
+            # A member gets twice as long too, as it now and then reads its whole log back.
+            doublings = self._handovers if name == self._coordinator else name in MEMBERS
             self._standings[name].note(seen.get(name), for_s, patience_s * 2**doublings)
         for name in filter(seen.__contains__, silent):
             # It may be dead. If its link is only crowded, it is found out as soon as it is heard.
@@ -142,10 +151,24 @@ class Judge:
         if self._standings[self._coordinator].quick_s > _PROVING_TIMES * patience_s:
             self._handovers = 0
 
+    def _is_only_busy(self, servers: Mapping[str, Delays], slow: Collection[str]) -> bool:
+        """Compares the coordinator with the slowest of the quick servers, and not the usual one.
+
+        On a crowded machine the busiest process waits longest, and so would its successor.
+        """
+        quick = (of for name, of in servers.items() if name not in (*slow, self._coordinator))
+        longest_s = max(map(_delay_s, quick), default=0.0)
+        self._busiest_s += (longest_s - self._busiest_s) / (_BUSY_LOOKS if self._busiest_s else 1)
+        own_s = _delay_s(servers.get(self._coordinator, Delays()))
+        return not is_far_slower(own_s, self._busiest_s, self._at_least(LEAST_DELAY_S))
+
+    def _at_least(self, least_s: float) -> float:
+        return max(least_s, NOTICEABLE * self._step_s)
+
     def _slow_in_themselves(self, peers: Mapping[str, Delays], writing: Cause) -> dict[str, Cause]:
-        delays_s = {name: max(each.waking_s, each.writing_s) for name, each in peers.items()}
+        delays_s = {name: _delay_s(each) for name, each in peers.items()}
         usual_s = statistics.median_low(delays_s.values() or [0.0])
-        least_s = max(LEAST_DELAY_S, NOTICEABLE * self._step_s)
+        least_s = self._at_least(LEAST_DELAY_S)
         return {
             name: "processor" if is_far_slower(peers[name].waking_s, 0, least_s) else writing
             for name, delay_s in delays_s.items()
@@ -161,7 +184,7 @@ class Judge:
         }
         quickest_s = [min(each.values()) for each in timed_s.values() if each]
         usual_s = statistics.median_low(quickest_s or [0.0])
-        least_s = max(LEAST_TRANSFER_S, NOTICEABLE * self._step_s)
+        least_s = self._at_least(LEAST_TRANSFER_S)
         slow_with = {name: set[str]() for name in sound}
         for name, transfers_s in timed_s.items():
             for end, took_s in transfers_s.items():
