@@ -250,6 +250,8 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=15, help="that each fault lasts")
     parser.add_argument("--zones-ms", type=float, default=0, help="a round trip between zones")
+    fitting = len(os.sched_getaffinity(0)) // CORES_AN_ALLIANCE
+    parser.add_argument("--alliances", type=int, default=fitting, help="that run side by side")
     parser.add_argument("--keep", type=Path, help="a new folder for the nodes' files and logs")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     asked = parser.parse_args()
@@ -258,7 +260,7 @@ def main() -> None:
     cases = [case for case in CASES if re.search(asked.pattern, case)] * asked.repeats
     if not cases or asked.seconds <= SETTLING_S:
         parser.error(f"give more than {SETTLING_S} seconds, and match one of: {'; '.join(CASES)}")
-    count = max(1, min(len(cases), len(os.sched_getaffinity(0)) // CORES_AN_ALLIANCE))
+    count = max(1, min(len(cases), asked.alliances))
     Path("build").mkdir(exist_ok=True)
     with tempfile.TemporaryDirectory(dir="build") as scratch:  # as /tmp may be in memory
         homes = [Path(asked.keep or scratch, f"alliance-{n}").resolve() for n in range(count)]
