@@ -108,13 +108,13 @@ def spill(state: Path) -> None:
     """Makes a trunk server write activations to its disk."""
     from splitledger.trunk.forks import ForkedTrunk
 
-    in_shared = ForkedTrunk._in_shared
+    reading = ForkedTrunk._reading
 
-    def spilling(self, activations):
+    def spilling(self, verb, served, activations, *more):
         append(state / "spilt", b"odd" + bytes(activations[: 1 << 17]))
-        return in_shared(self, activations)
+        return reading(self, verb, served, activations, *more)
 
-    ForkedTrunk._in_shared = spilling
+    ForkedTrunk._reading = spilling
 
 
 if __name__ == "__main__":

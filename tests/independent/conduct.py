@@ -53,6 +53,7 @@ class Report(NamedTuple):
     absences: dict | None
     memory: list
     turned_away: list
+    delays: list | None
 
     @property
     def durable(self) -> int:
@@ -69,6 +70,7 @@ class Heartbeat(NamedTuple):
     absences: dict | None
     slowness: list
     pruned: int
+    stragglers: list
 
 
 def _kind_of(der: bytes, hospital: str) -> str:
