@@ -174,6 +174,7 @@ def main() -> None:
     parser.add_argument("--pooled", type=float)
     parser.add_argument("--training", default="{}", help="the job's `[training]`, as JSON")
     parser.add_argument("--first", action="store_true", help="with the first release's arithmetic")
+    parser.add_argument("--one-model", action="store_true")
     asked = parser.parse_args()
     for seed in asked.seeds:
         job = Job(
@@ -181,7 +182,9 @@ def main() -> None:
             seed=seed,
             epochs=asked.epochs,
             network=NetworkChoice(
-                build="benchmarks.finetuning:build", options={"kind": asked.kind}
+                build="benchmarks.finetuning:build",
+                options={"kind": asked.kind},
+                one_model=asked.one_model,
             ),
             data=Data(findings=xrays.FINDINGS),
             training=msgspec.json.decode(asked.training, type=Training),

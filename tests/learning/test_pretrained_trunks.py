@@ -15,7 +15,7 @@ from splitledger.config.job import Data, Job, Privacy
 from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training
 from splitledger.config.versions import FIRST
-from splitledger.learning.fine_tuning import FineTuning
+from splitledger.learning.fine_tuning import FineTuning, last_layer_rules
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
 from splitledger.learning.optimisers import Rule
@@ -164,6 +164,19 @@ def test_an_adapter_beside_frozen_weights_learns_faster(file: str) -> None:
     usual, adapted = (rates_of(without_decay(each)) for each in (job_with(), job))
     name = "trunk.second.weight"
     assert adapted[name] == pytest.approx(3 * usual[name], rel=0.001)
+
+
+def test_with_adapters_the_momentum_is_short_and_the_last_matrix_slow(file: str) -> None:
+    job = job_with(NetworkChoice(build=f"{__name__}:with_adapter", options={"file": file}))
+    chosen = replace(job, training=Training(momentum=0.8, head_learning_rate=1))
+    network, usual = network_of(job), Rule("muon", 1.0, 0.8, 1.0)
+    for each, momentum in (job, 0.5), (chosen, 0.8):
+        rule = FineTuning(each, network, network.trunk).rules(usual)["trunk.second.weight"]
+        assert rule.momentum == pytest.approx(momentum)
+    slower = usual._replace(learning_rate=0.2)
+    assert last_layer_rules(job, network, usual) == {"head.out.weight": slower}
+    for other in chosen, job_with(file=file), job_with():
+        assert not last_layer_rules(other, network_of(other), usual)
 
 
 class WithTable(nn.Linear):

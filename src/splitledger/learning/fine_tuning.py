@@ -24,6 +24,8 @@ _CHANGE_OF_ALL = 0.06  # the shares of their sizes by which all matrices move in
 _MOST_CHANGE = 0.03  # of one matrix
 _PEAK_RATES = {"bottom": 0.04, "trunk": 0.015}  # of the job in which those two were tuned
 _ADAPTER_HASTE = 3  # for new matrices beside frozen pretrained ones, as LoRA adds
+_ADAPTER_MEMORY = 0.4  # of their momentum's usual length, which adds to a gradient's delay
+_LAST_SHARE = 0.2  # of the head's rate, for its last matrix while adapters are trained
 _LEAST_SHARE = 0.1  # of a part's matrices' values. A table of positions in a new part has fewer.
 
 
@@ -33,13 +35,14 @@ class FineTuning:
     def __init__(self, job: Job, network: BuiltNetwork, part: Part) -> None:
         self._part = part.name
         self._factors: dict[str, tuple[float, float]] = {}  # for the rate and the decay, by weight
+        self._shortens_memory = False
         if not _has_default_rate(job, part) or not (pretrained := _pretrained_in(network, part)):
             return
-        values = {name: each.numel() for name, each in part.initial.items() if each.dim() > 1}
-        is_learnt = sum(values[name] for name in pretrained) >= _LEAST_SHARE * sum(values.values())
+        is_learnt = _is_learnt(part, pretrained)
         if not (tuned := pretrained.intersection(part.trained)):
             if part.name == "trunk" and is_learnt:
                 self._factors = dict.fromkeys(_matrices(part), (_ADAPTER_HASTE, 1 / _ADAPTER_HASTE))
+                self._shortens_memory = job.training.momentum is None
             return
         trained = len(_matrices(network.bottom) + _matrices(network.in_rounds[0]))
         gentleness = min(_MOST_CHANGE, _CHANGE_OF_ALL / trained) / _PEAK_RATES[part.name]
@@ -52,13 +55,32 @@ class FineTuning:
 
     def rules(self, rule: Rule) -> dict[str, Rule]:
         """Returns the part's rule under the part's name, and that of each weight that differs."""
+        shorter = max(0.0, 1 - (1 - rule.momentum) / _ADAPTER_MEMORY)
         return {self._part: rule} | {
             name: rule._replace(
                 learning_rate=rule.learning_rate * for_rate,
                 weight_decay=rule.weight_decay * for_decay,
+                momentum=shorter if self._shortens_memory else rule.momentum,
             )
             for name, (for_rate, for_decay) in self._factors.items()
         }
+
+
+def last_layer_rules(job: Job, network: BuiltNetwork, of_head: Rule) -> dict[str, Rule]:
+    """Returns a gentler rule for the matrix that gives the logits, if the trunk trains adapters."""
+    trunk, head = network.in_rounds[0], network.trained_head
+    if not _has_default_rate(job, trunk) or job.training.head_learning_rate is not None:
+        return {}
+    loaded = _pretrained_in(network, trunk)
+    if not (_matrices(trunk) and loaded.isdisjoint(trunk.trained) and _is_learnt(trunk, loaded)):
+        return {}
+    last = (name for name in head.trained if head.initial[name].shape[:-1] == network.logit_shape)
+    return dict.fromkeys(last, of_head._replace(learning_rate=_LAST_SHARE * of_head.learning_rate))
+
+
+def _is_learnt(part: Part, pretrained: frozenset[str]) -> bool:
+    values = {name: each.numel() for name, each in part.initial.items() if each.dim() > 1}
+    return sum(values[name] for name in pretrained) >= _LEAST_SHARE * sum(values.values())
 
 
 def _has_default_rate(job: Job, part: Part) -> bool:

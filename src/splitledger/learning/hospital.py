@@ -11,7 +11,7 @@ from splitledger.config.job import Job
 from splitledger.errors import BadInputError
 from splitledger.learning import draws, hyperparameters, optimisers, privacy, settling, untrained
 from splitledger.learning.augmentation import augmented
-from splitledger.learning.fine_tuning import FineTuning
+from splitledger.learning.fine_tuning import FineTuning, last_layer_rules
 from splitledger.learning.losses import Loss
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.parts import Part, PartPass
@@ -149,6 +149,7 @@ class BottomAndHead:
         rules = hyperparameters.hospital_rules(self._job, updates, done, progress, network.schedule)
         of_offsets = hyperparameters.offset_rule(self._job, rules["head"], updates)
         rules |= self._fine_tuning.rules(rules["bottom"])
+        rules |= last_layer_rules(self._job, network, rules["head"])
         return rules | dict.fromkeys(network.offsets, of_offsets)
 
     def update(self, state: Tensors, gradients: Tensors, rules: dict[str, Rule]) -> None:

@@ -40,7 +40,7 @@ from splitledger.errors import BadInputError
 from splitledger.learning import hyperparameters, optimisers, owners, pooling
 from splitledger.learning.adding import KEPT, add_up, pack_narrowly, served_of
 from splitledger.learning.chains.routing import giving_up
-from splitledger.learning.fine_tuning import FineTuning
+from splitledger.learning.fine_tuning import FineTuning, last_layer_rules
 from splitledger.learning.layout import Allocate, Arrays, header_of, pack, private_memory, views
 from splitledger.learning.measuring import add_batch
 from splitledger.learning.network.building import BuiltNetwork, network_of
@@ -229,6 +229,7 @@ class Trunk:
             rounds = self._job.total_steps / self._job.round_steps
             of_offsets = hyperparameters.offset_rule(self._job, rules["head"], rounds)
             rules |= dict.fromkeys(self._network.offsets, of_offsets)
+            rules |= last_layer_rules(self._job, self._network, rules["head"])
             weight = pooling.weight_of(total)
         update = functools.partial(self._update, facts, weight, rules, self._anchors)
         if self._left_out and not self._left_out.isdisjoint(arrays := views(state)):

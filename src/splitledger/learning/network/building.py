@@ -175,7 +175,7 @@ class BuiltNetwork:
             problem = "`network.one_model` freezes the bottom, and no other weight is trained."
             raise fault(choice, f"{problem} Unfreeze a layer of the trunk or the head.")
         self.logit_shape = tuple(logits.shape[1:])
-        head = self.in_rounds[-1] if choice.one_model else self.head
+        self.trained_head = head = self.in_rounds[-1] if choice.one_model else self.head
         biases = (name for name in head.trained if name.endswith(".bias"))
         self.offsets = [n for n in biases if head.initial[n].shape == self.logit_shape]
         # A variable shifts the logits of a group of patients, and has as far to go as a bias.
