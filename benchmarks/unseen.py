@@ -8,6 +8,7 @@ The sites differ in size, scanner and prevalence. The unseen site's scanner lies
 of theirs. It scans every X-ray of `--split`, and each healthy one four times, which lowers its
 prevalence. `one-model` trains from folders of PNG files on real processes, and then uses `verify`,
 `export`, `calibrate` and `predict` as a user would. `simulated` trains the same job in one process.
+`own-models` trains with secret bottoms on real processes, and so has no model for the unseen site.
 `fedavg` and `pooled` use the recipe that `--tune` found best on the validation split. Every method
 is scored as it is, and again once calibrated to the site's prevalence. See journal/one-model.md.
 """
@@ -63,7 +64,12 @@ _BINS = 10
 
 _RATES = {"sgd": (0.01, 0.03, 0.1), "adam": (0.001, 0.003, 0.01), "muon": (0.005, 0.015, 0.045)}
 _ROUNDS = {"pooled": [(1, 0.0)], "fedavg": list(itertools.product((10, 50), (0.0, 0.6)))}
-BEST = {}
+BEST = {  # by the unseen site's AUROC on the validation split, and in a tie by its calibration
+    ("pooled", "group"): Recipe("sgd", 0.1),
+    ("pooled", "batch"): Recipe("muon", 0.045),
+    ("fedavg", "group"): Recipe("sgd", 0.1, 50, 0.6),
+    ("fedavg", "batch"): Recipe("adam", 0.003, 50, 0.6),
+}
 
 
 def in_8_bits(scans: np.ndarray) -> np.ndarray:
@@ -71,7 +77,7 @@ def in_8_bits(scans: np.ndarray) -> np.ndarray:
 
 
 def studies_in(npz: Path, split: str, seed: int) -> tuple[list[tuple[Batch, Batch]], Batch]:
-    """Returns each site's training and validation studies, and those of the unseen site."""
+    """Returns each site's training and held-out studies, and those of the unseen site."""
 
     def as_stored(studies: Batch) -> Batch:
         return Batch(np.float32(4 * (in_8_bits(studies.scans) / 255 - 0.5)), studies.labels)
@@ -80,8 +86,9 @@ def studies_in(npz: Path, split: str, seed: int) -> tuple[list[tuple[Batch, Batc
         pixels, labels = arrays[f"{split}_images"], arrays[f"{split}_labels"]
     rows = np.repeat(np.arange(len(labels)), np.where(labels[:, 0], 1, _HEALTHY_SCANS))
     unseen = xrays.scanned(UNSEEN, pixels[rows], labels[rows], np.random.default_rng(0))
-    dealt = xrays.deal(npz, SITES, "val", seed)
-    return [(as_stored(own), as_stored(held_out)) for own, held_out in dealt], as_stored(unseen)
+    training = (as_stored(own) for own, _ in xrays.deal(npz, SITES, "val", seed))  # for any split
+    held_out = (as_stored(each) for _, each in xrays.deal(npz, SITES, split, seed))
+    return list(zip(training, held_out, strict=True)), as_stored(unseen)
 
 
 def figures(as_it_is: np.ndarray, calibrated: np.ndarray, truth: np.ndarray) -> dict[str, float]:
@@ -112,13 +119,21 @@ def job_of(norm: str, seed: int) -> Job:
     )
 
 
-def in_pytorch(job: Job, sites: list[Batch], unseen: Batch, recipe: Recipe) -> dict[str, float]:
+def in_pytorch(
+    job: Job, sites: list[Batch], held_out: list[Batch], unseen: Batch, recipe: Recipe
+) -> dict[str, float]:
     torch.manual_seed(job.seed)
     model = nn.Sequential(*unseen_network.build(Setting(1), **job.network.options).parts.values())
     moved_bytes = fedavg.train(model, sites, job.epochs, recipe)
     with torch.no_grad():
         logits = model.eval()(torch.from_numpy(unseen.scans)).nan_to_num()  # a rate may diverge
-    return figures_of_logits(logits, unseen) | {"megabytes": moved_bytes / 1e6 * (len(sites) > 1)}
+        at_home = [
+            (model(torch.from_numpy(own.scans)).nan_to_num(), own.labels) for own in held_out
+        ]
+    return figures_of_logits(logits, unseen) | {
+        "auroc_at_home": fmean(auroc(each.numpy()[:, 0], truth[:, 0]) for each, truth in at_home),
+        "megabytes": moved_bytes / 1e6 * (len(sites) > 1),
+    }
 
 
 def simulated(job: Job, dealt: list[tuple[Batch, Batch]], unseen: Batch) -> dict[str, float]:
@@ -150,8 +165,11 @@ def write_folder(folder: Path, *sides: Batch) -> None:
 def on_processes(
     job: Job, dealt: list[tuple[Batch, Batch]], unseen: Batch, home: Path
 ) -> dict[str, float]:
-    for name, sides in zip(job.hospitals, dealt, strict=True):
-        write_folder(home / "scans" / name, *sides)
+    for name, (own, others) in zip(job.hospitals, dealt, strict=True):
+        # A few X-rays are in two of the file's splits, which a hospital would refuse.
+        trained = {scan.tobytes() for scan in own.scans}
+        is_new = [scan.tobytes() not in trained for scan in others.scans]
+        write_folder(home / "scans" / name, own, Batch(others.scans[is_new], others.labels[is_new]))
     write_folder(outside := home / "unseen", unseen)
     shutil.copy(unseen_network.__file__, home)
     scans = Scans(folder=str(home / "scans" / "{hospital}"), one_study_per_patient=True)
@@ -159,6 +177,14 @@ def on_processes(
     write_toml(home / "job.toml", replace(job, scans=scans, network=network))
     splitledger("run", home / "job.toml", "--dir", run := home / "run")
     splitledger("verify", run)
+    report = json.loads((run / "report.json").read_text())
+    of_the_run = {
+        "auroc_at_home": report["auroc"]["mean"],
+        "megabytes": (report["activation_bytes"] + report["gradient_bytes"]) / 1e6,
+        "staleness": report["staleness_steps"]["p50"],
+    }
+    if not job.network.one_model:
+        return of_the_run
     splitledger("export", run, "--out", model := home / "model.pt2")
     prevalence, local = float(unseen.labels.mean()), home / "local.pt2"
     splitledger("calibrate", model, outside, "--prevalence", prevalence, "--out", local)
@@ -167,12 +193,7 @@ def on_processes(
         _, *rows = csv.reader(io.StringIO(splitledger("predict", path, outside)))
         return np.array([float(chance) for _, chance in sorted(rows)])
 
-    report = json.loads((run / "report.json").read_text())
-    return figures(chances(model), chances(local), unseen.labels[:, 0]) | {
-        "auroc_at_home": report["auroc"]["mean"],
-        "megabytes": (report["activation_bytes"] + report["gradient_bytes"]) / 1e6,
-        "staleness": report["staleness_steps"]["p50"],
-    }
+    return figures(chances(model), chances(local), unseen.labels[:, 0]) | of_the_run
 
 
 def measure(asked: argparse.Namespace, seed: int, recipe: Recipe | None) -> dict[str, float]:
@@ -181,9 +202,10 @@ def measure(asked: argparse.Namespace, seed: int, recipe: Recipe | None) -> dict
         sites = [own for own, _ in dealt]
         if asked.method == "pooled":
             sites = [Batch(*(np.concatenate([own[n] for own in sites]) for n in (0, 1)))]
-        return in_pytorch(job, sites, unseen, recipe)
+        return in_pytorch(job, sites, [each for _, each in dealt], unseen, recipe)
     if asked.method == "simulated":
         return simulated(job, dealt, unseen)
+    job = replace(job, network=replace(job.network, one_model=asked.method == "one-model"))
     with tempfile.TemporaryDirectory() as home:
         return on_processes(job, dealt, unseen, Path(home))
 
@@ -191,7 +213,7 @@ def measure(asked: argparse.Namespace, seed: int, recipe: Recipe | None) -> dict
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("npz", type=Path)
-    parser.add_argument("method", choices=["one-model", "simulated", *_ROUNDS])
+    parser.add_argument("method", choices=["one-model", "own-models", "simulated", *_ROUNDS])
     parser.add_argument("--norm", choices=["group", "batch"], default="group")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
     parser.add_argument("--split", choices=["val", "test"], default="test")
