@@ -145,7 +145,7 @@ class Attempts:
             async with self._link.downlink(crossing):
                 bytes_s = crossing.down_pace.bytes_s
                 activation_gradient = await exchange.turn_back(feature_gradient, bytes_s)
-            link.note_downloaded(crossing, exchange.download_s)
+            link.note_downloaded(crossing, exchange.download_s, is_empty=not activation_gradient)
             downloaded_s = now_s()
             gradient = await self._workers.run(own.finish, activation_gradient)
         computing_s = head_s + now_s() - downloaded_s

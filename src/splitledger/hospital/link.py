@@ -184,8 +184,8 @@ class Link:
         If windows have limited that speed, they were larger than `STRIPE_WINDOW_BYTES`. So the
         number grows until something else is the limit.
         """
-        if (bytes_s := max(map(self._likely_bytes_s, (self._up, self._down)))) == math.inf:
-            return 0
+        rates = map(self._likely_bytes_s, (self._up, self._down))
+        bytes_s = max(filter(math.isfinite, rates), default=0)  # of the ways that were measured
         windows = math.ceil(bytes_s * self.ask_s / STRIPE_WINDOW_BYTES)
         stripes = min(
             1 << max(0, windows - 1).bit_length(),  # few changes, as each new lane is slow at first
@@ -274,9 +274,10 @@ class Link:
         self._is_thin = shown_s > timing().reclaim_s / 2
         self.dequeue(crossing)
 
-    def note_downloaded(self, crossing: Crossing, took_s: float) -> None:
+    def note_downloaded(self, crossing: Crossing, took_s: float, is_empty: bool = False) -> None:
+        """Notes a download. With one model it `is_empty`, and says nothing of the link."""
         self.crossing_s = crossing.upload_s + took_s
-        was_slow = self._down.note(crossing.size_bytes, took_s, crossing.down_pace)
+        was_slow = not is_empty and self._down.note(crossing.size_bytes, took_s, crossing.down_pace)
         crossing.were_slow = crossing.were_slow[0], was_slow
 
     def note_saved(self, took_s: float, longest_stage_s: float, lease_s: float) -> None:
