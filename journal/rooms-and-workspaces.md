@@ -45,3 +45,27 @@ Two other designs were only thought through:
 
 A step started ten tasks in `serving.py`: two for each of three races against fencing, two for the download beside the replicas, and two to
 notice a lost coordinator. It now starts one, for the download. One task for the whole server (`watch.py`) interrupts the passes that must end.
+
+## What still binds
+
+[The measurements](../docs/reference/measurements.md#hospitals-that-turn-slow-together) have the result. A quick site looks like the others until its
+step has run. So its gap is bounded only if a server tries slow sites as fast as it used to serve quick ones. A slow download is the hardest, as
+it shows only after the whole pass: 40 of those added more than 2 s with 3 of 20 seeds on a budget of two passes, and 100 did with 1 of 3 seeds
+on a budget of nine. With [one room](bugs/slow-hospitals-add-up-at-servers-of-one-room.md) the server cannot keep up.
+
+We guessed that rooms crowd out the workspaces there, and kept a third of the workspaces free. That gave 1.2 s for the 100 downloads, but up to 9 s for
+24 sites, as no pass was refused for the workspaces' sake. d9f5d28 mends that (at most 1.0 s for 24 sites), but was not measured with 100, and so was left out.
+
+## What a calm job pays
+
+Both versions ran in turn on three cores of a very busy AMD EPYC with AVX-512, so the noise is larger than any difference.
+
+| | before | after |
+|---|---|---|
+| The stand-in, 4 hospitals, 2 servers, 400 steps: servers' CPU ms a step, with their start | 114, 100, 76 | 123, 86, 89 |
+| The same, the hospitals' CPU ms, whose code did not change | 86, 76, 59 | 94, 62, 66 |
+| The same, the worst server's peak RSS in MiB | 818, 825, 803 | 654, 676, 650 |
+| ResNet-50 on 96 pixels, one run: CPU ms a step in passes, and beside them | 647, 693 | 682, 710 |
+| Passes that were computed again, in all those runs | | 0 |
+| The simulator, 8 hospitals: calls of `asyncio.create_task` for each step | 20.7 | 11.7 |
+| The simulator, 400 hospitals on 64 servers: steps in three seconds | 1,850 | 1,887 |

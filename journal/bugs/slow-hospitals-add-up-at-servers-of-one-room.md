@@ -6,6 +6,6 @@ quick site's gap grew once by up to 7.5 s with slow downloads, and by up to 3.2 
 **Cause.** Such a budget has no bytes for a second [room](../rooms-and-workspaces.md). So each site must be given the only room, and be waited
 for, before the next can be tried. That takes longer than a quick step would have.
 
-**Fix.** None. A budget for two steps is enough, and the servers warn of a smaller one.
+**Fix.** None. With a budget for two steps the same sites add at most 2.5 s, even on one server. The servers warn of a smaller budget.
 
 **Test.** `test_nor_do_they_add_up_where_each_server_has_one_room` in `tests/simulation/test_slow_sites.py`, which is expected to fail.
