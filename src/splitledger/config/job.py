@@ -28,7 +28,7 @@ from splitledger.config.names import (
 )
 from splitledger.config.network import NetworkChoice
 from splitledger.config.numerics import Numerics
-from splitledger.config.scans import Scans
+from splitledger.config.scans import Scans, Window, check_window
 from splitledger.config.timing import USUAL_LEASE_S, Timing
 from splitledger.config.training import Training
 from splitledger.config.versions import (
@@ -88,8 +88,11 @@ class Data(Section, frozen=True, kw_only=True):
     # How many findings that file has. With one model the servers have the head, but not the file.
     npz_findings: Annotated[int, Meta(ge=1, le=10_000)] = 1
     held_out: Count | None = None  # synthetic studies that each hospital is scored on
+    # With which the one model reads scans. `scans.window` gives it, but `[scans]` does not travel.
+    window: Window = None
 
     def __post_init__(self) -> None:
+        check_window(self.window)
         if self.findings and (self.npz or self.held_out):
             raise ValueError(
                 "`npz` and `held_out` cannot be used with `findings`. Remove `npz` and `held_out`."
@@ -224,6 +227,11 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
             )
         if self.scans and not self.data.findings:
             raise ValueError("`[scans]` needs the job's `data.findings`. Name the findings there.")
+        if self.data.window and not (self.network.one_model and self.data.findings):
+            raise ValueError(
+                "`data.window` needs `network.one_model` and `data.findings`. In any other job, "
+                "each hospital sets its own `scans.window`."
+            )
         if self.network.one_model and self.training.bottom_learning_rate:
             raise ValueError(
                 "`network.one_model` freezes the bottom. Remove `training.bottom_learning_rate`."
@@ -533,6 +541,8 @@ def load_job(path: Path) -> Job:
         job = replace(job, data=replace(job.data, npz=followed(str(folder / job.data.npz))))
     if job.scans is not None:
         job = replace(job, scans=job.scans.within(folder).with_paths(followed))
+    if job.network.one_model and job.scans and job.scans.folder:
+        job = replace(job, data=replace(job.data, window=job.data.window or job.scans.window))
     if job.network.path is not None:
         job = replace(job, network=replace(job.network, path=str(folder / job.network.path)))
     if job.start is not None:

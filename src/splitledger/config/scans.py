@@ -19,6 +19,7 @@ PATHS = ("folder", "labels", "path", "cache")
 
 Meaning = Literal["unknown", "absent", "present"]
 Choice = str | bool | int | float
+Window = tuple[float, float] | Literal["stretch"] | None
 Choices = Choice | Annotated[tuple[Choice, ...], Meta(min_length=1)]
 
 
@@ -50,18 +51,18 @@ class Scans(Section, frozen=True, kw_only=True):
     skip_missing_files: bool = False
     # The values that are black and white. "stretch" takes each scan's own lowest and highest, so
     # it overrules wrong headers and lets CT pass without a window. See journal/pictures.md.
-    window: tuple[float, float] | Literal["stretch"] | None = None
+    window: Window = None
+    # Lets the site train a job with one model although the job has another window. It is off
+    # because the exported model reads every scan with the job's. Turn it on if this site's window
+    # only makes its scans look as the job's makes others' look. See journal/bugs/one-window.md.
+    allow_other_window: bool = False
 
     def __post_init__(self) -> None:
         if (self.folder is None) == (self.dataset is None):
             raise ValueError("give either `folder` or `dataset`.")
         if self.dataset and self.only:
             raise ValueError("`only` chooses rows of a table. Let the `Dataset` choose its items.")
-        if isinstance(self.window, tuple) and not -1e30 < self.window[0] < self.window[1] < 1e30:
-            raise ValueError(
-                "`window` is the pixel value of black and then that of white. Put the lower value "
-                "first."
-            )
+        check_window(self.window)
 
     def uncertain_of(self, finding: str) -> Meaning:
         """Returns what a label of -1 means for this finding."""
@@ -84,6 +85,14 @@ class Scans(Section, frozen=True, kw_only=True):
     def with_paths(self, change: Callable[[str], str]) -> "Scans":
         given = {field: getattr(self, field) for field in PATHS}
         return replace(self, **{field: change(path) for field, path in given.items() if path})
+
+
+def check_window(window: Window) -> None:
+    if isinstance(window, tuple) and not -1e30 < window[0] < window[1] < 1e30:
+        raise ValueError(
+            "`window` is the pixel value of black and then that of white. Put the lower value "
+            "first."
+        )
 
 
 class _OnlyScans(Section, frozen=True, kw_only=True):

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from splitledger.data.pictures import Window
+from splitledger.config.scans import Window
 from splitledger.errors import BadInputError
 
 _FAINT = 0.1  # of the range from black to white. Twelve bits in a window of sixteen fill 0.06.

@@ -10,9 +10,10 @@ import pydicom
 from numpy.typing import NDArray
 from pydicom.pixels.utils import pixel_array
 
+from splitledger.config.scans import Window
 from splitledger.config.versions import NEWEST
 from splitledger.data import dicom_shades
-from splitledger.data.pictures import Picture, Window, evenly, placed
+from splitledger.data.pictures import Picture, evenly, placed
 from splitledger.errors import BadInputError
 
 _SAME_PLACE_MM = 0.01

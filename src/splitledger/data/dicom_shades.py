@@ -13,8 +13,9 @@ import pydicom
 from numpy.typing import NDArray
 from pydicom.pixels import processing
 
+from splitledger.config.scans import Window
 from splitledger.data import contrast
-from splitledger.data.pictures import Window, shades, windowed
+from splitledger.data.pictures import shades, windowed
 from splitledger.errors import BadInputError
 
 _COLOURS = ("Red", "Green", "Blue")

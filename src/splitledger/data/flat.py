@@ -8,8 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 from PIL import Image, ImageFile, ImageOps, UnidentifiedImageError
 
+from splitledger.config.scans import Window
 from splitledger.data import contrast
-from splitledger.data.pictures import Picture, Window, shades
+from splitledger.data.pictures import Picture, shades
 from splitledger.errors import BadInputError
 
 _FORMATS = ("PNG", "JPEG", "JPEG2000", "TIFF")

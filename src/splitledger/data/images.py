@@ -19,19 +19,11 @@ import numpy as np
 from numpy.typing import NDArray
 from PIL import Image
 
+from splitledger.config.scans import Window
 from splitledger.config.versions import NEWEST
 from splitledger.data import channels, contrast, dicom, flat, nifti
 from splitledger.data.decoders import raise_if_passing
-from splitledger.data.pictures import (
-    Picture,
-    Turn,
-    Window,
-    prepared,
-    resized,
-    sampled,
-    spelt,
-    windowed,
-)
+from splitledger.data.pictures import Picture, Turn, prepared, resized, sampled, spelt, windowed
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats, Shape
 

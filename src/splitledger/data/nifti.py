@@ -10,8 +10,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from splitledger.config.scans import Window
 from splitledger.config.versions import NEWEST
-from splitledger.data.pictures import Picture, Window
+from splitledger.data.pictures import Picture
 from splitledger.errors import BadInputError
 
 # NIfTI's x and y run the other way from DICOM's. Its axes are columns, rows and then slices.

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from splitledger.config.folder import OPERATOR, STARTING_WEIGHTS, RunFolder
 from splitledger.config.job import Job
+from splitledger.config.scans import Scans, Window
 from splitledger.data import medmnist, sides, synthetic
 from splitledger.data.sides import Past, Sides
 from splitledger.errors import BadInputError
@@ -173,6 +174,8 @@ def open_own(job: Job, name: str, past: Past | None = None) -> "OwnStudies":
             "that table to its node file or, on one machine, to the job file: "
             "see docs/how-to/scans.md."
         )
+    if job.network.one_model:
+        _require_window(job.data.window, job.scans, name)
     network = network_of(job, len(job.data.findings))
     shape, code = network.packing.view_shape(network.input_shape), code_digest(job.network)
     wanted = Wanted(job.data.findings, network.task, shape, code, packing=network.packing)
@@ -191,3 +194,20 @@ def open_own(job: Job, name: str, past: Past | None = None) -> "OwnStudies":
         check_last_batch(network, name, 1)
     own.check_blank_labels(functools.partial(loss_takes, network))
     return own
+
+
+def _require_window(of_the_job: Window, scans: Scans, name: str) -> None:
+    """Refuses to train the one model on other shades than it will be given once it is exported."""
+
+    def spelt(window: Window) -> str:
+        if isinstance(window, tuple):
+            return f"`window = [{window[0]:.15g}, {window[1]:.15g}]`"
+        return f'`window = "{window}"`' if window else "no `window`"
+
+    if scans.folder and scans.window != of_the_job and not scans.allow_other_window:
+        raise BadInputError(
+            f"The job trains one model, which will read scans with {spelt(of_the_job)}, but "
+            f"{name}'s `[scans]` has {spelt(scans.window)}. Use the job's window, or ask for a job "
+            "with yours in `data.window`. If your files need another window to look the same, set "
+            "`scans.allow_other_window = true`."
+        )

@@ -8,16 +8,14 @@ turned as a radiologist views it, with the head or else the front at the top.
 """
 
 import itertools
-from typing import Any, Literal, NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 from PIL import Image
 
+from splitledger.config.scans import Window
 from splitledger.learning.studies import Floats, Shape
-
-# The values that are shown as black and as white. "stretch" takes each scan's lowest and highest.
-Window = tuple[float, float] | Literal["stretch"] | None
 
 _PATIENT_AXES = (2, 1, 0)  # along which slices, rows and columns run, among DICOM's x, y and z
 _DOWN_AND_ACROSS = np.array(  # of a flat picture as it is viewed, in the same coordinates

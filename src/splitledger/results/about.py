@@ -12,10 +12,11 @@ import os
 import zipfile
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 
+from splitledger.config.scans import Window
 from splitledger.config.versions import NEWEST
 from splitledger.errors import BadInputError, is_passing
 
@@ -30,7 +31,6 @@ ONLY_GREY = (
     "every channel, in the same way as for training."
 )
 
-Window = tuple[float, float] | Literal["stretch"] | None  # as in `[scans]`
 File = str | os.PathLike[str]
 
 

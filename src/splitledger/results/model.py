@@ -19,6 +19,7 @@ from splitledger.audit.snapshots import describe_damaged
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
+from splitledger.config.scans import Window
 from splitledger.data import sides
 from splitledger.data.opening import findings_of
 from splitledger.errors import BadInputError, FatalError
@@ -33,7 +34,7 @@ from splitledger.learning.terms import own_terms
 from splitledger.learning.untrained import Untrained
 from splitledger.protocol.entries import TRUNK, Begin
 from splitledger.protocol.steps import digest, private_digest
-from splitledger.results.about import Reading, Window
+from splitledger.results.about import Reading
 from splitledger.results.trunks import Chosen, FromTheDisks, NoServerError, OverTheWire, choose
 from splitledger.storage.files import part_path, settlement_path
 
@@ -61,7 +62,7 @@ class OwnModel:
         return Reading(self.job.versions.arithmetic, self._window(), bool(scans and scans.dataset))
 
     def _window(self) -> Window:
-        return self.job.scans.window if self.job.scans else None
+        return self.job.scans.window if self.job.scans else self.job.data.window
 
 
 @dataclass(frozen=True)
