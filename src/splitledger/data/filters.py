@@ -4,6 +4,7 @@ import functools
 import logging
 import operator
 import re
+from collections import defaultdict
 from collections.abc import Mapping
 
 from splitledger.config.scans import Choices
@@ -19,15 +20,29 @@ _MOST_LISTED = 10
 
 
 def chosen(
-    sheet: Sheet, rows: list[tuple[int, Row]], only: Mapping[str, Choices]
+    sheet: Sheet, rows: list[tuple[int, Row]], only: Mapping[str, Choices], file_column: str
 ) -> list[tuple[int, Row]]:
     """Returns the rows, with their lines, that have one of the choices in each of these columns."""
+    every = rows
     for name, given in only.items():
         if not (column := sheet.find([name])):
             raise sheet.lacks(f"`{name}`", "Change `scans.only`.")
+        _fill_in([row for _, row in every], column, file_column)
         choices = [*map(str, given if isinstance(given, tuple) else [given])]
         rows = _chosen_by(sheet, rows, column, choices)
     return rows
+
+
+def _fill_in(rows: list[Row], column: str, file_column: str) -> None:
+    """Gives an empty cell the value of its file's other rows, so that no finding is lost."""
+    is_blank = functools.cache(functools.partial(cells.is_blank, arithmetic=2))
+    said = defaultdict[str, set[str]](set)
+    for row in rows:
+        if not is_blank(row[column]):
+            said[row[file_column]].add(row[column])
+    for row in rows:
+        if len(values := said.get(row[file_column], set())) == 1:
+            [row[column]] = values
 
 
 def _chosen_by(

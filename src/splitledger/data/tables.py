@@ -26,6 +26,7 @@ from splitledger.learning.packing import PLAIN, Packing
 from splitledger.learning.studies import Floats
 from splitledger.learning.tasks.task import Task
 
+YES_OR_NO = "1, 0, -1 for uncertain,"  # as a message lists them
 # What each column of `[scans]` is taken to be called unless the hospital says.
 _USUAL = {
     "file_column": (
@@ -74,7 +75,8 @@ class Table:
                 self.problems.append(f"line {line}: {row}")
             else:
                 self.rows.append((line, row))
-        self.rows = filters.chosen(self._sheet, every := self.rows, scans.only or {})
+        every = self.rows
+        self.rows = filters.chosen(self._sheet, every, scans.only or {}, self.file_column)
         self.unchosen_rows = len(every) - len(self.rows)
         self._patient_column = self._column("patient_column")
         identifiers = self.file_column, self._patient_column, *_USUAL["patient_column"]
@@ -247,7 +249,7 @@ class Table:
             cells.require_unambiguous(column, cell, has_commas)
             if (number := cells.number(cell)) is not None and math.isfinite(number):
                 return number
-        allowed = "1, 0, -1 for uncertain," if is_yes_or_no else "a number such as 52.5,"
+        allowed = YES_OR_NO if is_yes_or_no else "a number such as 52.5,"
         raise ValueError(f"`{column}` cannot be {cell!r}. Write {allowed} or nothing.")
 
     def _restore_text(self, *columns: str) -> None:
