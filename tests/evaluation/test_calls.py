@@ -54,7 +54,9 @@ def test_a_run_keeps_its_best_epoch_through_faults_stops_early_and_is_trained_on
     # Two epochs were no better than an earlier one. Training went on while they were scored, so
     # the very last epoch may still turn out to be the best.
     means = [each["mean"] for each in epochs]
-    assert any(max(means[:n]) >= max(means[n : n + 2]) for n in range(1, len(means) - 1))
+    gains = [max(means[n : n + 2]) - max(means[:n]) for n in range(1, len(means) - 2)]
+    assert min(gains) < 1e-4  # to which scores are compared. The final snapshot is after the stop.
+    assert means[best["snapshot"]] == pytest.approx(best["auroc"]["mean"], abs=1e-4)
     is_last = best["snapshot"] == len(epochs) - 1
     assert (best["auroc"]["hospitals"] == report["auroc"]["hospitals"]) == is_last
 
