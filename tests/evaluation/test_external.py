@@ -25,7 +25,7 @@ from splitledger.config.scans import Scans
 from splitledger.learning.network.joined import OFFSETS
 from splitledger.learning.tensors import decode, encode
 from splitledger.learning.trunk import Trunk
-from splitledger.results import export
+from splitledger.results import export, predict
 from splitledger.results.about import about_of
 from splitledger.results.evaluation import external
 from splitledger.results.evaluation.subgroups import Grouping
@@ -107,10 +107,16 @@ def test_the_figures_are_those_of_the_written_predictions(home: Path, tmp_path: 
 def test_a_hospital_is_described_without_the_job_s_code(home: Path) -> None:
     (job := home / "other.toml").write_text(f'{JOB}[network]\nbuild = "unread:build"\npath = "."')
     (home / "unread.py").write_text("raise SystemExit(9)")
-    found = json.loads(splitledger("describe", job, "--json").stdout)
+    found = json.loads(splitledger("describe", job, "--json").stdout)[NAME]
     assert (found["studies"], found["patients"]) == (STUDIES, STUDIES // 2)
     assert [*found["findings"]["mass"].values()] == [30, 30, 4, 0.5]
     assert "0.344" in splitledger("describe", home / "run").stdout
+
+
+def test_a_job_file_is_described_for_all_its_hospitals(home: Path) -> None:
+    (job := home / "two.toml").write_text(JOB.replace("[56]", "{ north = 56, south = 60 }"))
+    found = json.loads(splitledger("describe", job, "--json").stdout)
+    assert [found[name]["planned_studies"] for name in ("north", "south")] == [56, 60]
 
 
 def test_a_kit_that_names_no_folder_is_described_from_the_usual_one(home, tmp_path) -> None:
@@ -141,6 +147,22 @@ def test_no_figure_comes_from_a_part_of_the_studies(home, tmp_path, more, by, co
     (labels := tmp_path / "ours.csv").write_text((home / "scans/labels.csv").read_text() + more)
     with pytest.raises(BadInputError, match=complaint):
         measured(ExportedModel(home / "model.pt2"), home / "scans", by, labels=labels)
+
+
+def test_labels_that_are_left_out_as_unknown_are_counted(home: Path) -> None:
+    [warning] = measured(ExportedModel(home / "model.pt2"), home / "scans").warnings
+    assert "4 for mass." in warning and "effusion" not in warning and "`blank" in warning
+
+
+def test_a_table_chooses_the_scans_to_score(home: Path, tmp_path: Path) -> None:
+    (men := tmp_path / "men.toml").write_text(
+        f'scans = {{folder = "{home}/scans", only.sex = "M"}}'
+    )
+    model = ExportedModel(home / "model.pt2")
+    assert len(predict.in_files([home / "scans/labels.csv"], model)) == STUDIES
+    chosen = predict.in_files([men], model)
+    assert len(chosen) == STUDIES // 4
+    np.testing.assert_equal(chosen["4.png"](), read_scans(model.path, home / "scans/4.png")[0])
 
 
 def test_ranges_include_their_lower_end() -> None:

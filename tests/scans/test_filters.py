@@ -91,3 +91,19 @@ def test_describe_counts_the_rows_that_are_left_out(tmp_path: Path) -> None:
     counts = describing.describe(job_of(FINDINGS, scans), NAME, scans, are_numbers=False)
     assert counts["studies"] == 2
     assert "`scans.only` leaves out 3 rows of the table." in describing.lines(NAME, counts)
+
+
+def test_a_file_keeps_the_findings_of_rows_that_leave_the_column_empty(tmp_path: Path) -> None:
+    """A spreadsheet saves merged cells in this way."""
+    table = "file,view,finding\n0.png,PA,edema\n0.png,,mass\n1.png,LL,edema\n1.png,,mass\n2.png,,"
+    for only, name, labels in ('"PA"', "0.png", [1, 1, 0]), ('""', "2.png", [np.nan] * 3):
+        [study] = listed(tmp_path, f"only = {{ view = {only} }}", table)
+        np.testing.assert_equal((study.name, study.labels), (name, labels))
+
+
+def test_a_wrong_folder_is_one_problem(tmp_path: Path) -> None:
+    table = "\n".join(["file,findings", *(f"site/{n}.png,mass" for n in range(20))])
+    scans = scans_with(tmp_path, "", table)
+    with pytest.raises(BadInputError, match=r"None of its 20 files.*`scans\.folder`") as raised:
+        describing.describe(job_of(FINDINGS, scans), NAME, scans, are_numbers=False)
+    assert "\n" not in str(raised.value) and "--numbers" not in str(raised.value)

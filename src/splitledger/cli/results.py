@@ -153,6 +153,8 @@ def predict(
                 _say(_OTHER_SCALE)
             if masks and model.network.task.label_kind != "mask":
                 raise BadInputError("This network does not predict masks. Leave `--masks` out.")
+            if masks and scoring.are_listed(scans):
+                raise BadInputError("`--masks` needs files or folders as SCANS, and not a table.")
             if warning := model.untrained.warning():
                 if masks and model.untrained.is_wholly:
                     raise BadInputError(f"{warning} Choose a later snapshot with `--snapshot`.")
@@ -230,14 +232,14 @@ def describe(
         if offered:
             raise BadInputError(f"{place} is one job. Omit `--job`, or name a hospital's kit.")
         job = load_job(place)
-        name, scans = hospital or job.hospitals[0], job.scans
+        sites = dict.fromkeys([hospital] if hospital else job.hospitals, job.scans)
     else:
         config = places.hospital_in(place, hospital)
-        job, name = load_job(Path(config.job)), config.name
-        scans = config.scans or Scans(folder=str(RunFolder(place).scans(name)))
-        job = job.grown(config.admitted)
+        job = load_job(Path(config.job)).grown(config.admitted)
+        usual = Scans(folder=str(RunFolder(place).scans(config.name)))
+        sites = {config.name: config.scans or usual}
     if offered or RunFolder(place).queue.exists():
-        copy = commands.open_copy(place)
+        copy, [name] = commands.open_copy(place), sites
         try:
             asyncio.run(commands.look(copy))
         except FatalError as error:  # the servers of a single job may be gone for good
@@ -248,9 +250,11 @@ def describe(
         job = commands.job_named(copy, offered).job if offered else [job, *own][-1]
         if offered and name not in job.hospitals:
             raise BadInputError(f"Job {offered} does not ask for {name}'s studies. Name another.")
-    check_hospital(job, name, "--hospital")
-    counts = describing.describe(job, name, scans, numbers)
-    print(json.dumps(counts) if as_json else "\n".join(describing.lines(name, counts)))
+    for name in sites:
+        check_hospital(job, name, "--hospital")
+    counts = {name: describing.describe(job, name, scans, numbers) for name, scans in sites.items()}
+    paragraphs = ("\n".join(describing.lines(*each)) for each in counts.items())
+    print(json.dumps(counts) if as_json else "\n\n".join(paragraphs))
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -509,8 +513,12 @@ def _write_model(
         loading = f"onnx.load({str(path)!r})"
     shape = "×".join(map(str, model.network.input_shape))
     print(f"Wrote {described}. Load it with `{loading}`.")
-    print(f"The model takes N×{shape} scans, and gives {model.network.task.prediction}.")
-    print("See docs/how-to/results.md.")
+    if model.network.packing.is_plain:
+        print(f"The model takes N×{shape} scans, and gives {model.network.task.prediction}.")
+        print("See docs/how-to/results.md.")
+        return
+    print(f"The model takes N×{shape} packed studies, and gives {model.network.task.prediction}.")
+    print("Those are not pictures. `splitledger.read_scans` makes them: see docs/how-to/views.md.")
 
 
 def _is_dataset(scans: Sequence[Path]) -> bool:

@@ -36,6 +36,7 @@ log = logging.getLogger(__name__)
 _IN_THE_CACHE = np.empty(0, np.float32)  # the labels of a study that has a mask
 _WAY_OF_READING = {1: 6, 2: 7}  # by the arithmetic, so that no run takes another's from the cache
 _ITEMS_READ_TWICE = 8
+_FEW_FILES = 10  # if more are missing and none is there, the folder is at fault
 # Several steps may read at once if the cache is gone, and a `Dataset` may share a file's position.
 _reading_an_item = threading.RLock()
 
@@ -139,6 +140,12 @@ def list_folder(scans: Scans, wanted: Wanted) -> Listing:
         else:
             files.setdefault(name, (path, []))[1].append(row)
             lines[name] = line
+    if len(files) > _FEW_FILES and not (problems or any(path for path, _ in files.values())):
+        raise BadInputError(
+            f"{table.path}: None of its {len(files):,} files, such as {min(files)}, is in "
+            f"{folder.root}. Make `scans.folder` the folder at which those paths begin, and name "
+            "the table in `scans.labels` if it lies elsewhere."
+        )
     table.require_names_mean_presence([rows for _, rows in files.values()])
     by_study: dict[object, dict[str, Row]] = {}
     for name in sorted(files):

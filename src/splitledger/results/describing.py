@@ -15,6 +15,7 @@ from splitledger.config.network import range_of
 from splitledger.config.scans import Scans
 from splitledger.data import patients, sources, variables
 from splitledger.data.own_studies import some_of
+from splitledger.data.tables import YES_OR_NO
 from splitledger.errors import BadInputError
 from splitledger.learning.packing import Packing, packing_of
 from splitledger.learning.studies import Floats
@@ -39,7 +40,8 @@ def describe(job: Job, name: str, scans: Scans | None, are_numbers: bool) -> dic
     origin, studies, problems, names, unchosen_rows = sources.list_folder(scans, wanted)
     names.check(origin)
     if problems:
-        hint = "" if are_numbers else " If the findings are numbers, add `--numbers`."
+        may_be_numbers = any(YES_OR_NO in each for each in problems)
+        hint = " If the findings are numbers, add `--numbers`." if may_be_numbers else ""
         heading = f"{origin}: {len(problems):,} of {name}'s studies cannot be used.{hint}"
         raise BadInputError("\n  ".join([heading, *some_of(problems, scans)]))
     given = (study.patient or study.in_path or study.read_patient() for study in studies)

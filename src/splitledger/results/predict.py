@@ -31,10 +31,12 @@ from splitledger.whole_files import DRAFT, copy_whole, make_folder
 NewScans = dict[str, Decode]  # by name
 Model = TrainedModel | ExportedModel
 
+_TABLES = ".csv", ".tsv"
+
 
 def in_files(paths: list[Path], model: Model) -> NewScans:
     """A folder stands for all the scans in it and below it."""
-    if not model.network.packing.is_plain:
+    if are_listed(paths) or not model.network.packing.is_plain:
         return _in_table(paths, model)
     shape = model.network.input_shape
     reading = shape, model.reading.window, model.reading.version
@@ -51,9 +53,17 @@ def in_files(paths: list[Path], model: Model) -> NewScans:
     return {str(path): functools.partial(images.read_scan, path, *reading) for path in files()}
 
 
+def are_listed(paths: list[Path]) -> bool:
+    """Returns whether SCANS is a table, or a file whose `[scans]` names one."""
+    suffix = paths[0].suffix
+    return (
+        len(paths) == 1 and paths[0].is_file() and (suffix.lower() in _TABLES or suffix == ".toml")
+    )
+
+
 def _in_table(paths: list[Path], model: Model) -> NewScans:
     """Only a table says which files are the views of one study, and what its variables are."""
-    place, is_table = paths[0], paths[0].suffix.lower() in (".csv", ".tsv")
+    place, is_table = paths[0], paths[0].suffix.lower() in _TABLES
     if len(paths) > 1 or not (
         is_table or place.suffix == ".toml" or (place / "labels.csv").exists()
     ):

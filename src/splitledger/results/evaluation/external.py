@@ -23,6 +23,7 @@ from splitledger.errors import BadInputError
 from splitledger.learning.intervals import Result, estimate
 from splitledger.learning.studies import Floats, Identity, Indices
 from splitledger.learning.tasks import ranking
+from splitledger.learning.tasks.findings import Findings
 from splitledger.learning.untrained import is_grey
 from splitledger.protocol.models import Measure
 from splitledger.results.about import ONLY_GREY
@@ -117,8 +118,10 @@ def evaluate(
         column: {name: results_of(rows) for name, rows in own.items()}
         for column, own in members.items()
     }
-    whole, warnings = results_of(np.arange(len(studies))), _warnings(listing, identities, scans)
-    return Tested(identities, predictions, labels, whole, subgroups, list(warnings))
+    whole, warnings = results_of(np.arange(len(studies))), [*_warnings(listing, identities, scans)]
+    if isinstance(task, Findings) and np.isnan(labels).any():
+        warnings.append(_about_unknown(dict(zip(findings, np.isnan(labels).sum(0), strict=True))))
+    return Tested(identities, predictions, labels, whole, subgroups, warnings)
 
 
 def _scored(
@@ -166,6 +169,14 @@ def _scored(
         raise BadInputError(f"{listing.origin} lists no study. Add a row for each scan.")
     predictions, truth = (torch.cat(each).numpy() for each in zip(*batches, strict=True))
     return predictions, truth
+
+
+def _about_unknown(counts: dict[str, int]) -> str:
+    listed = ", ".join(f"{count:,} for {finding}" for finding, count in counts.items() if count)
+    return (
+        f"Studies whose label is unknown are left out: {listed}. If an empty cell means absent, "
+        'name a TOML file whose `[scans]` has the `folder` and `blank = "absent"`.'
+    )
 
 
 def _warnings(listing: sources.Listing, identities: list[Identity], scans: Scans) -> Iterator[str]:
