@@ -136,9 +136,9 @@ def test_a_mistake_that_hospitals_share_is_said_once(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize(("rows", "sites_listed"), [(2, 2), (20, 1)])
 def test_few_bad_studies_are_listed_at_every_hospital(tmp_path: Path, rows, sites_listed) -> None:
-    tables = ("file,a" + "".join(f"\n{own}{n}.png,1" for n in range(rows)) for own in "xy")
+    tables = ("file,a" + "".join(f"\n{own}{n}.png,1" for n in range(rows + 1)) for own in "xy")
     with pytest.raises(BadInputError) as refusal:
-        checked(tmp_path, ("a",), *tables, place=lambda name: None)
+        checked(tmp_path, ("a",), *tables, place=lambda name: name if name[1] == "0" else None)
     assert str(refusal.value).count("no such file") == rows * sites_listed
 
 
