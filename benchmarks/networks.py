@@ -219,7 +219,7 @@ def on_a_cluster(asked: argparse.Namespace, job_file: Path) -> Figures:
 def ceiling(kind: str, asked: argparse.Namespace, job_file: Path) -> Figures:
     """Runs `benchmarks.ceilings` with the allocator that our nodes have."""
     command = [sys.executable, "-m", "benchmarks.ceilings", kind, job_file]
-    command += ["--memory-gib", str(asked.memory_gib), "--seconds", str(min(20, asked.seconds))]
+    command += ["--memory-gib", str(asked.memory_gib), "--seconds", str(min(60, asked.seconds))]
     return json.loads(subprocess.check_output(command, env=os.environ | preloading_tcmalloc()))
 
 

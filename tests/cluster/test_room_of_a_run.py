@@ -63,5 +63,5 @@ def test_a_large_trunks_memory_is_estimated_near_its_budget() -> None:
 
 def test_a_worker_that_is_lost_while_the_job_is_timed_ends_no_run(tmp_path, monkeypatch) -> None:
     monkeypatch.setattr(ForkedTrunk, "forward", Mock(side_effect=ModelError("it was lost")))
-    job = Job(studies=(32,), batch_size=2, numerics=Numerics(threads_a_pass=2))
+    job = Job(studies=(32,), batch_size=2, numerics=Numerics(trunk="native"))
     assert "could not be estimated" in next(estimates.on_one_machine(job, tmp_path, cores=2))
