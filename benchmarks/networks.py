@@ -42,7 +42,7 @@ MODELS = {  # the function that builds each, its options, and its cuts
     "vit-b16": ("vit", ", patch = 16, layers = 12, width = 768", None),
 }
 _COMMAND = (sys.executable, "-P", "-m", "splitledger")
-_LOOK_S, _MEMORY_LOOK_S = 0.1, 20
+_LOOK_S, _MEMORY_LOOK_S = 0.1, 60
 
 Figures = dict[str, Any]
 
@@ -53,6 +53,7 @@ class Look(NamedTuple):
     time_s: float
     saved: int
     version: int
+    answer_s: float  # what the server took to answer, which shows a stall of its event loop
 
 
 def job_text(asked: argparse.Namespace) -> str:
@@ -81,8 +82,9 @@ async def watch(config: NodeConfig, is_enough: Callable[[list[Look]], bool]) -> 
         servers = itertools.cycle(config.servers)
         server = next(servers)
         while not is_enough(looks):
+            asked_s = time.time()
             if status := await operator.inspect(server):
-                looks.append(Look(time.time(), status.saved, status.version))
+                looks.append(Look(time.time(), status.saved, status.version, time.time() - asked_s))
             else:
                 server = next(servers)
             await asyncio.sleep(_LOOK_S)
@@ -116,7 +118,8 @@ def progress(log: Log, looks: list[Look], first: int) -> Figures:
         "staleness": _spread(staleness),
         "longest_gap_s": round(max(b - a for a, b in itertools.pairwise(saved_s)), 1),
         "elections": log.state.elections,
-        "refused": len(log.facts(Refused)),
+        "longest_answer_s": round(max(look.answer_s for look in looks if look.saved), 2),
+        "refused": collections.Counter(each.reason for each in log.facts(Refused)),
     }
 
 
@@ -163,6 +166,10 @@ class _Costs:
                 for mode in "user", "system":
                     key = str(process.pid), work if role == "trunk" else role, mode
                     spent[key] = getattr(process.cpu_times(), mode)
+        machine = psutil.cpu_times()
+        spent["", "idle", ""] = machine.idle + machine.iowait
+        spent["", "taken by the host", ""] = machine.steal
+        spent["", "this benchmark", ""] = time.process_time()
         return spent
 
     def _weigh(self) -> None:
@@ -179,6 +186,7 @@ class _Costs:
 def on_a_cluster(asked: argparse.Namespace, job_file: Path) -> Figures:
     folder, said = RunFolder(job_file.with_name("run")), job_file.with_name("said")
     running = [*_COMMAND, "run", job_file, "--dir", folder.root]
+    began_s = time.time()
     with said.open("w") as out, subprocess.Popen(running, stdout=out, stderr=out) as training:
         try:
             while not folder.node_file(OPERATOR).exists() and training.poll() is None:
@@ -193,6 +201,7 @@ def on_a_cluster(asked: argparse.Namespace, job_file: Path) -> Figures:
     log = read_facts(folder)
     figures = progress(log, looks, asked.warm_rounds)
     figures |= costs.figures(figures["studies_per_s"] / asked.batch)
+    figures["first_step_s"] = round(next(each.time_s for each in looks if each.saved) - began_s)
     files = (path for path in folder.root.rglob("*") if path.is_file())
     figures["disk_mib"] = sum(path.stat().st_blocks for path in files) * 512 >> 20
     figures["settings"] = {
@@ -210,7 +219,7 @@ def on_a_cluster(asked: argparse.Namespace, job_file: Path) -> Figures:
 def ceiling(kind: str, asked: argparse.Namespace, job_file: Path) -> Figures:
     """Runs `benchmarks.ceilings` with the allocator that our nodes have."""
     command = [sys.executable, "-m", "benchmarks.ceilings", kind, job_file]
-    command += ["--memory-gib", str(asked.memory_gib), "--seconds", str(min(20, asked.seconds))]
+    command += ["--memory-gib", str(asked.memory_gib), "--seconds", str(min(60, asked.seconds))]
     return json.loads(subprocess.check_output(command, env=os.environ | preloading_tcmalloc()))
 
 

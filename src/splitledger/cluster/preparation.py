@@ -35,7 +35,7 @@ from splitledger.config.node import Member, role_of
 from splitledger.config.timing import LONGEST_SILENCE_S
 from splitledger.config.training import length_warning
 from splitledger.config.versions import require_known_format, versions_of_run
-from splitledger.data.opening import check_data
+from splitledger.data.opening import check_data, findings_of
 from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import write_private
@@ -45,6 +45,7 @@ from splitledger.operations.provision import node_config, write_node_file, zones
 from splitledger.operations.sizing import as_begun, in_words, sized
 from splitledger.protocol.lease import lease_for
 from splitledger.storage.files import exclusive, files_in, make_folder
+from splitledger.trunk.capacity import credits_for
 from splitledger.whole_files import DRAFT
 
 log = logging.getLogger(__name__)
@@ -100,14 +101,15 @@ def _tried(job: Job, job_file: Path, folder: RunFolder) -> Job:
     """
     if job.network.build == STAND_IN:
         return job
-    from splitledger.crashes import in_child
-    from splitledger.learning.network.building import listing_files
-    from splitledger.learning.network.check import check_network
-    from splitledger.learning.network.lacking_files import require_files_listed
+    from splitledger.crashes import check_side_by_side, in_child
+    from splitledger.learning.network.lacking_files import listing_files, require_files_listed
+
+    check_data(job)
+    findings = len(findings_of(job, job.hospitals[0]))
 
     def tried(job: Job) -> Job:
         listed = job if _is_the_folders(job_file, folder) else listing_files(job)
-        check_network(listed)
+        check_side_by_side(listed, findings, "", usable_cores())
         return listed if listed is job else require_files_listed(listed)
 
     try:
@@ -132,11 +134,7 @@ def _is_the_folders(job_file: Path, folder: RunFolder) -> bool:
 
 
 def _warn(job: Job) -> None:
-    from splitledger.results.export import export_warning
-
-    for warning in filter(
-        None, [export_warning(job), length_warning(job.total_steps, job.trunk_servers)]
-    ):
+    if warning := length_warning(job.total_steps, job.trunk_servers):
         log.warning(warning)
     if chosen := in_words(job):
         log.info("For this machine, the job runs with %s.", chosen)
@@ -282,7 +280,7 @@ def _credits(job: Job) -> int:
     Long passes have a few more, so that one is ready to begin whenever another ends.
     """
     cores = math.ceil(usable_cores() / len(job.servers))
-    return math.ceil(1.25 * job.numerics.passes_at_once(cores)) if job.has_long_passes else cores
+    return credits_for(job, cores) if job.has_long_passes else cores
 
 
 def _threads(job: Job, role: str) -> int:

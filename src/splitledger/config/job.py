@@ -28,7 +28,7 @@ from splitledger.config.names import (
 )
 from splitledger.config.network import NetworkChoice
 from splitledger.config.numerics import Numerics
-from splitledger.config.scans import Scans
+from splitledger.config.scans import Scans, Window, check_window
 from splitledger.config.timing import USUAL_LEASE_S, Timing
 from splitledger.config.training import Training
 from splitledger.config.versions import (
@@ -88,8 +88,11 @@ class Data(Section, frozen=True, kw_only=True):
     # How many findings that file has. With one model the servers have the head, but not the file.
     npz_findings: Annotated[int, Meta(ge=1, le=10_000)] = 1
     held_out: Count | None = None  # synthetic studies that each hospital is scored on
+    # With which the one model reads scans. `scans.window` gives it, but `[scans]` does not travel.
+    window: Window = None
 
     def __post_init__(self) -> None:
+        check_window(self.window)
         if self.findings and (self.npz or self.held_out):
             raise ValueError(
                 "`npz` and `held_out` cannot be used with `findings`. Remove `npz` and `held_out`."
@@ -224,6 +227,11 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
             )
         if self.scans and not self.data.findings:
             raise ValueError("`[scans]` needs the job's `data.findings`. Name the findings there.")
+        if self.data.window and not (self.network.one_model and self.data.findings):
+            raise ValueError(
+                "`data.window` needs `network.one_model` and `data.findings`. In any other job, "
+                "each hospital sets its own `scans.window`."
+            )
         if self.network.one_model and self.training.bottom_learning_rate:
             raise ValueError(
                 "`network.one_model` freezes the bottom. Remove `training.bottom_learning_rate`."
@@ -314,6 +322,14 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
     def lengthened(self, wait_s: float) -> float:
         """Returns a wait that suits short passes, made as much longer as this job's passes are."""
         return wait_s * max(1, (self.chosen.pass_s or 0) / USUAL_LEASE_S)
+
+    @property
+    def timing_of_nodes(self) -> Timing:
+        """`[timing]`, but that by default a hospital may lag for longer if passes are long."""
+        if self.timing.reclaim_s != Timing().reclaim_s:
+            return self.timing
+        reclaim_s = min(USUAL_LEASE_S, self.lengthened(self.timing.reclaim_s))
+        return replace(self.timing, reclaim_s=reclaim_s)
 
     @property
     def open_steps(self) -> int:
@@ -525,6 +541,8 @@ def load_job(path: Path) -> Job:
         job = replace(job, data=replace(job.data, npz=followed(str(folder / job.data.npz))))
     if job.scans is not None:
         job = replace(job, scans=job.scans.within(folder).with_paths(followed))
+    if job.network.one_model and job.scans and job.scans.folder:
+        job = replace(job, data=replace(job.data, window=job.data.window or job.scans.window))
     if job.network.path is not None:
         job = replace(job, network=replace(job.network, path=str(folder / job.network.path)))
     if job.start is not None:

@@ -111,7 +111,7 @@ async def _take_part(
     if (has_ended or is_served) and (trained := as_trained(job, credentials.folder)) != job:
         log.warning("this job keeps the `scans.window` that it began with, and not the node file's")
         job = trained
-    check_in_child(job, len(findings_of(job, config.name)), config.name)
+    check_in_child(job, len(findings_of(job, config.name)), config.name, config.threads)
     studies, fingerprint = open_held(job, config.name, secret, credentials.studies)
     job = counted(job, config.name, studies)
     if fingerprint:
@@ -162,8 +162,10 @@ async def _take_part(
 
     async def train_on(records: SqliteRecords, waits: Waits) -> None:
         note_asked(job, config)
+        # On a shared machine, a long pass must not keep its memory while this waits behind others.
+        niceness = 0 if job.has_long_passes else PASS_NICENESS
         # New at each start: a thread in which oneDNN once lacked memory never makes a kernel again.
-        passes = ThreadWorkers(config.threads, "passes", PASS_NICENESS)
+        passes = ThreadWorkers(config.threads, "passes", niceness)
         updates = ThreadWorkers(1, "updates")
         with (
             closing(TlsNetwork(credentials, config.servers, proxy=config.proxy)) as network,

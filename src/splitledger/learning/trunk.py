@@ -40,7 +40,7 @@ from splitledger.errors import BadInputError
 from splitledger.learning import hyperparameters, optimisers, owners, pooling
 from splitledger.learning.adding import KEPT, add_up, pack_narrowly, served_of
 from splitledger.learning.chains.routing import giving_up
-from splitledger.learning.fine_tuning import FineTuning
+from splitledger.learning.fine_tuning import FineTuning, last_layer_rules
 from splitledger.learning.layout import Allocate, Arrays, header_of, pack, private_memory, views
 from splitledger.learning.measuring import add_batch
 from splitledger.learning.network.building import BuiltNetwork, network_of
@@ -56,6 +56,8 @@ from splitledger.learning.tensors import (
     require_finite,
     to_wire,
 )
+from splitledger.protocol.budget import SMALL_BYTES
+from splitledger.protocol.chunks import chunks_bytes
 from splitledger.protocol.models import (
     Buffer,
     Gradients,
@@ -229,6 +231,7 @@ class Trunk:
             rounds = self._job.total_steps / self._job.round_steps
             of_offsets = hyperparameters.offset_rule(self._job, rules["head"], rounds)
             rules |= dict.fromkeys(self._network.offsets, of_offsets)
+            rules |= last_layer_rules(self._job, self._network, rules["head"])
             weight = pooling.weight_of(total)
         update = functools.partial(self._update, facts, weight, rules, self._anchors)
         if self._left_out and not self._left_out.isdisjoint(arrays := views(state)):
@@ -299,7 +302,8 @@ def sizes_of(job: Job) -> TrunkSizes:
     is_adam = job.training.optimiser == "adam"
     copies = _OWN_OPTIMISER_COPIES if network.has_own_round_optimiser else int(is_adam)
     pass_bytes = network.held_bytes(job.batch_size)
-    return TrunkSizes(pass_bytes, weights_bytes, frozen_bytes, copies * weights_bytes)
+    moving = chunks_bytes(weights_bytes, job.trunk_servers) if weights_bytes > SMALL_BYTES else 0
+    return TrunkSizes(pass_bytes, weights_bytes, frozen_bytes, copies * weights_bytes, moving)
 
 
 def _left_out_of_versions(job: Job) -> frozenset[str]:

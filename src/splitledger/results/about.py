@@ -12,15 +12,16 @@ import os
 import zipfile
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 
+from splitledger.config.scans import Window
 from splitledger.config.versions import NEWEST
 from splitledger.errors import BadInputError, is_passing
-from splitledger.learning.packing import PLAIN, Packing
 
 if TYPE_CHECKING:
+    from splitledger.learning.packing import Packing
     from splitledger.learning.studies import Floats
 
 ABOUT = "about.json"
@@ -30,7 +31,6 @@ ONLY_GREY = (
     "every channel, in the same way as for training."
 )
 
-Window = tuple[float, float] | Literal["stretch"] | None  # as in `[scans]`
 File = str | os.PathLike[str]
 
 
@@ -52,7 +52,13 @@ class About(msgspec.Struct, frozen=True):
     task_options: dict[str, Any]
     takes_grey: bool
     untrained: tuple[str, ...] = ()
-    packing: Packing = PLAIN
+    packing_keys: dict[str, Any] = msgspec.field(default_factory=dict, name="packing")
+
+    @property
+    def packing(self) -> Packing:
+        from splitledger.learning.packing import Packing  # which imports NumPy
+
+        return msgspec.convert(self.packing_keys, Packing)
 
 
 def read_scans(
