@@ -131,8 +131,9 @@ trims in the ledger, and skips a trimmed stretch only if it finds no such entry.
 
 - A server asked its own process for a closed log without waiting for it to start. With two closed jobs it never got an answer, so it
   never said `Kept`. No test failed: we saw it in the logs of a real run. `jobs` now shows that wait, so the tests wait for it.
-- `recover --without` at first left a closed job's log uncut. The missing server could have begun another turn of that job alone, and
-  would have kept those entries. We found that by reading, and the simulator now lets one server get ahead.
+- `recover` at first left the logs of closed jobs alone. A server that had begun another turn by itself would have kept those entries, and
+  forked the log. We first mended that only for `--without`. Seed 500,000,856 then got there with a lost folder of the queue. Now every
+  unfinished log is measured and cut, and a log of which the queue knows nothing is set aside.
 - At first any finished job could be offered again, to undo a thief's `Close`. A stolen operator's key could then have made a finished job
   fail. Now the key that closed it must have been revoked.
 - A server that died between announcing a trim and making it left the ledger long, in 3 of the first 240 seeds.

@@ -11,7 +11,7 @@ from splitledger.config.zones import NO_ZONES, Zones
 from splitledger.protocol import alliance
 from splitledger.protocol.alliance import Alliance, Record
 from splitledger.protocol.entries import encode
-from splitledger.protocol.generations import Generation
+from splitledger.protocol.generations import UNCUT, Generation
 from splitledger.protocol.notices import (
     Adopted,
     Answer,
@@ -256,11 +256,12 @@ def test_an_import_brings_signed_notices_in_any_order_and_closes_the_jobs_that_h
 
 
 def test_each_log_has_its_own_generations() -> None:
-    ledgers = Generation((30, 90, 120), cuts={1: {"": 40, A.run: 7}, 2: {B.run: 3}})
+    ledgers = Generation((30, 90, 120), cuts={1: {"": 40, A.run: 7}, 2: {"": UNCUT, A.run: UNCUT}})
     first, a = ledgers.of_job(""), ledgers.of_job(A.run, earlier_ends=(2,))
     assert [(each.number, each.start) for each in (first, a)] == [(3, 40), (3, 7)]
     assert a.keeps(Generation((2,)), 7) and not a.keeps(Generation((2,)), 8)
-    assert a.keeps(Generation((2, 7)), 1000)  # as the ledger had nothing of it by then
+    assert a.keeps(Generation((2, 7)), 1000)  # as it had finished by then
+    assert not ledgers.of_job(B.run).keeps(Generation(), 1)  # of which the queue knew nothing
 
 
 AUTHORITIES = signing.certificate_of("core", "core"), signing.AUTHORITY

@@ -179,9 +179,9 @@ class Desk:
         own = "; ".join(dict.fromkeys(filter(None, [scribe.describe(), *self.awaited.values()])))
         waiting[name] = own[:MAX_WAITING_CHARACTERS]
         places = {s: Place("serving" if s in copy.servers else "retired") for s in copy.enrolled}
-        here = (job for job in copy.queue.jobs if job.turns and self._has_log(job))
-        # Release 0.2.0 let a finished log go on past its end.
-        may_grow = {job.run for job in copy.queue.jobs if job.turns or job.has_final_snapshot}
+        # A disk may have entries of a turn whose `Open` every copy of the queue has lost.
+        begun = (job for job in (*copy.queue.open, *copy.queue.closed) if _end_of(job) != UNCUT)
+        here = filter(self._has_log, begun)
         return Status(
             position=scribe.position,
             generation=scribe.generation,
@@ -194,7 +194,7 @@ class Desk:
             waiting={node: words for node, words in waiting.items() if words},
             logs={job.label: self.generation_of(job) for job in here},
             unready=[job.label for job in copy.queue.open if job.run not in self.saved],
-            ends={job.label: UNCUT if job.run in may_grow else job.end for job in copy.queue.jobs},
+            ends={job.label: _end_of(job) for job in copy.queue.jobs},
         )
 
     async def _move_code(self, channel: Channel, request: FetchCode | StoreCode) -> None:
@@ -212,6 +212,11 @@ class Desk:
             await code.send(channel, job.plan, folder)
         else:
             raise DeclinedError("not-found")
+
+
+def _end_of(job: Queued) -> int | None:
+    """Release 0.2.0 let a finished log go on past its end, so such a log must not be cut."""
+    return None if job.turns else UNCUT if job.has_final_snapshot else job.end
 
 
 def _page_of(records: list[Record]) -> list[Record]:

@@ -165,7 +165,8 @@ class Server(Party):
 
     def _has_log(self, job: Queued) -> bool:
         is_in = self._copy.runs_on(job, self._name) or not job.is_open
-        return is_in and self._runs(job.run) and not self._has_left(job)
+        is_spared = self._is_failing(job.run) and not job.turns  # or it would hold `recover` up
+        return is_in and self._runs(job.run) and not (self._has_left(job) or is_spared)
 
     def _kept(self) -> list[Queued]:
         """Also a job that waits to go on, and a job that ran before this server was enrolled."""

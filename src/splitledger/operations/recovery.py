@@ -36,7 +36,6 @@ from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.authorities import Authorities
 from splitledger.operations.operator import Operator
 from splitledger.protocol.generations import (
-    ANY_OTHER,
     AWAITED_LOG,
     AWAITED_RECOVERY,
     AWAITED_RECOVERY_WITHOUT,
@@ -274,6 +273,13 @@ class _ServedRecovery(_Recovery):
             "has not caught up with the other servers' queue. Run the command again.",
         )
         logs = {label: its for status in statuses.values() for label, its in status.logs.items()}
+        ends = next(iter(statuses.values())).ends
+        if unseen := [label for label, its in ends.items() if its is None and label not in logs]:
+            raise FatalError(
+                f"No trunk server that answers runs job {unseen[0] or 'first'}, so the ledger has "
+                "not been replaced. Start that job's servers with `splitledger serve`, and run the "
+                "command again."
+            )
         longest = {label: await self._measure(label, its, statuses) for label, its in logs.items()}
         if self._loss_after is None and end < max(each.once_stored for each in statuses.values()):
             raise FatalError(
@@ -282,9 +288,8 @@ class _ServedRecovery(_Recovery):
                 "server on it and run the command again. To lose the later jobs and answers for "
                 "good, add `--accept-loss-after 0`."
             )
-        cuts = {label: status.position for label, status in longest.items()}
-        if {*self._without} - {*MEMBERS}:  # which may have been in turns that no other knows of
-            cuts = {ANY_OTHER: 0} | next(iter(statuses.values())).ends | cuts
+        cuts = {label: its for label, its in ends.items() if its}
+        cuts |= {label: status.position for label, status in longest.items()}
         new = Generation((*ending.ends, end), cuts=ending.cuts | {ending.number: cuts})
         begun = await self._begin(new)
         of_jobs = (replace(of, generation=new.of_job(label)) for label, of in longest.items())

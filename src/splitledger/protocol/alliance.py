@@ -22,6 +22,7 @@ from splitledger.config.names import is_hospital
 from splitledger.config.zones import NO_ZONES, latest
 from splitledger.protocol import notices
 from splitledger.protocol.entries import encode
+from splitledger.protocol.generations import UNCUT
 from splitledger.protocol.notices import (
     Adopted,
     Answer,
@@ -378,8 +379,9 @@ class Alliance:
     def _recover(self, record: Record) -> None:
         """The new ledger has none of the old one's entries, so each open turn begins anew."""
         self.generation += 1
-        for job in (each for each in self.jobs if each.turns):
-            job.end, job.saved = record.cuts.get(job.label, job.end), 0
+        for job in self.jobs:
+            if (cut := record.cuts.get(job.label, job.end)) not in (job.end, UNCUT):
+                job.end, job.saved = cut, 0
             job.turns = [Turn(record.position, job.end)] if job.is_open else []
 
 

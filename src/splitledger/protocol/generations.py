@@ -20,8 +20,7 @@ AWAITED_RECOVERY = "the operator to run `splitledger recover`"
 AWAITED_RECOVERY_WITHOUT = "{0}, or the operator to run `splitledger recover --without {0}`"
 AWAITED_LOG = "another trunk server to copy the log from"  # which is a loss if all say it
 
-UNCUT = MOST_NUMBER  # the end of a log of which the ledger had nothing when it was replaced
-ANY_OTHER = "*"  # among the cuts, in place of a label
+UNCUT = MOST_NUMBER  # the cut of a finished job's log, which no turn can have lengthened
 
 
 class Generation(msgspec.Struct, frozen=True):
@@ -51,8 +50,7 @@ class Generation(msgspec.Struct, frozen=True):
     def of_job(self, label: str, earlier_ends: tuple[int, ...] = ()) -> "Generation":
         """Returns the generation of one job's log."""
         numbers = (number for number in range(self.number) if number in self.cuts or not label)
-        cuts = map(self.cuts_at, numbers)
-        ends = (each.get(label, each.get(ANY_OTHER, UNCUT)) for each in cuts)
+        ends = (self.cuts_at(number).get(label, 0) for number in numbers)
         return Generation((*earlier_ends, *ends), self.is_ending)
 
     def keeps(self, earlier: "Generation", position: int) -> bool:

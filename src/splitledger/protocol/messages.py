@@ -641,9 +641,9 @@ class Status(Tagged, frozen=True, kw_only=True):
     coordinator: str = ""
     releases: dict[str, Sighting] = {}  # of this server, and of the nodes that have called it
     slow: dict[str, Cause] = {}  # the servers and members that are slow beside their peers
-    logs: dict[str, Generation] = {}  # of a `serve`: the jobs that it has in the ledger, by label
+    logs: dict[str, Generation] = {}  # of a `serve`: the logs that it can show, by label
     unready: list[str] = []  # the open jobs that have no ready process there
-    ends: dict[str, int] = {}  # and where its queue says that the logs of the other jobs end
+    ends: dict[str, int | None] = {}  # of all logs by its queue. None for one in the ledger.
 
     def unmirrored(self, number: int) -> list[str]:
         """Returns the hospitals that could not rebuild a lost disk after pruning to a snapshot."""
