@@ -17,15 +17,20 @@ from splitledger.config.node import NodeConfig
 from splitledger.identity.certificates import Certificate
 from splitledger.installation import code, duties, folders, steward
 from splitledger.installation.copy import Copy
+from splitledger.installation.desk import Desk
 from splitledger.installation.folders import lay_out
 from splitledger.installation.server import Server
-from splitledger.protocol.entries import Add
+from splitledger.protocol.alliance import Record
+from splitledger.protocol.entries import Add, encode
+from splitledger.protocol.generations import Generation
 from splitledger.protocol.messages import QueueNews
 from splitledger.protocol.notices import (
+    Adopted,
     Cancelled,
     Close,
     Dismissed,
     Grown,
+    Imported,
     Kept,
     Offer,
     Removed,
@@ -48,6 +53,8 @@ from tests.installation.lonely import (
     ready,
     signed_by,
 )
+from tests.notices import FIRST, notice
+from tests.protocol.test_queue import OFFERS, A, say, unfounded
 
 __all__ = ["alliance", "lonely"]  # fixtures
 
@@ -387,3 +394,15 @@ def test_a_server_waits_for_its_own_process_when_it_counts_the_copies_of_a_close
         await node.hears("trunk-0", Kept(job.run, 0, job.end))
         assert not server.open("trunk-0", "") and "the log of" not in server._describe_repairs()
         assert server.open(SITE, "") and not server.open("ledger-0", "")
+
+
+def test_a_recovery_that_comes_before_the_import_cuts_no_log_of_release_0_2_0() -> None:
+    queue, recovered = unfounded(), Generation((5,), cuts={0: {"": 5}})
+    queue.read(Record(5, cuts=recovered.cuts[0]))
+    adopted = Adopted(A.run, 1, 1, None, end=120)
+    say(queue, ("trunk-0", Imported(FIRST, (encode(notice(*OFFERS[0])),), (adopted,))))
+
+    @played
+    async def _() -> None:
+        desk = Desk(mock.Mock(), mock.Mock(generation=recovered), Waits(), bool)
+        assert desk.generation_of(queue.by_run[A.run]).keeps(Generation(), 120)

@@ -87,7 +87,7 @@ class Desk:
         return self._called_s.get(site, since_s) > since_s
 
     def generation_of(self, job: Queued) -> Generation:
-        return self._scribe.generation.of_job(job.label, job.earlier_ends)
+        return self._scribe.generation.of_job(job.label, job.earlier_ends, job.adopted_in)
 
     async def answer(self, channel: Channel, opening: Message) -> None:
         if role_of(channel.peer) == "hospital":

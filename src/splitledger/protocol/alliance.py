@@ -361,7 +361,7 @@ class Alliance:
         self.take_up(filter(None, map(decode_notice, imported.notices)))
         for adopted in imported.jobs:
             if job := self.by_run.get(adopted.run):
-                _adopt(job, adopted)
+                _adopt(job, adopted, self.generation)
 
     def take_up(self, earlier: Iterable[Notice]) -> None:
         """Goes by notices of release 0.2.0, which have no order. Each needs its own signature."""
@@ -396,10 +396,11 @@ def _rank_of(statement: Statement) -> tuple[int, ...]:
     return tuple(getattr(statement, field, 0) for field in ("attempt", "turn", "has_joined"))
 
 
-def _adopt(job: Queued, adopted: Adopted) -> None:
+def _adopt(job: Queued, adopted: Adopted, generation: int) -> None:
     job.opened_attempt, job.place = adopted.attempt, adopted.place
     job.ended, job.saved = adopted.ended, adopted.saved
-    job.earlier_ends = () if job.is_first else adopted.ends
+    if not job.is_first:
+        job.earlier_ends, job.adopted_in = adopted.ends, generation
     if (tail := adopted.tail) and tail.end is not None and not job.is_removed:
         job.end, job.turns = tail.end, [tail]
     elif not job.turns or job.has_final_snapshot or job.end < adopted.end:

@@ -47,9 +47,16 @@ class Generation(msgspec.Struct, frozen=True):
         """Without `serve`, the ledger is the first job's log and nothing else."""
         return self.cuts.get(number, {"": self.ends[number]})
 
-    def of_job(self, label: str, earlier_ends: tuple[int, ...] = ()) -> "Generation":
-        """Returns the generation of one job's log."""
-        numbers = (number for number in range(self.number) if number in self.cuts or not label)
+    def of_job(
+        self, label: str, earlier_ends: tuple[int, ...] = (), since: int = 0
+    ) -> "Generation":
+        """Returns the generation of one job's log.
+
+        One of release 0.2.0 had a ledger of its own, until the generation with the number `since`.
+        """
+        numbers = (
+            number for number in range(since, self.number) if number in self.cuts or not label
+        )
         ends = (self.cuts_at(number).get(label, 0) for number in numbers)
         return Generation((*earlier_ends, *ends), self.is_ending)
 

@@ -51,6 +51,7 @@ class Queued:
     runs_alone: bool = False  # as it has once had too little memory beside other jobs
     saved: int = 0  # steps, at least
     earlier_ends: tuple[int, ...] = ()  # of the generations of a ledger that it once had to itself
+    adopted_in: int = 0  # the generation of the one ledger that took it over from there
 
     @property
     def name(self) -> str:
