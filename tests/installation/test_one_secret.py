@@ -25,7 +25,7 @@ __all__ = ["alliance", "lonely"]  # fixtures
 @pytest.fixture(autouse=True)
 def everything_else_is_ready(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(Contacts, "has_heard_all", True)
-    monkeypatch.setattr(duties.Party, "_prepare", mock.AsyncMock(return_value=""))
+    monkeypatch.setattr(duties.Node, "_prepare", mock.AsyncMock(return_value=""))
 
 
 async def two_jobs(node: Lonely) -> tuple[sites.Site, Duty, Duty]:

@@ -74,6 +74,14 @@ class Node:
         self._emptied: set[str] = set()  # the jobs that are removed
         self._told: dict[str, str] = {}  # the last thing that was logged of each matter
         self._waits = Waits()
+        self._lacking: dict[str, float] = {}  # by run: how long its next turn at refilling is
+        self._turn = "", -math.inf  # whose it is, and until when
+        self._with_code: set[str] = set()  # the runs whose code was here at the last look
+        self._with_false_code: set[str] = set()  # and those whose code is not worth fetching again
+        self._scrubbed_s: dict[Duty, float] = {}
+        self._states: dict[str, Path] = {}  # by run, as to lay a job out takes time
+        self._glances: dict[str, list[int]] = {}  # the last at each of those folders
+        self._begun = "", -math.inf  # the last job to run here, and since when
 
     async def run(self, *beside: Work) -> None:
         contacts = self._contacts
@@ -86,7 +94,8 @@ class Node:
 
         through = contacts.revoked if self._role == "hospital" else None
         try:
-            await race(once_started(), keep_up(contacts.network, self._waits, through), *beside)
+            with self._waits.on(self._describe_repairs):
+                await race(once_started(), keep_up(contacts.network, self._waits, through), *beside)
         finally:
             await stop(*self._children.values())
 
@@ -96,13 +105,25 @@ class Node:
         """Brings the copy up to date, or the node might start a job that is long over."""
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
-        return [self._see_to_duties, self._tell_of_jobs]
+        return [self._see_to_duties, self._tell_of_jobs, self._fetch_code, self._scrub]
 
     def _duties(self) -> list[Duty]:
         raise NotImplementedError
 
-    async def _prepare(self, duty: Duty) -> str:
-        """Returns what has yet to come from another node, if anything."""
+    def _kept(self) -> list[Queued]:
+        """The jobs that are not running, and of which this node should hold its part."""
+        raise NotImplementedError
+
+    def _keeping(self, job: Queued) -> Duty:
+        """The duty by which this node makes sure of such a job."""
+        return Duty(job.run, job.attempt)
+
+    def _wants_code_of(self, job: Queued) -> bool:
+        """Before it is needed: a site reviews it, and a server hands it on."""
+        raise NotImplementedError
+
+    async def _inherit(self, duty: Duty, start: Inheritance, heir: Credentials) -> str:
+        """Gives a job the weights that it starts from. Returns what has yet to come, if any."""
         raise NotImplementedError
 
     def _arguments(self, duty: Duty) -> list[object]:
@@ -250,25 +271,6 @@ class Node:
         options = "--log-format", self._log_format, *self._arguments(duty)
         return await run_command(self._role, node_file, *options)
 
-
-class Party(Node):
-    """A hospital or a trunk server: it runs the jobs' code, and keeps their weights."""
-
-    def __init__(self, copy: Copy, contacts: Contacts, log_format: str) -> None:
-        super().__init__(copy, contacts, log_format)
-        self._lacking: dict[str, float] = {}  # by run: how long its next turn at refilling is
-        self._turn = "", -math.inf  # whose it is, and until when
-        self._with_code: set[str] = set()  # the runs whose code was here at the last look
-        self._with_false_code: set[str] = set()  # and those whose code is not worth fetching again
-        self._scrubbed_s: dict[Duty, float] = {}
-        self._states: dict[str, Path] = {}  # by run, as to lay a job out takes time
-        self._glances: dict[str, list[int]] = {}  # the last at each of those folders
-        self._begun = "", -math.inf  # the last job to run here, and since when
-
-    async def run(self, *beside: Work) -> None:
-        with self._waits.on(self._describe_repairs):
-            await super().run(*beside)
-
     def _describe_repairs(self) -> str:
         unsure = (job for job in self._kept() if not self._is_whole(self._keeping(job)))
         names = ", ".join(job.name for job in unsure)
@@ -277,21 +279,6 @@ class Party(Node):
     def _is_whole(self, duty: Duty) -> bool:
         """Whether this node has checked the job since it started, and lacks nothing of it."""
         return duty.run not in self._lacking and self._scrubbed_s.get(duty, -math.inf) > -math.inf
-
-    def _kept(self) -> list[Queued]:
-        """The jobs that are not running, and of which this node should hold its part."""
-        raise NotImplementedError
-
-    def _keeping(self, job: Queued) -> Duty:
-        """The duty by which this node makes sure of such a job."""
-        return Duty(job.run, job.attempt)
-
-    def _wants_code_of(self, job: Queued) -> bool:
-        """Before it is needed: a site reviews it, and a server hands it on."""
-        raise NotImplementedError
-
-    def _chores(self) -> list[Callable[[], Awaitable[None]]]:
-        return [*super()._chores(), self._fetch_code, self._scrub]
 
     async def _fetch_code(self) -> None:
         for job in filter(self._wants_code_of, self._copy.queue.jobs):
@@ -309,6 +296,7 @@ class Party(Node):
         await asyncio.sleep(LOOK_S)
 
     async def _prepare(self, duty: Duty) -> str:
+        """Returns what has yet to come from another node, if anything."""
         job = self._job(duty)
         config, plan = lay_out(self._copy, job), job.plan
         if job.is_open and job.run != self._begun[0]:
@@ -318,10 +306,6 @@ class Party(Node):
             return f"a trunk server that has the code of job {job.name}"
         await asyncio.to_thread(code.require_as_offered, plan, folder)
         return await self._inherit(duty, plan.start, heir) if plan.start else ""
-
-    async def _inherit(self, duty: Duty, start: Inheritance, heir: Credentials) -> str:
-        """Gives a job the weights that it starts from. Returns what has yet to come, if any."""
-        raise NotImplementedError
 
     async def _scrub(self) -> None:
         """Finds the jobs of which this node has lost something."""

@@ -29,7 +29,7 @@ from splitledger.installation import code, upgrade
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.desk import Desk
-from splitledger.installation.duties import Duty, Party, Work
+from splitledger.installation.duties import Duty, Node, Work
 from splitledger.installation.folders import folder_of, inherit_trunk
 from splitledger.installation.scribe import Scribe
 from splitledger.installation.steward import Steward, is_kept
@@ -54,7 +54,7 @@ from splitledger.trunk.share import Closing, Share
 log = logging.getLogger(__name__)
 
 
-class Server(Party):
+class Server(Node):
     def __init__(self, copy: Copy, contacts: Contacts, log_format: str, door: Door) -> None:
         super().__init__(copy, contacts, log_format)
         self._door, self._inboxes = door, f"@splitledger-{secrets.token_hex(8)}"

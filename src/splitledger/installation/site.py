@@ -26,11 +26,7 @@ from splitledger.installation import consent
 from splitledger.installation.children import run_command
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
-from splitledger.installation.duties import (
-    Duty,
-    Party,
-    Work,
-)
+from splitledger.installation.duties import Duty, Node, Work
 from splitledger.installation.folders import (
     folder_of,
     is_mirrored,
@@ -40,17 +36,13 @@ from splitledger.installation.folders import (
 )
 from splitledger.installation.twins import Twins
 from splitledger.outcomes import Outcome
-from splitledger.protocol.notices import (
-    Answer,
-    Inheritance,
-    SiteReport,
-)
+from splitledger.protocol.notices import Answer, Inheritance, SiteReport
 from splitledger.protocol.queue import Queued
 
 log = logging.getLogger(__name__)
 
 
-class Site(Party):
+class Site(Node):
     def __init__(
         self, copy: Copy, contacts: Contacts, log_format: str, metrics_file: Path | None
     ) -> None:
