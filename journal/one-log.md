@@ -123,7 +123,9 @@ trims in the ledger, and skips a trimmed stretch only if it finds no such entry.
 - No command changes the queue while two members are down. Members that are all replaced between two jobs now need `recover`.
 - The members run etcd between jobs too. Over 15 s of an idle alliance, a server's `serve` took 83 MiB and 2.5% of a core, a member
   85 MiB and 3.2% without its etcd, and a hospital's `serve` 72 MiB and 1.3%.
-- It does not shorten the code, although we had expected 1,900 lines fewer. See the count below.
+- `src/` is about 1,550 lines longer, although we had expected 1,900 fewer. About 580 of those convert the kits of 0.2.0, and about 100
+  run jobs side by side, which leaves 870. The estimate counted whole files as deleted, such as the steward, the desk and the contacts,
+  whose work is still needed. It also left out the reading, trimming and recovering of a second log.
 - A server that falls behind the trimmed ledger takes the queue's order from one other server, as it takes a job's log. No notice can be
   forged so, but a hostile server could leave some out. Deleting that server's `jobs/.queue` makes it copy again.
 

@@ -23,7 +23,7 @@ from splitledger.installation.scribe import Scribe
 from splitledger.installation.withdrawals import Withdrawals
 from splitledger.protocol.alliance import Record
 from splitledger.protocol.entries import encode
-from splitledger.protocol.generations import UNCUT, Generation
+from splitledger.protocol.generations import AWAITED_RECOVERY, UNCUT, Generation
 from splitledger.protocol.messages import (
     MAX_WAITING_CHARACTERS,
     MOST_HELD,
@@ -128,6 +128,7 @@ class Desk:
         records = copy.queue.records[after:] if agrees() or is_current else []
         told = encode(page := _page_of(records))
         words = "free space on its disk" if self._is_full else self.waits.describe(at_once=True)
+        words = next((of for of in self._members_waits().values() if AWAITED_RECOVERY in of), words)
         news = QueueNews(
             after,
             len(told),
@@ -169,13 +170,16 @@ class Desk:
         generations = {job.label: self.generation_of(job).number for job in self._copy.queue.open}
         return Addresses(self._copy.servers, open=generations)
 
+    def _members_waits(self) -> dict[str, str]:
+        since_s, number = now_s() - 1.5 * CHECK_IN_EVERY_S, self._scribe.generation.number
+        fresh = ((member, said) for member, (said, at_s) in self._members.items() if at_s > since_s)
+        return {member: said.waiting for member, said in fresh if said.generation == number}
+
     async def _status(self, request: Inspect) -> Status:
         """Tells `recover` of the queue, as a job's process tells it of that job's log."""
         copy, scribe, name = self._copy, self._scribe, self._copy.config.name
         is_ready = scribe.is_in_touch and (not request.reads_on or await scribe.write())
-        since_s, number = now_s() - 1.5 * CHECK_IN_EVERY_S, scribe.generation.number
-        fresh = ((member, said) for member, (said, at_s) in self._members.items() if at_s > since_s)
-        waiting = {member: said.waiting for member, said in fresh if said.generation == number}
+        waiting = self._members_waits()
         own = "; ".join(dict.fromkeys(filter(None, [scribe.describe(), *self.awaited.values()])))
         waiting[name] = own[:MAX_WAITING_CHARACTERS]
         places = {s: Place("serving" if s in copy.servers else "retired") for s in copy.enrolled}

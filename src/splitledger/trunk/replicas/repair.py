@@ -94,8 +94,8 @@ class Repair:
     async def refill_unlogged(self) -> None:
         """Fetches this server's share of the blobs that the rest of the log may name.
 
-        A job may give the ledger up before any server has its last entries on a disk. If the job
-        goes on later, the ledger still has those entries, and their blobs must not have been lost.
+        A closed job's last entries may be only on a server that is away. If the job goes on later
+        with those entries, their blobs must not have been lost.
         """
         peers, present = self._peers, self._outlook().present
 
