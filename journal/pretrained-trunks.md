@@ -69,3 +69,24 @@ LoRA scored 0.905, 0.951 and 0.975 at a third of the usual rate, that rate and t
 
 **Not kept.** Five times the head's rate cost the transformer 0.01 or more. A fifth of the head's rate gained it about 0.005, and did nothing for the ResNet.
 But that would also slow a large new head, such as a decoder, which we did not measure.
+
+## A second look at LoRA
+
+On the validation split, with seeds 0, 10 and 11, DINOv2 was 0.010 below pooled training, but its LoRA was 0.018 below (0.985).
+
+| Change to the defaults above | Mean validation AUROC |
+|---|---|
+| None | 0.968 |
+| The adapters' momentum 0.5, instead of 0.8 | 0.966 |
+| Centring 1, instead of 0.9 | 0.969 |
+| A fifth of the rate for the head's matrix | 0.971 |
+| That, and a third of the rate for LoRA's first matrices | 0.971 |
+| The same, and 8/3 of the rate for its second matrices | 0.971 |
+| A fifth for the head's matrix, and centring 0.5 | 0.953 |
+| **A fifth for the head's matrix, and the adapters' momentum 0.5** | **0.974** |
+| The same with `network.one_model` | 0.974 |
+
+We expected the adapters' rates to matter most, and they did not matter at all. The chosen rule slows only the matrix that gives the logits,
+so a decoder keeps its rate. Seeds differ by up to 0.018, so the gain of 0.006 is not certain, and the shorter momentum gained nothing by itself.
+[On the test split](../docs/reference/measurements.md#pretrained-networks), all three networks now meet the target on average over five
+seeds, DINOv2 only just.

@@ -135,7 +135,8 @@ def centring(job: Job) -> float:
 
     The stand-in's is fixed with its weights. Other networks need more: journal/real-networks.md.
     """
-    if job.training.optimiser != "muon":
+    # With one model even the last bias gets late gradients: journal/one-model.md.
+    if job.training.optimiser not in (("muon", "adam") if job.network.one_model else ("muon",)):
         return 0.0
     return 0.7 / job.epochs if job.network.build == STAND_IN else 0.9
 
