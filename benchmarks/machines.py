@@ -64,14 +64,13 @@ class Run:
         )
 
     def wall_s(self) -> float | None:
-        """A hospital sends `Recompute` to score itself once its own part and the trunk's are in."""
+        """Returns the time until every hospital has settled and scored its model.
+
+        Those passes are a hospital's last, and each begins with a `Recompute`.
+        """
         records = (path.read_text().splitlines() for path in self.folder.glob("**/egress/*.log"))
-        recomputes = (
-            next((line for line in lines if " Recompute " in line), "") for lines in records
-        )
-        return max(
-            (float(line.split()[0]) - self.began for line in recomputes if line), default=None
-        )
+        asks = (line for lines in records for line in lines if " Recompute " in line)
+        return max((float(line.split()[0]) - self.began for line in asks), default=None)
 
     def rss_mib(self) -> dict[str, list[tuple[float, float]]]:
         """By role, the largest in each stretch of time."""
