@@ -1,6 +1,7 @@
 """What a hospital concludes from the times of its payloads, when some of those times mislead."""
 
 import asyncio
+import itertools
 import random
 from types import SimpleNamespace
 
@@ -116,6 +117,17 @@ def test_warm_lanes_are_not_given_up_on_a_path_that_is_slow_for_two_seconds_at_a
         return used
 
     assert len(asyncio.run(chosen())) == 1
+
+
+def test_a_link_that_is_slow_to_every_server_tries_each_only_once_a_minute(monkeypatch) -> None:
+    names, used = ["trunk-0", "trunk-1", "trunk-2"], list[str]()
+    monkeypatch.setattr("splitledger.hospital.servers.now_s", lambda: len(used) / 10)
+    servers = Servers(SimpleNamespace(servers=names), random.Random(0))
+    for _ in range(550):
+        servers.heard(names, [])
+        used.append(servers.choose())
+        servers.vacate(used[-1], (True, False))
+    assert sorted(server for server, _ in itertools.groupby(used)) == names
 
 
 def test_a_link_whose_losses_limit_each_connection_gets_all_stripes_and_their_speed() -> None:

@@ -88,12 +88,13 @@ class Servers:
         self.home = self._any()
 
     def vacate(self, server: str, were_slow: tuple[bool, bool], is_striped: bool = False) -> None:
-        """Servers are left one by one, since it may be the link itself that has become slow."""
+        """Leaves slow servers one by one, and never the last, as the link itself may be slow."""
         steps = SLOW_STRIPED_STEPS if is_striped else SLOW_STEPS
         self._were_slow[server].append(were_slow)
         recent = list(self._were_slow[server])[-steps:]
         is_slow = any(sum(direction) == steps for direction in zip(*recent, strict=True))
-        if is_slow and now_s() - max(self._left_s.values(), default=-math.inf) > AVOID_S:
+        is_due = now_s() - max(self._left_s.values(), default=-math.inf) > AVOID_S
+        if is_slow and is_due and len(self._quick(self._trusted())) > 1:
             slowest = max(self._were_slow, key=self._share_of_slow_payloads)
             log.info("avoids %s for a while, because the network path to it is slow", slowest)
             self._left_s[slowest] = now_s()
