@@ -8,6 +8,8 @@ the rate at which it arrived. That added rules to `hospital/link.py`, although w
 
 **The two targets at 1 Gbit/s are reached by some runs and missed by others. Both targets on the fast path are missed.**
 
+[Paths that waver](wavering-paths.md) has later changes and figures, and [the whole job](whole-job-apart.md) has since been run.
+
 **The question for separate machines** was whether the rules that removed the stalls on one machine's emulated link also do so on a
 wire that is not our own program, and whether the targets are then met.
 

@@ -1,0 +1,60 @@
+# The whole main job on separate machines, with no limit on the links
+
+**The aim** was an epoch of 5 minutes, which is 333 steps a second. With a machine failing every 30 s it was to take at most 10% longer, with no gap of over 4 s at a
+healthy hospital.
+
+**The epoch took 16 min 46 s, so the aim is missed by far.** That is also slower than release 0.2 was on links of 1 Gbit/s, on other machines. We did not run 0.2 in turn with it.
+The faults added 8% until the last step, and 11% until the last score. The longest gap was 5.4 s with them and 5.5 s without. The AUROC and every promise held.
+[The measurements](../docs/reference/measurements.md#the-main-job-on-separate-machines) have the table.
+
+**The question for separate machines** was what binds the whole job. One machine has neither the cores nor the links for it.
+
+## The method, and what we did by hand
+
+The code was 7db34240, which is 915a65d3 without four commits of other work. It has no [stragglers](slow-nodes.md). We started 68 machines of a Zen 4, and dropped the eight whose hosts
+withheld the most processor time under plain TCP. The largest hospitals got the quietest machines. That order did not last, as a host could go from withholding nothing to 60% within two minutes.
+
+**So we moved hospitals.** A large hospital on such a host made 2.2 to 3.4 steps a second, and would have ended after about 25 minutes. We stopped it, copied its kit and started it on a small
+hospital's machine, which cost it 10 to 14 s. We did that once in the calm run, after 12 minutes. In the other we did it twice after 11 minutes, and once after 15. The two times therefore depend on
+us and on the hosts, and their ratio says little. The steady speeds, 113.5 and 105.3 steps a second, differ by 7%. Other benchmarks ran on further machines during parts of both runs.
+
+Each fault lasted 10 s. The 36 before the last step struck 17 servers, 8 members and 11 hospitals. They were 22 power losses, 7 pauses and 7 cuts, and three of them struck the coordinator.
+
+## What binds
+
+**The machines cannot carry the job in 5 minutes.** With all hospitals sending at once, plain TCP carried 292 steps a second to 16 servers on a first set of machines, and 286 to 20 servers on this one.
+That is 5 min 42 s at best. One thread carries each machine's tunnels.
+
+**We reach 40% of that, because a step is slow and a hospital has only four.** The largest made 6.4 steps a second. These are its means, in ms:
+
+| until | granted | uploaded | the head's gradient has left | downloaded | voted | told | applied | in all |
+|---|---|---|---|---|---|---|---|---|
+| alone, on like machines | 31 | 76 | 58 | 135 | 11 | 70 | 3 | 384 |
+| in the whole job | 60 | 115 | 73 | 182 | 11 | 181 | 4 | 626 |
+
+Even the first row would take 9 minutes. The target needs 213 ms.
+
+- **Payloads share a server's link.** They arrived at about 1 Gbit/s, and at 1.5 to 2 alone. On the first set of machines, with BBR, the busy servers' tunnel threads were 55% to 80% busy, and they sent 7% to 10% of their bytes again.
+- **From the vote to the news** even a small hospital, which never waits for an earlier step, took about 140 ms. The round trip is 20 of them. The coordinator wrote about every 27 ms, which should explain 30 more. The rest
+  we put down to about ten hops between machines whose links are full, or whose hosts are busy. We did not time the hops.
+- **The cores do not bind.** The servers were 21% to 39% busy, the coordinator 12%, and no hospital more than 38%.
+
+## What did not help
+
+On the first set of machines, each variant ran for 20 s after 20 s of warming, with CUBIC.
+
+| | as it is | every pace at 1,100 Mbit/s | 4 stripes | the pace from the best quarter of payloads | as it is, with BBR, for minutes |
+|---|---|---|---|---|---|
+| steps a second in all | 124 | 124 | 121 | 115 | 116 to 123 |
+
+A last run of 140 s had 73412213, with stragglers. It made 99 to 128 steps a second in each 10 s, refused nothing, and had no gap of over 3 s. No node was called slow, although five hosts withheld 27% to 43%.
+
+## What the runs showed, and is not mended
+
+1. **Small hospitals have the longest gaps,** as they make a step only every 1.4 s anyway. When a member lost power, the servers declined steps as `not-ready` for about a second. The gap was 5.4 s at the smallest hospital,
+   and 4.0 to 4.3 s at three others. One more gap of 4.3 s came when a server lost power.
+2. **The calm run's gap** came when two servers were slow to store replicas for some seconds, and steps waited for the ledger. Their cores were not short. We suspect the network, and could not check that.
+3. **Settling and scoring took 47 s, and 76 s after the faults.** A hospital scores at the server from which it hears its news. The three hospitals that ended last all used one server, whose host withheld 47%, and each of their 64 passes took a second.
+4. **Small hospitals ended 100 s before the largest,** so they used the servers' links while the large ones needed them most.
+5. **A hospital's four places drift to four servers,** one redirect at a time. Each step then waits for the slowest of the four.
+6. The median staleness was 87 steps, against 59 on links of 1 Gbit/s. The AUROC did not suffer.
