@@ -6,7 +6,7 @@
     python -m benchmarks.apart resnet50 measure DIR --alone 25.6 --lose "COMMAND"
 
 `kits` puts a trunk server on each host, and the ledger on the first four. Run `measure` on the
-machine of trunk-0, whose log it reads. `--alone` is the studies a second that `ceilings` printed.
+machine of `--server`, whose log it reads. `--alone` is the rate that `ceilings` printed.
 `--lose` is a shell command that ends another server. Both halves are timed for `--seconds`.
 """
 
@@ -53,9 +53,11 @@ def timed(asked: argparse.Namespace, folder: RunFolder, warm_rounds: int) -> Fig
         steady = [look for look in looks if look.version >= looks[0].version + warm_rounds]
         return bool(steady) and steady[-1].time_s - steady[0].time_s >= asked.seconds
 
-    looks = asyncio.run(watch(folder.node(OPERATOR), is_enough))
+    config = folder.node(OPERATOR)
+    config = replace(config, servers={asked.server: config.servers[asked.server]})
+    looks = asyncio.run(watch(config, is_enough))
     run = folder.run_id()
-    log = decide(folder.job(), run, longest_copy(folder.kit("trunk-0"), run))
+    log = decide(folder.job(), run, longest_copy(folder.kit(asked.server), run))
     return progress(log, looks, looks[0].version + warm_rounds)
 
 
@@ -97,6 +99,7 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=7443)
     parser.add_argument("--cores", type=int, default=8, help="of each server")
     parser.add_argument("--memory-gib", type=int, default=32, help="of each server")
+    parser.add_argument("--server", default="trunk-0", help="that runs on this machine")
     parser.add_argument("--alone", type=float, default=float("nan"))
     parser.add_argument("--lose", metavar="COMMAND")
     cost = "a pass's processor time with the projected job's threads, over that with this job's"

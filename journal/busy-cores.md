@@ -72,3 +72,8 @@ These were reasoned through, and not built.
 - **Timing a pass, in place of going by its size.** The same job would then get other bits from one day to the next.
 - **Each server chooses its own threads.** The bits depend on the threads, so each step would have to record them, and a hospital's rebuild would need a server like the first.
 - **An `in_flight` for each hospital in the log's rules.** One upper limit is all that `verify` needs. A hospital is free to use less, also for lack of memory.
+
+## Sixteen separate servers
+
+One machine cannot answer this question: do 16 servers stay busy when the gradients cross a network, and five teams' subtotals meet at the
+coordinator? And how long does a round then take, which bounds an epoch on larger servers?
