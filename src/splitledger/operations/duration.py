@@ -23,14 +23,16 @@ from splitledger.learning.trunk import Trunk, sizes_of
 from splitledger.protocol.accounts import MEASURED_BATCHES
 from splitledger.protocol.disk_needs import planned_snapshots
 from splitledger.protocol.models import Buffer, RoundFacts, TrunkModel
+from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
+from splitledger.trunk.aggregation.states import STANDBY_BYTES
 from splitledger.trunk.forks import ForkedTrunk
 
 # Processor time of all nodes together.
 _STEP_S = 0.06  # for the messages and the log
 _PAYLOAD_BYTE_S = 1.5e-9
-_GRADIENT_BYTE_S = 10e-9
+_GRADIENT_BYTE_S = 12e-9
 _VERSION_BYTE_S = 2e-9  # for each server in each round
-_THREADS_COST = 0.1  # a pass takes more processor time by this power of its threads
+_CROWDING = 1.35  # a long pass is so much slower once all the cores share the caches and the memory
 _NODE_START_S = 3.0
 _BUILDING_BYTE_S = 35e-9  # for each server and hospital, and for frozen weights too
 _WAITING_S = 5.0  # for the ledger at the start, and for the last snapshot at the end
@@ -49,7 +51,7 @@ class _Arithmetic(NamedTuple):
 def duration(job: Job, cores: int) -> datetime.timedelta:
     network, weights_bytes = network_of(job), sizes_of(job).weights_bytes
     took, threads = _time_arithmetic(job), min(cores, job.numerics.threads_a_pass)
-    pass_s = took.pass_s * threads**_THREADS_COST
+    pass_s = took.pass_s * (_CROWDING if job.has_long_passes else 1)
     payload_bytes = job.batch_size * network.cut.activation_bytes
     moved_bytes = job.batch_size * network.cut.both_ways_bytes
     moving_s = _STEP_S + moved_bytes * _PAYLOAD_BYTE_S + weights_bytes * _GRADIENT_BYTE_S
@@ -58,7 +60,8 @@ def duration(job: Job, cores: int) -> datetime.timedelta:
     arithmetic_s = took.hospital_s + pass_s
     processor_s = job.total_steps * (arithmetic_s + moving_s)
     processor_s += _batches_forward(job) * (arithmetic_s / 3 + payload_bytes * _PAYLOAD_BYTE_S)
-    processor_s += rounds * (took.round_s + job.trunk_servers * spreading_s)
+    has_standby = job.trunk_servers > 1 and weights_bytes * CHECKPOINT_ROUNDS > STANDBY_BYTES
+    processor_s += rounds * ((1 + has_standby) * took.round_s + job.trunk_servers * spreading_s)
     step_s = took.hospital_s + pass_s / threads + moving_s
     limits_s = [
         processor_s / cores,
