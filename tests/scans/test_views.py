@@ -12,14 +12,17 @@ from msgspec.structs import replace
 from onnx.reference import ReferenceEvaluator
 from typer.testing import CliRunner
 
-from splitledger import load_model, read_scans
+from splitledger import Findings, load_model, read_scans
 from splitledger.cli.results import app
+from splitledger.config.job import require_same_outputs
 from splitledger.config.scans import Scans
+from splitledger.data import sources
 from splitledger.data.opening import open_held, open_hospital, open_own
 from splitledger.errors import BadInputError
 from splitledger.learning.network.building import as_defined, network_of
 from splitledger.learning.network.check import check_last_batch, check_network
 from splitledger.learning.network.user_code import code_digest
+from splitledger.learning.packing import Packing
 from splitledger.learning.tensors import encode
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.accounts import Batches
@@ -243,3 +246,29 @@ def test_a_segmentation_takes_no_views() -> None:
     job = job_of(task="segmentation")
     with pytest.raises(BadInputError, match="labels for the whole study"):
         network_of(replace(job, network=replace(job.network, views=2)))
+
+
+def test_views_that_differ_in_a_column_form_a_subgroup_of_their_own(tmp_path: Path) -> None:
+    job = project(tmp_path, 2)
+    edit(tmp_path, r"^(file.*)", r"\1,view")
+    edit(tmp_path, r"(\d+a\.png.*)", r"\1,PA")
+    edit(tmp_path, r"(\d+b\.png.*)", r"\1,LL")
+    wanted = sources.Wanted(["spot"], Findings(), (1, 8, 8), by=["view"], packing=Packing(2))
+    listing = sources.list_folder(job.scans, wanted)
+    assert [study.subgroups for study in listing.studies] == [("PA",), ("LL + PA",)]
+
+
+def test_a_job_starts_only_from_a_run_with_the_same_variables() -> None:
+    def start(then: dict, now: dict) -> None:
+        plain = job_of(("spot",))
+        earlier, job = (replace(plain, network=replace(plain.network, **k)) for k in (then, now))
+        require_same_outputs(job, earlier, Path("job.toml"))
+
+    then = {"variables": {"age": (0, 120), "sex": ("F", "M")}}
+    start(then, {"views": 3, "variables": {"sex": ("M", "F"), "age": (0.0, 120.0)}})
+    for change in {"age": (18, 90)}, {"sex": ("M", "W")}, {"mass": (0, 9)}:
+        with pytest.raises(BadInputError, match=r"`network\.variables` differs"):
+            start(then, {"variables": then["variables"] | change})
+    start({"views": 2}, {"views": 4})
+    with pytest.raises(BadInputError, match=r"`network\.views`"):
+        start({}, {"views": 2})

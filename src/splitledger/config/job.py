@@ -472,7 +472,24 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
 
 
 def require_same_outputs(job: Job, earlier: Job, job_file: Path) -> None:
-    """A head's outputs are told apart by their places alone."""
+    """Refuses to start from a head whose weights meant something else, though they may fit.
+
+    Its outputs are told apart by their places alone, and so are a variable's categories.
+    """
+    now_given, then_given = (
+        {name: set(values) for name, values in (each.network.variables or {}).items()}
+        for each in (job, earlier)
+    )
+    if now_given != then_given:
+        raise BadInputError(
+            f"{job_file}: `network.variables` differs from that of `start.run`, whose weights fit "
+            "only its own names, ranges and categories. Set the key as it was in that run."
+        )
+    if not now_given and (job.network.views == 1) != (earlier.network.views == 1):
+        raise BadInputError(
+            f"{job_file}: `network.views` is {earlier.network.views} in `start.run`, and a model "
+            "for one view has other layers than one for several. Set the key as it was in that run."
+        )
     then, now = ([*map(plain, each.data.findings)] for each in (earlier, job))
     if any(name in then and then.index(name) != place for place, name in enumerate(now)):
         raise BadInputError(

@@ -168,7 +168,6 @@ class Table:
         if len(rows) == 1:
             return rows[0]
         meanings: dict[str, Callable[[str], object]] = {
-            **dict.fromkeys(self.subgroup_columns, cells.folded),
             **dict.fromkeys(self._variable_columns.values(), _number_or_word),
             self._study_column: patients.digest_of,
             self._patient_column: patients.digest_of,
@@ -181,9 +180,11 @@ class Table:
             merged[column] = "|".join(filter(None, (row[column] for row in rows)))
         elif not self.mask_column:
             meanings |= {c: functools.partial(self._compared, column=c) for c in self._own_columns}
-        for column in filter(None, meanings):
+        for column in filter(None, dict.fromkeys([*self.subgroup_columns, *meanings])):
             given = (row[column] for row in rows if not cells.is_blank(row[column], 2))
-            said = [*{meanings[column](cell): cell for cell in given}.values()]
+            said = [*{meanings.get(column, cells.folded)(cell): cell for cell in given}.values()]
+            if of == "study" and column not in meanings:  # such as each view's own projection
+                said = [" + ".join(sorted(said, key=cells.folded))]
             if len(said) > 1 and of == "study":
                 raise ValueError(
                     f"`{column}` is both {said[0]!r} and {said[1]!r} in the views of its study. "

@@ -1,5 +1,6 @@
 """Shows the queue of jobs, and what one job asks of a site."""
 
+import json
 import math
 from collections.abc import Iterator
 from typing import Any
@@ -164,6 +165,9 @@ def _privacy(job: Queued) -> Iterator[str]:
         yield "  The servers know the bottoms' first weights, so they can do so exactly."
     if job.job.network.one_model:
         yield "  The job trains one model, which the operator can export whole."
+    if job.job.network.one_model and job.job.data.findings:
+        window = json.dumps(job.job.data.window) if job.job.data.window else "left out"
+        yield f"  That model has one window, so each site's `scans.window` must be {window}."
 
 
 def _remarks(job: Queued) -> Iterator[str]:
