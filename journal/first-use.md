@@ -140,3 +140,35 @@ The warning was too weak for a wrong answer. It also missed a name that is missp
 
 A synonym such as `Dropsy` for `Edema` resembles nothing. If it is in every row, the site is warned, and `run` refuses a finding that no hospital
 names. If it is in only some rows, it is not noticed.
+
+## From DICOM folders to an external test of one model
+
+A tester who had read none of the source followed the README and the docs as an imaging researcher would. The tester is a model.
+
+The data were PneumoniaMNIST's X-rays, saved as 12-bit DICOM files for three hospitals (700, 400 and 200 studies) and one outside site (400).
+One hospital's files were MONOCHROME1. Four studies in ten had a second view, which was the first one transposed. The tables had CheXpert's
+columns, blanks and -1, with made-up ages and sexes.
+
+The way led through `describe`, a job with `network.one_model` and two views, `export`, `calibrate` and `evaluate --by`. The job was trained
+with `run`, and again with `provision --trial`, `serve` and `submit`. Both worked, with these stumbles.
+
+| Stumble | Change |
+|---|---|
+| The table's paths began one folder higher than `scans.folder`. A hundred lines each said to put one file there, and the last advised skipping missing files. | One sentence says that none of the files is there, and names `scans.folder`. |
+| For those missing files, `describe` suggested `--numbers`. | It suggests that only for a label that is neither yes nor no. |
+| `describe job.toml` counted only the first hospital, and did not say that there were others. | It counts all. Its JSON has a key for each hospital, as that of `evaluate` does. |
+| The page on scans did not say to run `describe` before training. | It does. |
+| The job had `blank = "absent"`, but the external test read blanks as unknown. It left out 95 of 400 studies for one finding and all negatives for another, without a word. | A warning counts them and names the key. The docs show the TOML file. The export does not record `blank`, because that describes a hospital's table and not the model. |
+| `export` said that the model for two views "takes N×3×32×32 scans", which reads like colour pictures. The docs' example for one picture would have given it a meaningless input. | It says that these are packed studies, and names `read_scans`. |
+| `calibrate` and `predict` took a table only for a model with views. A model for frontal views could not be calibrated on a folder that also had lateral ones. | Both take a table or a TOML file for any model. |
+| `--by Frontal/Lateral` told the user to make the views' rows agree. | Such studies form the subgroup `Frontal + Lateral`. |
+| The page on one model did not say which folder to export a submitted job from. | It does. |
+| That page said to put the window in the job file, whose `[scans]` `submit` ignores. | This was [a bug](bugs/one-window.md). |
+
+These are left as they are:
+
+- `approve` does not compare the hospital's window with that of a job with one model. `jobs KIT NAME` shows the window, and the hospital
+  refuses before its first step.
+- A hospital has one `scans.only` for all its jobs, so a submitted job cannot ask for frontal views alone.
+- Two messages speak of a hospital's own model even for the one model: the request for `--hospital`, and the warning of an untrained finding.
+- The one model's export does not record that the hospitals read a `Dataset`, so `predict` does not warn that files may have another scale.
