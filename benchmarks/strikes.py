@@ -81,7 +81,7 @@ class Struck(Rig):
     def election(self) -> tuple[int, str]:
         """Returns the number of the last election, and its winner."""
         logs = "".join(map(self.log_of, self.servers))
-        said = re.findall(r"coordinated by (\S+), since election (\d+)", logs)
+        said = re.findall(r"(\S+): is the coordinator, since election (\d+)", logs)
         return max((int(number), name) for name, number in said)
 
     def leader(self) -> str | None:
