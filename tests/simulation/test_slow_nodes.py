@@ -8,7 +8,8 @@ from collections.abc import Callable, Iterator
 import pytest
 
 from splitledger.config.job import Job
-from splitledger.protocol.messages import Delays, Heartbeat
+from splitledger.hospital.servers import Servers
+from splitledger.protocol.messages import Delays, Features, Heartbeat
 from splitledger.trunk.aggregation.states import States
 from splitledger.trunk.coordination.coordinator import Coordinator
 from tests.signing import signing_by_hashes
@@ -125,6 +126,26 @@ def test_a_link_that_is_thin_one_way_is_blamed_on_its_own_server(scene, way: str
     scene.link(scene.servers[0 if way == "out" else 3], way)
     scene.require_little_cost()
     assert scene.ever_slow == {"trunk-0" if way == "out" else "trunk-3"}
+
+
+def test_no_step_waits_at_a_server_that_only_the_hospitals_still_hear(scene) -> None:
+    """Its link is so crowded that only keepalives get through."""
+    receive_any, choose = End.receive_any, Servers.choose
+
+    async def never_from_it(end: End):
+        message = await receive_any(end)
+        is_held = end.peer == "trunk-3" and isinstance(message, Features)
+        if is_held and not any(scene.alliance.wires.cuts.values()):
+            scene.split(3)
+            scene.alliance.wires.refresh()
+        return await asyncio.Future() if is_held else message
+
+    scene.patch.setattr(
+        Servers, "choose", lambda self, named=None: choose(self, named or "trunk-3")
+    )
+    scene.patch.setattr(End, "receive_any", never_from_it)
+    scene.require_little_cost()
+    assert any(scene.alliance.wires.cuts.values())
 
 
 @pytest.mark.parametrize("cause", ["processor", "disk"])

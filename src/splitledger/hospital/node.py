@@ -427,7 +427,7 @@ class Hospital:
         state.addresses, self._trunk_version = news.addresses, news.version
         self._ports.network.learn(news.addresses)
         self._servers.heard(news.ready, news.together)
-        self._servers.take_steps_from(news.thin)
+        self._servers.take_steps_from(news.unable)
         self._rebuilder.facts = news.length
         await self._hear(news.items)
         if self._store.is_checkpoint_due:  # for the mirror, of a hospital that is idle

@@ -58,7 +58,7 @@ class Servers:
 
     @contextlib.asynccontextmanager
     async def while_of_use(self, server: str) -> AsyncIterator[None]:
-        """Surrounds a step, and ends it with `LinkError` if its server's link is found thin."""
+        """Surrounds a step, and ends it with `LinkError` if its server is said to be unable."""
         try:
             async with (limit := asyncio.timeout(None)):
                 self._steps[limit] = server
@@ -66,13 +66,13 @@ class Servers:
         except TimeoutError:
             if not limit.expired():
                 raise
-            raise LinkError(f"the link of {server} is too slow") from None
+            raise LinkError(f"the other servers cannot reach {server}, or only slowly") from None
         finally:
             self._steps.pop(limit, None)
 
-    def take_steps_from(self, thin: Collection[str]) -> None:
+    def take_steps_from(self, unable: Collection[str]) -> None:
         """Such a step could take its whole lease, and all later steps would wait for it."""
-        for limit in [limit for limit, server in self._steps.items() if server in thin]:
+        for limit in [limit for limit, server in self._steps.items() if server in unable]:
             limit.reschedule(now_s())
             del self._steps[limit]
 

@@ -231,7 +231,7 @@ class News(Tagged, frozen=True):
     together: list[list[str]] = []  # the servers of each zone that has several
     length: Number = 0  # of the whole feed, for a rebuild to tell how far it has come
     goes_on: bool = False  # another `News` follows in this conversation, with the next facts
-    thin: list[str] = []  # the servers whose links are too slow to finish the steps that they have
+    unable: list[str] = []  # the servers that will not finish the steps that they have in good time
 
 
 class AskSnapshots(Tagged, frozen=True):

@@ -69,7 +69,7 @@ class Feeds:
             version=archive.state.version,
             together=archive.state.roster.machines.shared(),
             length=lengths[hospital],
-            thin=self._peers.thin,
+            unable=self._peers.unable(),
         )
 
     async def snapshots(self, hospital: str) -> Snapshots:

@@ -178,9 +178,16 @@ class Peers:
         is_fresh = now_s() - self._heard_s < timing().failover_s
         return self._missed_since_s.get(server, math.inf) if is_fresh else math.inf
 
-    @property
-    def thin(self) -> list[str]:
-        return [server for server, cause in self.stragglers.causes.items() if cause == "link"]
+    def unable(self) -> list[str]:
+        """Returns the servers whose links are thin, and those that must be out of touch by now.
+
+        Their keepalives may still reach a hospital, which would then wait for them.
+        """
+        thin = [server for server, cause in self.stragglers.causes.items() if cause == "link"]
+        since_s, missed = now_s() - timing().failover_s, self._missed_since_s
+        return thin + [
+            s for s in missed if self.missed_since_s(s) < since_s and self._roster.counts(s)
+        ]
 
     def lately_slow(self) -> dict[str, Cause]:
         """Returns the stragglers, unless the last heartbeat is too old to be repeated to people."""
