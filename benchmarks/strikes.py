@@ -5,7 +5,7 @@
 PATTERN chooses among cases such as "slow disk, leader". An alliance has six servers in three zones,
 four members in four zones, and four hospitals, each in a network namespace of its own. Its network
 is tiny, and the hospitals' links are so thin that an upload lasts as long as in the main job. So an
-alliance needs about three cores, and several share the cases if there are cores for that.
+alliance needs up to five cores, and several share the cases if there are cores for that.
 
 The *gap* is the longest time in which some hospital saved no step, from the fault until five
 seconds after its end. The *speed* is that from the fault's fifth second on, as a share of the speed
@@ -40,7 +40,7 @@ FAULTS += ["slow processor", "slow disk", "stalled disk", "thin link"]
 TARGETS = ["server", "coordinator", "follower", "leader", "zone"]
 CASES = [*map(", ".join, itertools.product(FAULTS, TARGETS)), "destroyed, zone", "no fault, zone"]
 CALM_S, SETTLING_S, AFTER_S = 5, 4, 5
-CORES_AN_ALLIANCE = 3
+CORES_AN_ALLIANCE = 5
 
 
 class Struck(Rig):
