@@ -154,6 +154,8 @@ def test_no_server_says_that_it_waits_for_one_that_has_left(tmp_path: Path) -> N
     async def operate() -> None:
         async with launch(job, tmp_path / "run") as cluster:
             await cluster.until_saved(1)
+            while not all((await cluster.operator.survey()).values()):  # two can save a step
+                await asyncio.sleep(0.1)
             await orders.pause(cluster.operator)
             await say(cluster, "drain", "trunk-0")
             await say(cluster, "retire", "trunk-1")
