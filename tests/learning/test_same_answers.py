@@ -280,6 +280,13 @@ def test_a_rounds_gradient_is_missing_only_if_that_of_every_step_is() -> None:
         assert missing == ["a"]
 
 
+def test_a_sum_has_the_same_bits_however_many_terms_are_added_at_once() -> None:
+    rows = [MISSING, MISSING], [MISSING, MISSING], [-0.0, 1.0], [MISSING, MISSING]
+    terms = [(1.0, tensors.encode({"weight": torch.tensor(row)})) for row in rows]
+    for first in range(1, len(terms)):
+        assert add_up(add_up(None, terms[:first]), terms[first:]) == add_up(None, terms)
+
+
 def test_a_gradient_of_zero_still_decays_a_weight_in_a_part_that_reads_values() -> None:
     trained = Trained(job_of("reads values and gives zeros", is_whole=False))
     first, last = weights_in(*trained.first), weights_in(trained.own, trained.shared)

@@ -82,6 +82,10 @@ def add_up(
     header, values = split(result)
     tables = [gradient for _, gradient in gradients]
     missing = _missing_in_all([result, *tables] if total else tables)
+    # Every sum begins with +0.0, or the sign of a zero would depend on how its terms are batched.
+    for name, sums in views(result).items() if total else ():
+        if name not in missing and marks_missing(sums):
+            sums.fill(0)
     weights = [weight for weight, _ in gradients]
     if all(split(table)[0] == header for table in tables):  # so all tensors can be added as one
         terms = [np.frombuffer(split(table)[1], np.float32) for table in tables]
