@@ -8,7 +8,10 @@ from pathlib import Path
 import numpy as np
 import psutil
 import pytest
+from torch import Tensor, nn
 
+from splitledger import Setting, SplitNetwork
+from splitledger.buffers import aligned_buffer
 from splitledger.concurrency import race
 from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
@@ -139,6 +142,27 @@ def test_a_pass_that_gives_up_its_fork_has_the_same_bits_in_another(forks) -> No
     usurper.backward(features)
     assert again.backward(features) == Trunk(JOB).forward(served, sent).backward(features)
     assert len(fork_server.children()) == 2
+
+
+class Damping(nn.Module):
+    """Writes to its input, but only for values that the made-up scans never cause."""
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        return inputs.mul_(0.5) if inputs.max() > 10 else inputs
+
+
+def damping(setting: Setting) -> SplitNetwork:
+    trunk, head = nn.Sequential(Damping(), nn.Flatten()), nn.Linear(16, setting.findings)
+    return SplitNetwork(bottom=nn.Conv2d(1, 4, 2, 2), trunk=trunk, head=head, input_shape=(1, 4, 4))
+
+
+def test_a_pass_of_the_one_model_leaves_its_activations_for_a_repeat() -> None:
+    network = NetworkChoice(build=f"{__name__}:damping", cut="float32", one_model=True)
+    trunk = Trunk(Job(studies=(32,), network=network))
+    served, room = trunk.served(trunk.initial_state()), aligned_buffer(trunk.cut.activation_bytes)
+    np.frombuffer(room, np.float32).fill(100)
+    first, again = (trunk.forward(served, room, may_overwrite=True) for _ in range(2))
+    assert first.features == again.features
 
 
 def test_idle_forks_and_idle_rooms_make_way_for_each_other(forks) -> None:

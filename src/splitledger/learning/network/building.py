@@ -187,6 +187,8 @@ class BuiltNetwork:
         self.feature_shape = tuple(features.shape[1:])
         self.cut_format = self._choose_format()
         self.wire = wire_of(self.cut_format, self.activation_shape)
+        # A late pass reads its activations again, and PyTorch guards only those with a gradient.
+        self.trunk.overwrites_input |= choice.one_model and not self.wire.copied_bytes
         feature_bytes, has_gradient = 4 * math.prod(self.feature_shape), not choice.one_model
         self.cut = replace(self.wire.cut, feature_bytes=feature_bytes, has_gradient=has_gradient)
         # Beside what autograd keeps, a layer's backward pass holds a gradient in and one out.
