@@ -556,8 +556,12 @@ def private_gradient_in_the_vote(patch: Patch) -> None:
 
 
 @breaks("memory")
-def no_budget(patch: Patch) -> None:
+def no_budget_for_rooms(patch: Patch) -> None:
     patch.setattr(Budget, "_fits", lambda self, claim, now_s: True)
+
+
+@breaks("memory")
+def no_budget_for_workspaces(patch: Patch) -> None:
     patch.setattr(Budget, "_make_way", lambda self, size_bytes, now_s: True)
 
 
