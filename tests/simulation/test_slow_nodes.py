@@ -157,6 +157,15 @@ def test_when_every_server_is_slow_nothing_changes(scene, cause: str) -> None:
     assert (scene.ever_slow, scene.elections) == (set(), 0)
 
 
+def test_a_slow_server_still_serves_a_hospital_that_reaches_no_other(scene) -> None:
+    scene.disk(slow := scene.servers[3])
+    links = [("hospital-0", server.name) for server in scene.servers if server is not slow]
+    scene.alliance.wires.cuts.update(links + [link[::-1] for link in links])
+    scene.run_until(STRUCK_S + 25)
+    assert scene.ever_slow == {slow.name}
+    assert scene.alliance.oracle.histories["hospital-0"].saved_s[-1] > STRUCK_S + 10
+
+
 def test_neither_long_rounds_nor_distant_servers_are_slow(scene) -> None:
     advance = States.advance
 

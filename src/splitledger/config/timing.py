@@ -95,6 +95,7 @@ DELAYS_FRESH_S = 1.0  # what a node has said of its delays counts for this long
 STRAGGLING_S = 1.5  # a node must seem slow for this long, or for a step if that is longer
 RECOVERING_S = 3.0  # and then quick for this long, which doubles with each relapse
 RELAPSE_S = 20.0  # it is a relapse if the node is slow again so soon
+PARDON_S = 60.0  # a slow server works again for this long, if a hospital reaches no other
 
 # A server and the ledger.
 FLUSH_S = 0.5  # the longest that a server leaves an entry unwritten, if nobody waits for it

@@ -30,6 +30,7 @@ from splitledger.config.timing import (
     HEARTBEAT_S,
     LEAST_DELAY_S,
     LEAST_TRANSFER_S,
+    PARDON_S,
     RECOVERING_S,
     RELAPSE_S,
     STRAGGLING_S,
@@ -70,10 +71,14 @@ class _Standing:
     free_s: float = math.inf  # since it last was a straggler
     relapses: int = 0
     unseen_s: float = 0.0  # since it was last judged
+    spared_s: float = 0.0  # for how long it has been a straggler
+    pardon_s: float = 0.0  # for how much longer it works, however slow it is
 
     def note(self, seen: Cause | None, for_s: float, patience_s: float) -> None:
         self.unseen_s = 0.0
         self.quick_s = 0.0 if seen else self.quick_s + for_s
+        self.spared_s = self.spared_s + for_s if self.cause else 0.0
+        self.pardon_s = max(0.0, self.pardon_s - for_s)
         if self.cause:
             # An idle link may seem well although it is thin, and only new work can tell.
             recovering_s = max(patience_s, SUSPECT_S if self.cause == "link" else RECOVERING_S)
@@ -82,9 +87,9 @@ class _Standing:
             elif seen and seen != "link":  # a slow disk or processor slows transfers too
                 self.cause = seen
             return
-        self.slow_s = max(0.0, self.slow_s + (for_s if seen else -for_s))
+        self.slow_s = min(patience_s, max(0.0, self.slow_s + (for_s if seen else -for_s)))
         self.free_s += for_s
-        if seen and self.slow_s >= patience_s:
+        if seen and self.slow_s >= patience_s and not self.pardon_s:
             is_relapse = self.free_s < RELAPSE_S + patience_s
             self.cause, self.relapses = seen, min(MOST_DOUBLINGS, self.relapses + 1) * is_relapse
 
@@ -98,11 +103,15 @@ class Judge:
         self._standings = collections.defaultdict[str, _Standing](_Standing)
         self._standings |= {name: _Standing(cause) for name, cause in inherited.causes.items()}
         self._standings |= {name: _Standing(slow_s=s) for name, s in inherited.doubts_s.items()}
+        self._visited_s: dict[tuple[str, str], float] = {}  # when a server last had a hospital
         self._judged_s = math.inf
         self._busiest_s = 0.0  # a running mean of the longest delay of a quick server
 
     def note(self, node: str, delays: Delays, now_s: float) -> None:
         self._told[node] = delays, now_s
+
+    def note_visitors(self, server: str, hospitals: Collection[str], now_s: float) -> None:
+        self._visited_s |= {(server, hospital): now_s for hospital in hospitals}
 
     def judge(self, servers: Collection[str], step_s: float, now_s: float) -> Stragglers:
         """Returns the verdict for the next heartbeat. `servers` are those that could take steps.
@@ -117,6 +126,9 @@ class Judge:
             )
         if self._step_s:
             self._look(for_s, now_s)
+        for name, standing in self._standings.items():
+            if standing.spared_s > SUSPECT_S and self._is_needed(name, now_s):
+                standing.cause, standing.spared_s, standing.pardon_s = None, 0.0, PARDON_S
         causes = self._unless_most(servers, "trunk") | self._unless_most(MEMBERS, "ledger")
         standings = self._standings.items()
         doubts_s = {name: each.slow_s for name, each in standings if each.slow_s and not each.cause}
@@ -150,6 +162,17 @@ class Judge:
             standing.slow_s = min(patience_s, standing.slow_s + for_s)
         if self._standings[self._coordinator].quick_s > _PROVING_TIMES * patience_s:
             self._handovers = 0
+
+    def _is_needed(self, straggler: str, now_s: float) -> bool:
+        """Says whether a hospital still comes to a straggler, and reaches no quick server."""
+        slow = {name for name, standing in self._standings.items() if standing.cause}
+        here, elsewhere = set(), set()
+        for (server, hospital), at_s in self._visited_s.items():
+            if server == straggler and now_s - at_s < SUSPECT_S / 2:
+                here.add(hospital)
+            elif server not in slow and now_s - at_s < SUSPECT_S:
+                elsewhere.add(hospital)
+        return bool(here - elsewhere)
 
     def _is_only_busy(self, servers: Mapping[str, Delays], slow: Collection[str]) -> bool:
         """Compares the coordinator with the slowest of the quick servers, and not the usual one.

@@ -147,6 +147,7 @@ class Coordinator:
         self._heard[server], self._silences[server] = report, 0
         if report.delays:
             self.note_delays(server, report.delays)
+            self._judge.note_visitors(server, report.hospitals, now_s())
         if server in self._stragglers.causes:
             report = replace(report, credits=0)
         self._scheduler.note(server, report, now_s())
