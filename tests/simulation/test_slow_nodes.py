@@ -128,6 +128,14 @@ def test_a_link_that_is_thin_one_way_is_blamed_on_its_own_server(scene, way: str
     assert scene.ever_slow == {"trunk-0" if way == "out" else "trunk-3"}
 
 
+def test_no_step_waits_for_a_slow_server_to_finish_its_pass(scene) -> None:
+    choose, server = Servers.choose, scene.servers[3]
+    scene.patch.setattr(Servers, "choose", lambda self, to=None: choose(self, to or server.name))
+    scene.processor(server)
+    server.slowness = 100
+    scene.require_little_cost()
+
+
 def test_no_step_waits_at_a_server_that_only_the_hospitals_still_hear(scene) -> None:
     """Its link is so crowded that only keepalives get through."""
     receive_any, choose = End.receive_any, Servers.choose

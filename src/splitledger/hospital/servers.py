@@ -17,7 +17,7 @@ import random
 from collections.abc import AsyncIterator, Collection
 
 from splitledger.concurrency import now_s
-from splitledger.config.timing import AVOID_S, SLOW_PATH_S
+from splitledger.config.timing import AVOID_S, SLOW_PATH_S, timing
 from splitledger.protocol.ports import LinkError, Network
 
 log = logging.getLogger(__name__)
@@ -42,7 +42,7 @@ class Servers:
         self._last: str | None = None  # where a step last voted
         self._has_lanes = False  # that step had
         self._refuge = ""  # where a step last went that could not go where it wanted
-        self._steps: dict[asyncio.Timeout, str] = {}  # the server of each that is under way
+        self._steps: dict[asyncio.Timeout, tuple[str, float]] = {}  # where each began, and when
         self.home = chance.choice(network.servers)
 
     @property
@@ -61,7 +61,7 @@ class Servers:
         """Surrounds a step, and ends it with `LinkError` if its server is said to be unable."""
         try:
             async with (limit := asyncio.timeout(None)):
-                self._steps[limit] = server
+                self._steps[limit] = server, now_s()
                 yield
         except TimeoutError:
             if not limit.expired():
@@ -72,9 +72,10 @@ class Servers:
 
     def take_steps_from(self, unable: Collection[str]) -> None:
         """Such a step could take its whole lease, and all later steps would wait for it."""
-        for limit in [limit for limit, server in self._steps.items() if server in unable]:
-            limit.reschedule(now_s())
-            del self._steps[limit]
+        for limit, (server, began_s) in list(self._steps.items()):
+            if server in unable:  # which may be only a little slow, and so gets a little time
+                limit.reschedule(began_s + timing().silence_s)
+                del self._steps[limit]
 
     def failed(self, server: str, why: object) -> None:
         if server in self._trusted():

@@ -179,13 +179,13 @@ class Peers:
         return self._missed_since_s.get(server, math.inf) if is_fresh else math.inf
 
     def unable(self) -> list[str]:
-        """Returns the servers whose links are thin, and those that must be out of touch by now.
+        """Returns the stragglers, and the servers that must be out of touch by now.
 
         Their keepalives may still reach a hospital, which would then wait for them.
         """
-        thin = [server for server, cause in self.stragglers.causes.items() if cause == "link"]
+        slow = list(filter(self._roster.counts, self.stragglers.causes))
         since_s, missed = now_s() - timing().failover_s, self._missed_since_s
-        return thin + [
+        return slow + [
             s for s in missed if self.missed_since_s(s) < since_s and self._roster.counts(s)
         ]
 
