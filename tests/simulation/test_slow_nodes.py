@@ -8,7 +8,8 @@ from collections.abc import Callable, Iterator
 import pytest
 
 from splitledger.config.job import Job
-from splitledger.protocol.messages import Delays, Heartbeat
+from splitledger.hospital.servers import Servers
+from splitledger.protocol.messages import Delays, Features, Heartbeat
 from splitledger.trunk.aggregation.states import States
 from splitledger.trunk.coordination.coordinator import Coordinator
 from tests.signing import signing_by_hashes
@@ -127,6 +128,34 @@ def test_a_link_that_is_thin_one_way_is_blamed_on_its_own_server(scene, way: str
     assert scene.ever_slow == {"trunk-0" if way == "out" else "trunk-3"}
 
 
+def test_no_step_waits_for_a_slow_server_to_finish_its_pass(scene) -> None:
+    choose, server = Servers.choose, scene.servers[3]
+    scene.patch.setattr(Servers, "choose", lambda self, to=None: choose(self, to or server.name))
+    scene.processor(server)
+    server.slowness = 100
+    scene.require_little_cost()
+
+
+def test_no_step_waits_at_a_server_that_only_the_hospitals_still_hear(scene) -> None:
+    """Its link is so crowded that only keepalives get through."""
+    receive_any, choose = End.receive_any, Servers.choose
+
+    async def never_from_it(end: End):
+        message = await receive_any(end)
+        is_held = end.peer == "trunk-3" and isinstance(message, Features)
+        if is_held and not any(scene.alliance.wires.cuts.values()):
+            scene.split(3)
+            scene.alliance.wires.refresh()
+        return await asyncio.Future() if is_held else message
+
+    scene.patch.setattr(
+        Servers, "choose", lambda self, named=None: choose(self, named or "trunk-3")
+    )
+    scene.patch.setattr(End, "receive_any", never_from_it)
+    scene.require_little_cost()
+    assert any(scene.alliance.wires.cuts.values())
+
+
 @pytest.mark.parametrize("cause", ["processor", "disk"])
 def test_when_every_server_is_slow_nothing_changes(scene, cause: str) -> None:
     for server in scene.servers:
@@ -134,6 +163,15 @@ def test_when_every_server_is_slow_nothing_changes(scene, cause: str) -> None:
         server.disk.slowness = min(100, server.disk.slowness)  # so that rounds close in time
     scene.run_until(30)
     assert (scene.ever_slow, scene.elections) == (set(), 0)
+
+
+def test_a_slow_server_still_serves_a_hospital_that_reaches_no_other(scene) -> None:
+    scene.disk(slow := scene.servers[3])
+    links = [("hospital-0", server.name) for server in scene.servers if server is not slow]
+    scene.alliance.wires.cuts.update(links + [link[::-1] for link in links])
+    scene.run_until(STRUCK_S + 25)
+    assert scene.ever_slow == {slow.name}
+    assert scene.alliance.oracle.histories["hospital-0"].saved_s[-1] > STRUCK_S + 10
 
 
 def test_neither_long_rounds_nor_distant_servers_are_slow(scene) -> None:

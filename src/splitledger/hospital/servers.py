@@ -17,7 +17,7 @@ import random
 from collections.abc import AsyncIterator, Collection
 
 from splitledger.concurrency import now_s
-from splitledger.config.timing import AVOID_S, SLOW_PATH_S
+from splitledger.config.timing import AVOID_S, SLOW_PATH_S, timing
 from splitledger.protocol.ports import LinkError, Network
 
 log = logging.getLogger(__name__)
@@ -42,7 +42,7 @@ class Servers:
         self._last: str | None = None  # where a step last voted
         self._has_lanes = False  # that step had
         self._refuge = ""  # where a step last went that could not go where it wanted
-        self._steps: dict[asyncio.Timeout, str] = {}  # the server of each that is under way
+        self._steps: dict[asyncio.Timeout, tuple[str, float]] = {}  # where each began, and when
         self.home = chance.choice(network.servers)
 
     @property
@@ -58,23 +58,24 @@ class Servers:
 
     @contextlib.asynccontextmanager
     async def while_of_use(self, server: str) -> AsyncIterator[None]:
-        """Surrounds a step, and ends it with `LinkError` if its server's link is found thin."""
+        """Surrounds a step, and ends it with `LinkError` if its server is said to be unable."""
         try:
             async with (limit := asyncio.timeout(None)):
-                self._steps[limit] = server
+                self._steps[limit] = server, now_s()
                 yield
         except TimeoutError:
             if not limit.expired():
                 raise
-            raise LinkError(f"the link of {server} is too slow") from None
+            raise LinkError(f"the other servers cannot reach {server}, or only slowly") from None
         finally:
             self._steps.pop(limit, None)
 
-    def take_steps_from(self, thin: Collection[str]) -> None:
+    def take_steps_from(self, unable: Collection[str]) -> None:
         """Such a step could take its whole lease, and all later steps would wait for it."""
-        for limit in [limit for limit, server in self._steps.items() if server in thin]:
-            limit.reschedule(now_s())
-            del self._steps[limit]
+        for limit, (server, began_s) in list(self._steps.items()):
+            if server in unable:  # which may be only a little slow, and so gets a little time
+                limit.reschedule(began_s + timing().silence_s)
+                del self._steps[limit]
 
     def failed(self, server: str, why: object) -> None:
         if server in self._trusted():
@@ -88,12 +89,13 @@ class Servers:
         self.home = self._any()
 
     def vacate(self, server: str, were_slow: tuple[bool, bool], is_striped: bool = False) -> None:
-        """Servers are left one by one, since it may be the link itself that has become slow."""
+        """Leaves slow servers one by one, and never the last, as the link itself may be slow."""
         steps = SLOW_STRIPED_STEPS if is_striped else SLOW_STEPS
         self._were_slow[server].append(were_slow)
         recent = list(self._were_slow[server])[-steps:]
         is_slow = any(sum(direction) == steps for direction in zip(*recent, strict=True))
-        if is_slow and now_s() - max(self._left_s.values(), default=-math.inf) > AVOID_S:
+        is_due = now_s() - max(self._left_s.values(), default=-math.inf) > AVOID_S
+        if is_slow and is_due and len(self._quick(self._trusted())) > 1:
             slowest = max(self._were_slow, key=self._share_of_slow_payloads)
             log.info("avoids %s for a while, because the network path to it is slow", slowest)
             self._left_s[slowest] = now_s()
