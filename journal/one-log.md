@@ -157,6 +157,9 @@ A server opens a further job only if every open job's smaller share holds two pa
 network is built. So that job gives way if it does not fit, and runs alone from then on. A job for which a large budget was chosen is not
 even tried, as building it could exhaust the machine. No job passes an earlier one that it would hold up.
 
+At first a stranded job kept the ledger from being trimmed, however long another job trained beside it. It now gives way, so that
+every server stores its log, and then opens again.
+
 We ran two small jobs on two servers, once, on seven busy cores. Each row is the longest time between two saved steps of one job.
 
 | The other job | Longest gap |

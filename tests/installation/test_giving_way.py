@@ -10,8 +10,12 @@ import pytest
 from splitledger.concurrency import Waits
 from splitledger.installation import steward
 from splitledger.installation.desk import Desk
+from splitledger.installation.scribe import MOST_HELD, Scribe
 from splitledger.protocol.alliance import Alliance
-from splitledger.protocol.notices import Answer, Close, Offer, Open
+from splitledger.protocol.entries import encode
+from splitledger.protocol.notices import Answer, Close, Kept, Offer, Open
+from splitledger.protocol.turns import ARCHIVED, labelled
+from splitledger.storage.queue_log import Bookmark
 from tests.installation.lonely import SITE, Lonelies, alliance, lonely, played
 from tests.installation.served import Served
 from tests.installation.test_steward import training
@@ -52,7 +56,9 @@ def test_a_job_keeps_its_turn_unless_its_hospital_is_absent(
         watch.now = training(SITE)
         watch.now.paused = why == "it is paused"
         desk, close = Desk(node.copy, mock.Mock(), Waits(), bool), None
-        own = steward.Steward(node.copy, mock.Mock(), desk, node.contacts, False)
+        own = steward.Steward(
+            node.copy, mock.Mock(is_held_up_by=lambda _: False), desk, node.contacts, False
+        )
         with contextlib.suppress(TimeoutError):
             close = await asyncio.wait_for(own._until_stalled(watch, 0), 0.3 if why else 30)
         assert close == (None if why else Close(node.first, 0, gives_way=True))
@@ -93,3 +99,24 @@ def test_a_job_whose_share_of_memory_is_too_small_waits_until_it_is_alone(
     assert all(say(queue, ("trunk-0", close))) and not queue.ready
     say(queue, ("trunk-0", Close(queue.open[0].run, 1, "broken")))
     assert [job.name for job in queue.ready] == ["other"]
+
+
+def test_a_job_that_stores_nothing_while_another_fills_the_ledger_waits_until_it_is_kept(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(steward, "folder_of", mock.Mock())
+    queue = lined_up(stranded="a", busy="b")
+    say(queue, ("trunk-0", Open(queue.ready[0].run, 2, 1)))
+    (stranded, busy), copy = queue.open, mock.Mock(queue=queue, job=queue.by_run.get, count=0)
+    scribe = Scribe("trunk-0", copy, mock.Mock(read=Bookmark), mock.Mock(), mock.Mock(), Waits())
+    own = steward.Steward(copy, scribe, mock.Mock(), mock.Mock(), False)
+    scribe._take(2 * MOST_HELD, [b""])  # as after a restart, when it has heard from neither job
+    assert not any(map(scribe.is_held_up_by, queue.open))
+
+    stored = labelled(ARCHIVED, encode((busy.run, 3 * MOST_HELD - 3000)))
+    scribe._take(scribe.position, [b""] * MOST_HELD + [stored])
+    assert [*map(scribe.is_held_up_by, queue.open)] == [True, False]
+    say(queue, ("trunk-0", asyncio.run(own._until_in_the_way(stranded.run))))
+    assert queue.open == [busy] and not own._in_line()
+    say(queue, ("trunk-0", Kept(stranded.run, 1, stranded.end)))
+    assert own._in_line() == [stranded]

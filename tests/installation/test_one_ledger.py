@@ -40,7 +40,8 @@ def test_a_lost_ledger_is_recovered_during_a_later_job_and_between_jobs(tmp_path
         kits.until("heir", "finished")
         wait_until(lambda: "waiting for" not in splitledger("jobs", kits.root).stdout)
         for name in "first", "long", "heir":
-            kits.check(name, SITE)
+            splitledger("verify", kits.folder(name))
+        splitledger("verify", kits.folder("long", SITE))
 
 
 def test_jobs_of_different_hospitals_train_side_by_side_and_one_outlives_the_other(

@@ -36,12 +36,15 @@ from splitledger.protocol.ports import (
     LinkError,
     TrimmedError,
 )
+from splitledger.protocol.queue import Queued
 from splitledger.protocol.release import QUEUE
 from splitledger.protocol.steps import MOST_NUMBER
 from splitledger.protocol.turns import ARCHIVED, TAIL, TRIMMED, Turn, labelled, unlabelled
 from splitledger.storage.files import insist
 from splitledger.storage.queue_log import Bookmark
 from splitledger.trunk.log import reader
+
+MOST_HELD = 8000  # entries that the ledger keeps for one job. A sound job needs about half as many.
 
 Hear = Callable[[str], Awaitable[tuple[QueueNews, int, list[Record]]]]
 
@@ -77,6 +80,7 @@ class Scribe:
         self._loss = ""  # why the ledger seems to be lost
         self._read, self._disk_waits = Signal(), Waits()
         self._archived: dict[str, int] = {}  # by run: how much of its log needs the ledger no more
+        self._watched_from = MOST_NUMBER  # the position since which it would have heard that
         self._trimmed = 0  # as some server has announced
         self._heard: dict[str, QueueNews] = {}  # last, from each other server
         self._missed_since_s: dict[str, float] = {}
@@ -114,6 +118,7 @@ class Scribe:
         self._ledger = None if generation.is_ending else ledger
         self._loss = "an earlier `recover` has not finished" if generation.is_ending else ""
         self.once_stored, self._has_failed = generation.start, False
+        self._watched_from = MOST_NUMBER
         try:
             with self._waits.on(self.describe):
                 reading = self._level() if generation.is_ending else self._follow(ledger)
@@ -203,6 +208,7 @@ class Scribe:
                 await asyncio.sleep(RETRY_S)
             except TrimmedError as trimmed:
                 self.once_stored = max(self.once_stored, trimmed.through)
+                self._watched_from = trimmed.through
                 await self._bridge(trimmed.through, await self._is_unguarded(trimmed.through))
             except LedgerBehindError as error:
                 self._loss = str(error)
@@ -218,6 +224,7 @@ class Scribe:
             elif label in (ARCHIVED, TRIMMED):
                 with contextlib.suppress(msgspec.DecodeError, ValueError):  # then it says nothing
                     self._note(label, content)
+        self._watched_from = min(self._watched_from, after)
         self._position, self._loss = max(known, after + len(values)), ""
         self._read.notify()
         if copy.count > count:
@@ -325,6 +332,16 @@ class Scribe:
             await self._bookmarks.write(mark)
             self._stored = mark
 
+    def _needed_after(self, job: Queued) -> int:
+        """Returns the position after which the ledger must keep its entries for this job."""
+        archived = self._archived.get(job.run, 0)
+        needed = (turn.in_ledger(archived) for turn in job.turns if turn.goes_beyond(archived))
+        return min(needed, default=self.position)
+
+    def is_held_up_by(self, job: Queued) -> bool:
+        """Says whether the ledger grows long, because the job's servers do not store its log."""
+        return self.position - max(self._needed_after(job), self._watched_from) > MOST_HELD
+
     def _dispensable(self) -> int:
         """Returns how much of the ledger neither the queue nor any job's log needs."""
         copy, number = self._copy, self.generation.number
@@ -333,9 +350,7 @@ class Scribe:
         lengths = {server: heard.get(server, 0) for server in copy.staying}
         copied = functools.partial(copy.machines.copied_through, lengths)
         limits = [reader.trimmable(copied, self.position)]
-        for job in copy.queue.jobs:
-            archived = self._archived.get(job.run, 0)
-            limits += [turn.in_ledger(archived) for turn in job.turns if turn.goes_beyond(archived)]
+        limits += map(self._needed_after, copy.queue.jobs)
         return min(limits) if copy.queue.is_founded else 0
 
     async def _keep_trimming(self) -> None:

@@ -15,6 +15,7 @@ Jobs with different hospitals are open side by side, as long as each has memory 
 import asyncio
 import collections
 import contextlib
+import itertools
 import logging
 import math
 from dataclasses import dataclass
@@ -86,7 +87,8 @@ class Steward:
 
     def _in_line(self) -> list[Queued]:
         """Returns the jobs that wait only for their turn, and whose code is here."""
-        known = filter(self._knows, self._copy.queue.in_line)
+        line = itertools.filterfalse(self._scribe.is_held_up_by, self._copy.queue.in_line)
+        known = filter(self._knows, line)
         return [job for job in known if code.is_here(job.plan, folder_of(self._copy, job).code)]
 
     def _next_job(self) -> Queued | None:
@@ -105,8 +107,8 @@ class Steward:
             with _asking(lay_out(copy, copy.job(run))) as operator:
                 watch = _Watch(copy, operator, run, closes=not self._is_for_one_job)
                 with desk.waits.on(lambda: watch.awaited):
-                    stalled = self._until_stalled(watch, patience_s)
-                    close = await race(self._keep_telling(watch), stalled, watch.until_ended())
+                    stalled = self._until_stalled(watch, patience_s), self._until_in_the_way(run)
+                    close = await race(self._keep_telling(watch), *stalled, watch.until_ended())
             saved = close.saved if watch.last else self._scribe.saved.get(run, 0)
             # If this does not count, the next watch decides anew.
             await self._scribe.say(replace(close, turn=turn, saved=saved))
@@ -133,6 +135,17 @@ class Steward:
                 return Close(run, job.turn, saved=status.saved, gives_way=True, runs_alone=True)
             if count > len(job.roster) and not _to_add(copy, job, status):
                 await self._scribe.say(Grown(run, count))
+
+    async def _until_in_the_way(self, run: str) -> Close:
+        """Returns once the job keeps the ledger from being trimmed, while others fill it.
+
+        Every server stores a closed job's log, so the ledger is then free before the next turn.
+        """
+        while len(self._copy.queue.open) < 2 or not self._scribe.is_held_up_by(self._copy.job(run)):
+            await asyncio.sleep(LOOK_S)
+        job = self._copy.job(run)
+        log.info("job %s gives up its turn, as too few of its servers store its log", job.name)
+        return Close(run, job.turn, gives_way=True)
 
     async def _until_stalled(self, watch: "_Watch", patience_s: float) -> Close:
         """Returns once all the sites that the job needs are absent, and it holds up another job.
