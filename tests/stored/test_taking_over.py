@@ -14,8 +14,10 @@ from splitledger.config.folder import RunFolder
 from splitledger.installation import upgrade
 from splitledger.installation.commands import open_copy
 from splitledger.installation.upgrade import adoption, holdings
+from splitledger.installation.upgrade.old_queue import OldQueue, notice_files
 from splitledger.ledger.member.backup import Backup
 from splitledger.ledger.member.disk import Disk
+from splitledger.protocol.alliance import Record
 from splitledger.protocol.entries import encode
 from splitledger.protocol.notices import Adopted, Imported
 from splitledger.protocol.steps import digest
@@ -82,6 +84,16 @@ def test_a_server_takes_over_only_what_enough_disks_show(tmp_path: Path) -> None
     assert adopted(tmp_path, SERVERS[:2], MEMBERS).startswith("trunk-2,")
     lost = adopted(tmp_path, SERVERS, MEMBERS)
     assert lost.ended.failure == adoption.LEDGER_LOST and 0 < lost.end <= whole.end
+
+
+def test_the_running_job_keeps_its_turn(tmp_path: Path) -> None:
+    unpack("kits", tmp_path)
+    copy = open_copy(tmp_path / "machines" / SERVERS[0])
+    queue = OldQueue(copy, notice_files(copy.kit.queue)).queue
+    [waiting], job = queue.named("waiting"), adopted(tmp_path, SERVERS, MEMBERS)
+    waiting.approved |= {*SITES}
+    queue.read(Record(1, encode(copy.sign(Imported(copy.config.run, (), (job,))))))
+    assert waiting in queue.in_line and queue.in_line[0].name == "unfinished"
 
 
 def test_steps_that_only_the_old_ledger_has_outlast_kills_on_the_way(tmp_path: Path) -> None:

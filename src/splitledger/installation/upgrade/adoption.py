@@ -27,6 +27,7 @@ from splitledger.protocol.turns import Turn
 # Puts a run's entries after a position in the ledger. It may raise `LedgerUnavailableError`.
 Carry = Callable[[str, int, list[bytes]], Awaitable[Turn]]
 
+_AHEAD_OF_ALL = -2  # in `Alliance.in_line`, so that the job which was running goes on first
 LEDGER_LOST = (
     "its ledger was lost before the upgrade. `splitledger retry` continues it from the longest log "
     "that a trunk server has"
@@ -66,6 +67,9 @@ async def imported(copy: Copy, contacts: Contacts, carry: Carry) -> Imported | s
         replace(job, tail=await carry(job.run, job.end - len(tail), tail)) if tail else job
         for job, tail in adopted
     ]
+    last = old.last_begun
+    running = last.job.run if last.began.attempt == last.job.attempt and not last.ended else None
+    jobs = [replace(job, place=_AHEAD_OF_ALL) if job.run == running else job for job in jobs]
     return Imported(copy.config.run, tuple(map(encode, old.notices)), tuple(jobs))
 
 

@@ -122,8 +122,12 @@ class OldQueue:
         self.begun = [*filter(None, map(self._begun, self.queue.jobs))]
 
     @property
+    def last_begun(self) -> Begun:
+        return max(self.begun, key=lambda each: each.began.place)
+
+    @property
     def is_first_running(self) -> bool:
-        first, last = self.queue.first, max(self.begun, key=lambda each: each.began.place)
+        first, last = self.queue.first, self.last_begun
         cancellations = (each for each in self._by_run[first.run] if first.is_cancelled)
         is_withdrawn = any(
             isinstance(it := each.statement, Cancelled)
