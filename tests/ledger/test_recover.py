@@ -133,6 +133,7 @@ def test_a_compaction_of_entries_that_no_server_has_read_is_recovered_from(kits:
     kits.start(*kits.job.servers)
     wait_until(lambda: all(AWAITED_LOG in kits.waiting(name) for name in kits.job.servers))
     refusal = recover(kits, status=1)  # as nothing shows that no server had stored those entries
+    assert not any(kits.credentials(name).generation.exists() for name in kits.job.servers)
     recover(kits, *re.findall(r"`(--accept-loss-after) (\d+)`", refusal)[0])
     kits.until_more_saved(HOSPITAL)
     assert_promises_kept(kits)

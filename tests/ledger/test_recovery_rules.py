@@ -311,3 +311,14 @@ def test_a_ledger_is_not_said_to_work_just_after_it_was_lost(tmp_path: Path) -> 
     alliance = Alliance(tmp_path, *servers)
     alliance.recover()
     assert alliance.declared
+
+
+def test_one_number_accepts_the_losses_of_several_jobs_only_once_all_have_been_shown() -> None:
+    serve = Server("abcdefgh", once_stored=20).status()
+    serve.logs = dict.fromkeys(["", "later"], Generation())
+    logs = {"": Server("abcde", once_stored=9), "later": Server("abc", once_stored=9)}
+    given = {"trunk-0": serve}, {label: {"trunk-0": of.status()} for label, of in logs.items()}
+    for accepted in None, 5:
+        with pytest.raises(FatalError, match=r"job first.*job later.*the queue.*-loss-after 3`"):
+            recovery._ServedRecovery(None, None, [], accepted, None)._require_none_lost(*given)
+    recovery._ServedRecovery(None, None, [], 3, None)._require_none_lost(*given)

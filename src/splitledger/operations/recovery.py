@@ -25,6 +25,7 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -39,9 +40,11 @@ from splitledger.protocol.generations import (
     AWAITED_LOG,
     AWAITED_RECOVERY,
     AWAITED_RECOVERY_WITHOUT,
+    FIRST_GENERATION,
     Generation,
 )
 from splitledger.protocol.messages import Revoked, Status
+from splitledger.protocol.queue import FIRST
 from splitledger.protocol.release import QUEUE
 from splitledger.protocol.roster import Roster
 from splitledger.storage.files import exclusive
@@ -91,6 +94,22 @@ def _counted(survey: Survey) -> list[str]:
     return _latest_roster(survey).at("serving", "draining")
 
 
+class _Loss(NamedTuple):
+    after: int  # the position
+    words: str
+
+
+def _losses_in(log: str, statuses: Mapping[str, Status], present: Generation) -> list[_Loss]:
+    """Returns one loss if the servers are known to have stored more of a log than they hold."""
+    longest = max(statuses.values(), key=lambda status: status.position)
+    stored = max(present.start, *(status.once_stored for status in statuses.values()))
+    words = (
+        f"The trunk servers had stored {log} up to position {stored:,}, but the longest log that "
+        f"they now hold ends at position {longest.position:,}, with {longest.saved:,} saved steps."
+    )
+    return [_Loss(longest.position, words)] if longest.position < stored else []
+
+
 @dataclass
 class _Recovery:
     _operator: Operator
@@ -123,7 +142,9 @@ class _Recovery:
         return await self._replace(replace(old, is_ending=True))
 
     async def _replace(self, ending: Generation) -> Status:
-        longest = await self.measure(ending, self._authorities.declare(ending))
+        statuses = await self.until_stopped(ending, self._authorities.declare(ending))
+        self._require_no_loss(statuses, ending)
+        longest = await self.longest_of(statuses)
         return await self._begin(Generation((*ending.ends, longest.position)))
 
     async def _is_needed(self, present: Generation) -> bool:
@@ -166,21 +187,21 @@ class _Recovery:
 
     def _require_no_loss(self, statuses: dict[str, Status], present: Generation) -> None:
         """A cut is final: a disk that turns up later cannot bring the rest of the log back."""
-        longest = max(statuses.values(), key=lambda status: status.position)
-        stored = max(present.start, *(status.once_stored for status in statuses.values()))
-        needed = stored if self._loss_after is None else min(stored, self._loss_after)
-        if longest.position < needed:
+        self._require_accepted(_losses_in("the log", statuses, present))
+
+    def _require_accepted(self, losses: list[_Loss]) -> None:
+        """One number accepts them all, so all are shown together."""
+        least = min((loss.after for loss in losses), default=None)
+        if least is not None and (self._loss_after is None or self._loss_after > least):
             raise FatalError(
-                f"The trunk servers had stored the log up to position {stored:,}, but the longest "
-                f"log that they now hold ends at position {longest.position:,}, with "
-                f"{longest.saved:,} saved steps. So the ledger has not been replaced. They have "
-                "already taken what they can from their folders `damaged-TIME`. If a disk or a "
-                "backup has a longer log, or a server says that it has too little memory for such "
-                "a folder, start a server that can read it and run the command again. To "
-                f"lose all later steps for good, add `--accept-loss-after {longest.position}`."
+                f"{' '.join(loss.words for loss in losses)} So the ledger has not been replaced. "
+                "They have already taken what they can from their folders `damaged-TIME`. If a "
+                "disk or a backup has a longer log, or a server says that it has too little memory "
+                "for such a folder, start a server that can read it and run the command again. To "
+                f"lose all later steps for good, add `--accept-loss-after {least}`."
             )
 
-    async def _until_stopped(self, ending: Generation, news: Revoked | None) -> dict[str, Status]:
+    async def until_stopped(self, ending: Generation, news: Revoked | None) -> dict[str, Status]:
         return await self._until_all(
             lambda status: status.generation == ending and status.durable == status.position,
             ORDER_PATIENCE_S,
@@ -189,10 +210,8 @@ class _Recovery:
             news,
         )
 
-    async def measure(self, ending: Generation, news: Revoked | None = None) -> Status:
-        """Returns the status of the server with the longest log, once none reads any further."""
-        statuses = await self._until_stopped(ending, news)
-        self._require_no_loss(statuses, ending)
+    async def longest_of(self, statuses: dict[str, Status]) -> Status:
+        """Returns the status with the longest log, and raises unless that has all the others."""
         longest = max(statuses, key=lambda server: statuses[server].position)
         for server, status in statuses.items():
             while not await self._compare(server, status, longest):
@@ -262,10 +281,36 @@ class _ServedRecovery(_Recovery):
         return any(map(super()._lack_a_log, [statuses, *teams]))
 
     def _require_no_loss(self, statuses: dict[str, Status], present: Generation) -> None:
-        """`_replace` does this later, as it is the jobs' losses that the operator must hear of."""
+        """`_replace` does this, together with the jobs' logs."""
+
+    def _require_none_lost(
+        self, serves: dict[str, Status], logs: Mapping[str, dict[str, Status]]
+    ) -> None:
+        """`logs` has each job's statuses, by its label."""
+        generations = {label: its for of in serves.values() for label, its in of.logs.items()}
+        losses = [
+            loss
+            for label, statuses in logs.items()
+            for loss in _losses_in(f"the log of job {label or FIRST}", statuses, generations[label])
+        ]
+        words = "The trunk servers have lost the latest jobs and answers in the queue."
+        of_queue = _losses_in("the queue", serves, FIRST_GENERATION)
+        self._require_accepted(losses + [_Loss(loss.after, words) for loss in of_queue])
+
+    async def _require_none_lost_so_far(self) -> None:
+        """To end the generation stops every job, so a loss that is plain is refused before that."""
+        serves = await self._until_all(lambda _: True, ORDER_PATIENCE_S, "does not answer.")
+        logs = {}
+        for label in {e for of in serves.values() for e in of.unready if e in of.logs}:
+            survey = await self._of_job(label, serves)._operator.survey()
+            holders = [server for server, status in serves.items() if label in status.logs]
+            if all(map(survey.get, holders)):
+                logs[label] = {name: of for name, of in survey.items() if of and name in holders}
+        self._require_none_lost(serves, logs)
 
     async def _replace(self, ending: Generation) -> Status:
-        statuses = await self._until_stopped(ending, self._authorities.declare(ending))
+        await self._require_none_lost_so_far()
+        statuses = await self.until_stopped(ending, self._authorities.declare(ending))
         end = max(status.position for status in statuses.values())
         statuses = await self._until_all(
             lambda status: status.durable == status.position == end,
@@ -276,18 +321,14 @@ class _ServedRecovery(_Recovery):
         ends = next(iter(statuses.values())).ends
         if unseen := [label for label, its in ends.items() if its is None and label not in logs]:
             raise FatalError(
-                f"No trunk server that answers runs job {unseen[0] or 'first'}, so the ledger has "
+                f"No trunk server that answers runs job {unseen[0] or FIRST}, so the ledger has "
                 "not been replaced. Start that job's servers with `splitledger serve`, and run the "
                 "command again."
             )
-        longest = {label: await self._measure(label, its, statuses) for label, its in logs.items()}
-        if self._loss_after is None and end < max(each.once_stored for each in statuses.values()):
-            raise FatalError(
-                "The trunk servers have lost the latest part of the queue of jobs, so the ledger "
-                "has not been replaced. If a disk or a backup has a later `jobs` folder, start a "
-                "server on it and run the command again. To lose the later jobs and answers for "
-                "good, add `--accept-loss-after 0`."
-            )
+        jobs = {label: self._of_job(label, statuses) for label in logs}
+        stopped = {label: await jobs[label].until_stopped(its, None) for label, its in logs.items()}
+        self._require_none_lost(statuses, stopped)
+        longest = {label: await jobs[label].longest_of(of) for label, of in stopped.items()}
         cuts = {label: its for label, its in ends.items() if its}
         cuts |= {label: status.position for label, status in longest.items()}
         new = Generation((*ending.ends, end), cuts=ending.cuts | {ending.number: cuts})
@@ -295,10 +336,9 @@ class _ServedRecovery(_Recovery):
         of_jobs = (replace(of, generation=new.of_job(label)) for label, of in longest.items())
         return max(of_jobs, key=lambda status: status.saved, default=begun)
 
-    async def _measure(self, label: str, ending: Generation, serves: dict[str, Status]) -> Status:
+    def _of_job(self, label: str, serves: dict[str, Status]) -> _Recovery:
         operator = self._operator_of(label)
         operator.network.learn(self._operator.network.addresses)
         holders = [server for server, status in serves.items() if label in status.logs]
         others = [server for server in operator.network.servers if server not in holders]
-        of_job = _Recovery(operator, self._authorities, others, self._loss_after, self._operator_of)
-        return await of_job.measure(ending)
+        return _Recovery(operator, self._authorities, others, self._loss_after, self._operator_of)

@@ -172,6 +172,8 @@ class Server:
             self.name, copy, bookmarks, hear, lambda said: notice(self.name, said), waits
         )
         desk = Desk(copy, scribe, waits, lambda _: True)
+        # Only the ledger confirms a notice here, so that the oracle can see every confirmed one.
+        desk.withdrawals.hold = lambda _: asyncio.sleep(0, False)
         await race(read(), network.serve(answer), self._see_to_duties(desk))
 
     def _bookmark(self) -> Bookmark:
