@@ -4,12 +4,15 @@ import asyncio
 import itertools
 import signal
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import stop
-from splitledger.ledger.member.slow_leader import is_far_slower
+from splitledger.concurrency import now_s, stop
+from splitledger.ledger.gateway import Syncs
+from splitledger.ledger.member.slow_leader import is_far_slower, keep_relieving
 from tests.ledger.rig import MEMBERS, running_rig, waited
+from tests.trunk.lone import Lone, alone, started
 
 
 @pytest.mark.parametrize(
@@ -27,6 +30,33 @@ def test_only_a_leader_that_alone_is_slow_is_relieved(leader_s, followers_s, is_
     assert is_far_slower(leader_s, followers_s) == is_relieved
 
 
+@alone
+async def test_two_members_with_a_slow_link_take_the_lead_ever_less_often(_: Lone) -> None:
+    """The clock is simulated. The members' IDs are 1 to 4, and the link from 1 to 2 is slow."""
+    leaders, taken_s = [1], []
+
+    def way_s(own: int, other: int) -> float:
+        return 0.2 if {own, other} == {1, 2} else 0.001
+
+    def gateway(own: int, other: int) -> mock.Mock:
+        async def status() -> mock.Mock:
+            await asyncio.sleep(way_s(own, other))
+            return mock.Mock(leader=leaders[-1], header=mock.Mock(member_id=other))
+
+        async def hand_over(to: int) -> None:
+            leaders.append(to)
+            taken_s.append(now_s())
+
+        syncs = mock.AsyncMock(return_value=Syncs(0, 0))
+        return mock.Mock(status=status, syncs=syncs, hand_over=hand_over)
+
+    for own in range(1, 5):
+        members = {str(other): gateway(own, other) for other in range(1, 5)}
+        await started(keep_relieving(str(own), members, lambda own=own: way_s(own, leaders[-1])))
+    await asyncio.sleep(600)
+    assert taken_s and sum(at_s > now_s() - 200 for at_s in taken_s) <= 2
+
+
 @waited
 async def test_a_leader_that_runs_in_bursts_is_relieved(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig, asyncio.timeout(180):
@@ -42,14 +72,19 @@ async def test_a_leader_that_runs_in_bursts_is_relieved(tmp_path: Path) -> None:
                     rig.signal(signal.SIGCONT, paused)
                 await asyncio.sleep(0.05)
 
-        stuttering = asyncio.create_task(stutter())
+        def times_relieved(member: str) -> int:
+            return sum(rig.output(name).count(f"taken the lead from {member},") for name in MEMBERS)
+
+        stuttering, before = asyncio.create_task(stutter()), times_relieved(slow)
         for number in itertools.count():
             entries.append(b"entry %d" % number)
             await rig.commit(entries[-1])
-            if any(f"taken the lead from {slow}," in rig.output(name) for name in MEMBERS):
+            if times_relieved(slow) > before:
                 break
-            if number % 20 == 19:  # on a busy machine, Raft may have replaced it after all
-                slow = await rig.leader()
+            if number % 20 == 19 and (leader := await rig.leader()) != slow:
+                await asyncio.sleep(2)  # a hand-over is logged once the slow member has answered
+                if times_relieved(slow) == before:  # on a busy machine, Raft has replaced it
+                    slow, before = leader, times_relieved(leader)
         await stop(stuttering)
         assert await rig.leader() != slow
         await rig.assert_log(*entries)

@@ -10,6 +10,7 @@ wrong judgement costs only an election. journal/slow-nodes.md has the measuremen
 import asyncio
 import contextlib
 import logging
+import math
 import random
 import statistics
 from collections.abc import Callable, Collection, Mapping
@@ -24,7 +25,7 @@ log = logging.getLogger(__name__)
 _SLOW_S = 0.08  # a commit that takes less is not worth an election
 _COMPARING_S = 1.0
 _FEWEST_ANSWERS = 3
-_REST_S = 10.0  # after a hand-over
+_REST_S, _LONGEST_REST_S = 10.0, 3600.0  # after a hand-over
 
 
 class _Pace(NamedTuple):
@@ -41,13 +42,19 @@ async def keep_relieving(
     name: str, members: Mapping[str, Gateway], commit_s: Callable[[], float]
 ) -> NoReturn:
     """Runs beside one member's etcd. `commit_s` says how long that etcd's commits take now."""
+    rest_s, rested_s = _REST_S, -math.inf
     while True:
         await asyncio.sleep(LOOK_S / 2)
         if commit_s() > _SLOW_S:
             with contextlib.suppress(MemberError, TimeoutError):  # the member's own loop sees to it
                 async with asyncio.timeout(2 * MEMBER_PATIENCE_S):
                     has_asked = await _relieve_if_slow(name, members)
-                await asyncio.sleep(_REST_S if has_asked else 0)
+                if has_asked:
+                    # The two ends of one slow link find each other slow, whichever of them leads.
+                    is_again = now_s() - rested_s < rest_s / 2
+                    rest_s = min(2 * rest_s, _LONGEST_REST_S) if is_again else _REST_S
+                    await asyncio.sleep(rest_s)
+                    rested_s = now_s()
 
 
 async def _relieve_if_slow(name: str, members: Mapping[str, Gateway]) -> bool:
