@@ -13,4 +13,4 @@ compared groups of sites recursively, had left 3 of 80 seeds failing. We had exp
 servers have only one.
 
 **Test.** `test_a_site_that_is_quick_and_slow_in_turn_keeps_nobody_for_a_lease` in `tests/simulation/test_slow_sites.py`, and
-`test_one_quick_pass_makes_no_other_site_slow` in `tests/protocol/test_lags.py`.
+`test_one_quick_pass_makes_no_other_site_slow` in `tests/protocol/test_lags.py`. `make drills` runs the first with 199 more seeds.

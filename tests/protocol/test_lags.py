@@ -80,7 +80,7 @@ def test_one_hitch_does_not_give_the_only_quick_sites_half_away() -> None:
 def test_a_quick_pass_does_not_make_up_for_two_long_lags() -> None:
     books = Books(a=2, b=2, c=2, q=0.2)
     for slow in "abc", "":
-        assert "q" in books.slow(Lag("q", 5.0, is_over=True))
+        assert books.slow(Lag("q", 5.0, is_over=True)) == f"{slow}q"
         assert books.slow(whole("q", 0.2)) == slow
 
 
@@ -100,6 +100,12 @@ def test_nobody_is_slow_once_no_site_can_do_better() -> None:
         assert books.slow(*map(cut_short, SITES)) == SITES
     assert books.slow(*(Lag(name, 3.0, is_over=True) for name in SITES)) == ""
     assert books.lags.slowness.quickest_s == math.inf
+
+
+def test_sites_that_are_all_cut_short_alike_are_not_slow_for_good() -> None:
+    books = Books()
+    verdicts = [books.slow(*map(cut_short, SITES), after_s=1.5) for _ in range(20)]
+    assert (verdicts[0], verdicts[-1]) == (SITES, "")
 
 
 def test_trials_come_one_at_a_time_and_ever_more_seldom() -> None:

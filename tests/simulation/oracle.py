@@ -191,7 +191,10 @@ class Oracle:
 
     @property
     def _room_bytes(self) -> int:
-        return budget.room_bytes(self.replay.trunk, self._job.batch_size)
+        """Is at least what a pass's tensors weigh, whatever the servers reckon."""
+        trunk, studies = self.replay.trunk, self._job.batch_size
+        least_bytes = studies * (trunk.cut.activation_bytes + trunk.cut.feature_bytes)
+        return max(least_bytes, budget.room_bytes(trunk, studies))
 
     def _check_memory(self, server: Process) -> None:
         graph_bytes = self.replay.trunk.held_bytes(self._job.batch_size) - self._room_bytes

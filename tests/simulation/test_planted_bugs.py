@@ -561,6 +561,12 @@ def no_budget_for_rooms(patch: Patch) -> None:
 
 
 @breaks("memory")
+def rooms_weigh_nothing(patch: Patch) -> None:
+    for module in "protocol.budget", "trunk.server":
+        patch.setattr(f"splitledger.{module}.room_bytes", lambda model, batch_size: 0)
+
+
+@breaks("memory")
 def no_budget_for_workspaces(patch: Patch) -> None:
     patch.setattr(Budget, "_make_way", lambda self, size_bytes, now_s: True)
 

@@ -190,6 +190,12 @@ def test_such_a_site_keeps_nobody_for_a_lease_with_a_seed_that_is_hard(monkeypat
     test_a_site_that_is_quick_and_slow_in_turn_keeps_nobody_for_a_lease(monkeypatch, 2, 1, seed=57)
 
 
+@pytest.mark.drill
+@pytest.mark.parametrize("seed", range(1, 200))
+def test_such_a_site_keeps_nobody_for_a_lease_with_any_seed(monkeypatch, seed: int) -> None:
+    test_a_site_that_is_quick_and_slow_in_turn_keeps_nobody_for_a_lease(monkeypatch, 2, 1, seed)
+
+
 def test_a_small_site_is_not_passed_over_where_each_server_holds_one_step(monkeypatch) -> None:
     """It was sent to the slow site's server, was turned away, and then waited a whole turn more."""
     sizes = tuple(32_000 * (1 + number % 9) for number in range(12))
