@@ -65,6 +65,13 @@ def test_slow_transfers_are_blamed_on_the_end_that_they_share() -> None:
     assert Court().hears(3, {T1: to_t3, T2: to_t3, T3: SLOW_DISK}) == {T3: "disk"}
 
 
+def test_nobody_is_blamed_for_its_transfers_to_a_zone_that_has_fallen_silent() -> None:
+    (court := Court()).hears(1, {})
+    hung = Delays(transfers_s={T1: 0.01, T2: 2.0, T3: 2.0})
+    assert court.hears(3, {T0: hung, T2: None, T3: None}) == {}
+    assert court.hears(4, {T0: hung, T1: None, T2: None, T3: None}) == {T0: "link"}
+
+
 def test_a_straggler_that_has_died_is_not_called_slow_for_long() -> None:
     (court := Court()).hears(3, {T1: SLOW_DISK})
     assert court.hears(5, {T1: None}) == {T1: "disk"}

@@ -144,7 +144,8 @@ class Judge:
         seen = self._slow_in_themselves(of_servers, "disk")
         if self._is_only_busy(of_servers, seen):
             seen.pop(self._coordinator, None)
-        seen |= dict.fromkeys(self._slow_on_links(of_servers | silent, seen), "link")
+        lost = silent if len(silent) <= len(of_servers) else {}  # or else the fault may be here
+        seen |= dict.fromkeys(self._slow_on_links(of_servers | silent, seen, lost), "link")
         seen |= self._slow_in_themselves(of_members, "commits")
         patience_s = max(STRAGGLING_S, self._step_s)
         for name, standing in list(self._standings.items()):
@@ -198,8 +199,13 @@ class Judge:
             if is_far_slower(delay_s, usual_s, least_s)
         }
 
-    def _slow_on_links(self, servers: Mapping[str, Delays], slow: Collection[str]) -> list[str]:
-        """Blames servers for the slow transfers between servers that are not `slow` anyway."""
+    def _slow_on_links(
+        self, servers: Mapping[str, Delays], slow: Collection[str], lost: Collection[str]
+    ) -> list[str]:
+        """Blames servers for the slow transfers between servers that are not `slow` anyway.
+
+        A transfer with a server that may be `lost` counts only against that one.
+        """
         sound = dict.fromkeys(name for name in servers if name not in slow)
         timed_s = {
             name: {end: took_s for end, took_s in servers[name].transfers_s.items() if end in sound}
@@ -212,7 +218,7 @@ class Judge:
         for name, transfers_s in timed_s.items():
             for end, took_s in transfers_s.items():
                 if is_far_slower(took_s, usual_s, least_s):
-                    slow_with[name].add(end)
+                    slow_with[name] |= {end}.difference(lost)
                     slow_with[end].add(name)
 
         def blame(name: str) -> tuple[bool, int]:
