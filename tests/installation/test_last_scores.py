@@ -11,6 +11,7 @@ from splitledger.cli import jobs
 from splitledger.config.job import Job
 from splitledger.installation import commands, steward
 from splitledger.protocol.entries import StopWaiting
+from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.snapshots import Snapshot
 
 
@@ -86,6 +87,19 @@ def test_a_log_is_not_closed_while_a_late_score_could_change_its_best_epoch(
     assert asyncio.run(watch._may_close(job, status)) is False
     status.may_change_best = False
     assert asyncio.run(watch._may_close(job, status)) is True
+
+
+@pytest.mark.parametrize(("unsettled", "closes"), [("trunk-2", False), ("trunk-3", True)])
+def test_a_finished_job_waits_for_no_server_that_was_never_added(
+    monkeypatch: pytest.MonkeyPatch, unsettled: str, closes: bool
+) -> None:
+    monkeypatch.setattr(steward, "_unretired", lambda _: [])
+    roster = Roster({f"trunk-{number}": Place() for number in range(3)}, 3)
+    status = mock.Mock(snapshots=[Snapshot(10, True, 3, [])], roster=roster, may_change_best=False)
+    survey = dict.fromkeys(roster.places, status) | {unsettled: mock.Mock(settled=False)}
+    operator = mock.Mock(survey=mock.AsyncMock(return_value=survey))
+    watch, job = steward._Watch(mock.Mock(), operator, "run"), mock.Mock(job=Job(studies=(32,)))
+    assert asyncio.run(watch._may_close(job, status)) is closes
 
 
 def test_cancel_says_so_if_it_has_only_ended_the_wait_for_scores(monkeypatch, capsys) -> None:

@@ -34,6 +34,7 @@ from splitledger.protocol.notices import (
     Kept,
     Offer,
     Removed,
+    ServerReport,
     holder_of,
 )
 from splitledger.protocol.ports import DeclinedError
@@ -136,6 +137,25 @@ def test_a_server_keeps_every_closed_job_and_runs_only_those_that_have_it(lonely
         assert [*lay_out(node.copy, other).servers] == [*SERVERS]
         await dismissed(node, "trunk-2", has_left=True)
         assert not server._kept()
+
+
+def test_a_server_that_has_only_kept_a_job_still_answers_for_it_when_it_goes_on(
+    lonely: Lonelies,
+) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-2")
+        await node.hears_that_first_has_finished()
+        job = await node.hears_that_a_job_has_begun(servers=2)
+        await node.hears("trunk-0", ServerReport(job.run, job.attempt, 0, "broken"))
+        assert (await node.hears_it_end(job.run, "broken")).end
+        await node.hears(OPERATOR, job.offer(job.attempt + 1))
+        job = await node.hears_it_open(job.run)
+
+        server = server_of(node)
+        assert (job.run, job.attempt, False) in [duty[:3] for duty in server._duties()]
+        assert "trunk-2" in lay_out(node.copy, job).servers  # so the job's own servers ask it
+        assert server._has_log(job)  # and so does `recover`
 
 
 def test_a_job_is_listed_while_one_machine_holds_it_and_again_when_a_server_is_to_leave(
@@ -266,7 +286,7 @@ def test_a_job_that_is_left_with_one_machine_while_it_waits_takes_in_the_later_s
         assert steward._to_add(node.copy, job, status) == Add("trunk-2", mock.ANY)
         job = await node.hears("trunk-1", Grown(job.run, 3))
         assert not steward._to_add(node.copy, job, status)
-        assert not node.copy.runs_on(job, "trunk-3")
+        assert node.copy.runs_on(job, "trunk-3") is has_begun  # as it may then have the log
         assert node.copy.runs_on(node.copy.queue.jobs[0], "trunk-99")
         for server in "trunk-1", "trunk-2":
             await dismissed(node, server, has_left=True)

@@ -124,8 +124,12 @@ class Copy(QueueLog):
         return len(remaining) < len(job.roster) and not are_enough
 
     def runs_on(self, job: Queued, server: str) -> bool:
-        """A server of the first job may be started before it is added."""
-        is_open = job.is_first or self.is_deserted(job)
+        """Says whether the server has a process for the job while the job is open.
+
+        A server of the first job may be started before it is added. And any server may have the
+        last copy of what a job wrote in an earlier turn, since all of them keep a closed job.
+        """
+        is_open = job.is_first or job.end > 0 or self.is_deserted(job)
         return is_open or server in job.roster
 
     @property

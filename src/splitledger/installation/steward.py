@@ -308,8 +308,9 @@ class _Watch:
         is_overdue = self._is_hurried or self._has_held("judged", job.job.lengthened(SCORING_S))
         if not status.settled or (_scoring(job, status) and not is_overdue):
             return False
-        statuses = {name: of for name, of in (await self._operator.survey()).items() if of}
-        holders, roster = [name for name, of in statuses.items() if of.settled], status.roster
+        survey, roster = await self._operator.survey(), status.roster
+        statuses = {name: of for name, of in survey.items() if of and name in roster.places}
+        holders = [name for name, of in statuses.items() if of.settled]
         if not (is_overdue or len(holders) == len(statuses)):
             return False
         if roster.machines.survive_a_loss(holders, serving := roster.at("serving")):
