@@ -118,5 +118,7 @@ def test_a_job_that_stores_nothing_while_another_fills_the_ledger_waits_until_it
     assert [*map(scribe.is_held_up_by, queue.open)] == [True, False]
     say(queue, ("trunk-0", asyncio.run(own._until_in_the_way(stranded.run))))
     assert queue.open == [busy] and not own._in_line()
+    scribe._watched_from = scribe.position - 1  # as at a server that has just restarted
+    assert not (own._in_line() or any(say(queue, ("trunk-1", Open(stranded.run, 1, 2)))))
     say(queue, ("trunk-0", Kept(stranded.run, 1, stranded.end)))
     assert own._in_line() == [stranded]

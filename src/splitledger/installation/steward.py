@@ -15,7 +15,6 @@ Jobs with different hospitals are open side by side, as long as each has memory 
 import asyncio
 import collections
 import contextlib
-import itertools
 import logging
 import math
 from dataclasses import dataclass
@@ -87,8 +86,7 @@ class Steward:
 
     def _in_line(self) -> list[Queued]:
         """Returns the jobs that wait only for their turn, and whose code is here."""
-        line = itertools.filterfalse(self._scribe.is_held_up_by, self._copy.queue.in_line)
-        known = filter(self._knows, line)
+        known = filter(self._knows, self._copy.queue.in_line)
         return [job for job in known if code.is_here(job.plan, folder_of(self._copy, job).code)]
 
     def _next_job(self) -> Queued | None:
@@ -145,7 +143,7 @@ class Steward:
             await asyncio.sleep(LOOK_S)
         job = self._copy.job(run)
         log.info("job %s gives up its turn, as too few of its servers store its log", job.name)
-        return Close(run, job.turn, gives_way=True)
+        return Close(run, job.turn, gives_way=True, until_kept=True)
 
     async def _until_stalled(self, watch: "_Watch", patience_s: float) -> Close:
         """Returns once all the sites that the job needs are absent, and it holds up another job.

@@ -110,7 +110,7 @@ class Alliance:
         A job that has given up its turn goes behind those that have waited since.
         """
         waiting = (each for each in self.jobs if each.is_waiting and not each.is_over)
-        answered = (each for each in waiting if not each.unanswered)
+        answered = (each for each in waiting if not (each.unanswered or each.waits_until_kept))
         return sorted(answered, key=lambda each: each.place if each.has_had_a_turn else -1)
 
     @property
@@ -318,9 +318,10 @@ class Alliance:
             case Close():
                 job.saved = max(0 if statement.has_final_snapshot else job.saved, statement.saved)
                 job.runs_alone |= statement.runs_alone
+                job.waits_until_kept = statement.until_kept
                 job.ended, job.closed_by = None if statement.gives_way else statement, signer.serial
             case Kept():
-                job.turns = []
+                job.turns, job.waits_until_kept = [], False
             case Imported():
                 self._import(statement)
 
@@ -328,7 +329,7 @@ class Alliance:
         if not (job := self.by_run.get(offer.run)):
             assert offer.plan
             job = self.by_run[offer.run] = Queued(offer.run, offer.plan.job, offer.plan)
-        job.attempt, job.offered_by = offer.attempt, serial
+        job.attempt, job.offered_by, job.waits_until_kept = offer.attempt, serial, False
         job.ended, job.is_cancelled, job.sites, job.servers = None, False, {}, {}
         self.jobs = sorted(self.by_run.values(), key=lambda each: each.attempt)
 
@@ -383,6 +384,7 @@ class Alliance:
             if (cut := record.cuts.get(job.label, job.end)) not in (job.end, UNCUT):
                 job.end, job.saved = cut, 0
             job.turns = [Turn(record.position, job.end)] if job.is_open else []
+            job.waits_until_kept = False
 
 
 def chain_after(chain: bytes, records: Iterable[Record]) -> bytes:

@@ -223,6 +223,7 @@ class Close(Tagged, frozen=True):
     saved: Number = 0  # steps, as far as the server has read
     gives_way: bool = False
     runs_alone: bool = False  # from now on, as it has too little memory beside other jobs
+    until_kept: bool = False  # it gives way so that the ledger can be trimmed
 
 
 class Kept(Tagged, frozen=True):

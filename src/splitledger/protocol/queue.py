@@ -49,6 +49,7 @@ class Queued:
     turns: list[Turn] = field(default_factory=list)  # that the ledger must still keep
     end: int = 0  # of its log, when it was last closed
     runs_alone: bool = False  # as it has once had too little memory beside other jobs
+    waits_until_kept: bool = False  # as its last turn kept the ledger from being trimmed
     saved: int = 0  # steps, at least
     earlier_ends: tuple[int, ...] = ()  # of the generations of a ledger that it once had to itself
     adopted_in: int = 0  # the generation of the one ledger that took it over from there
