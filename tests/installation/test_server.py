@@ -426,3 +426,18 @@ def test_a_recovery_that_comes_before_the_import_cuts_no_log_of_release_0_2_0() 
     async def _() -> None:
         desk = Desk(mock.Mock(), mock.Mock(generation=recovered), Waits(), bool)
         assert desk.generation_of(queue.by_run[A.run]).keeps(Generation(), 120)
+
+
+def test_a_damaged_record_ends_the_copy_until_it_is_fetched_again(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        await node.hears_that_first_has_finished()
+        content = bytearray((path := node.copy.kit.queue / "00000002.record").read_bytes())
+        content[-9] ^= 1
+        path.write_bytes(content)
+        copy = Copy(node.copy.node_file)
+        assert copy.count == 1
+        copy.take(1, node.copy.queue.records[1:])
+        await copy.save()
+        assert Copy(node.copy.node_file).chain == node.copy.chain
