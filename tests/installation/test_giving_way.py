@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 from pathlib import Path
 from unittest import mock
 
@@ -116,6 +117,7 @@ def test_a_job_that_stores_nothing_while_another_fills_the_ledger_waits_until_it
     stored = labelled(ARCHIVED, encode((busy.run, 3 * MOST_HELD - 3000)))
     scribe._take(scribe.position, [b""] * MOST_HELD + [stored])
     assert [*map(scribe.is_held_up_by, queue.open)] == [True, False]
+    assert not scribe.is_held_up_by(dataclasses.replace(stranded, turn=2))
     say(queue, ("trunk-0", asyncio.run(own._until_in_the_way(stranded.run))))
     assert queue.open == [busy] and not own._in_line()
     scribe._watched_from = scribe.position - 1  # as at a server that has just restarted

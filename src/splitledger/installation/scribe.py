@@ -340,7 +340,8 @@ class Scribe:
 
     def is_held_up_by(self, job: Queued) -> bool:
         """Says whether the ledger grows long, because the job's servers do not store its log."""
-        return self.position - max(self._needed_after(job), self._watched_from) > MOST_HELD
+        allowed = MOST_HELD * min(max(1, job.turn), 4)  # as it may only have been slow to start
+        return self.position - max(self._needed_after(job), self._watched_from) > allowed
 
     def _dispensable(self) -> int:
         """Returns how much of the ledger neither the queue nor any job's log needs."""
