@@ -25,12 +25,13 @@ from splitledger.config.network import STAND_IN
 from splitledger.process import NODE_BYTES
 from splitledger.protocol.models import TrunkSizes
 from splitledger.protocol.scheduler import FEWEST_RUNNING
-from splitledger.trunk.capacity import FEWEST_PASSES, budget_mib_for, credits_for, passes_within
+from splitledger.trunk.capacity import FEWEST_PASSES, budget_mib_for, passes_within
 
 _BYTES_A_THREAD = 128 << 20  # of a pass's activations. With less, threads mostly wait for others.
 _MOST_THREADS_FOR_FRESHNESS = 8  # beyond which a pass hardly gets quicker
 _S_A_GIB = 32  # of activations, on one core: twice what ViT-B/16 takes, and ResNet-50 far less
 _STEPS_A_PASS = 750  # of the job, for each pass at once. With fewer, accuracy falls fast.
+_SPARE_PASSES = 1 / 8  # of those that compute: they wait for a head, or for their replicas
 _HOSPITAL_SLACK = 1.5  # for what its layers' backward passes hold, beyond what a step keeps
 _NETWORKS_AT_A_HOSPITAL = 2  # it builds the trunk too, and then its secret bottom
 
@@ -132,10 +133,8 @@ class Sizing:
         """Says whether a pass for every so many cores can really be had, and is not too stale."""
         at_once = job.numerics.passes_at_once
         # On a shared machine, a step that is not being computed keeps a core busy at another node.
-        cores = self._server_cores
-        if self._passes_that_fit(job) < (
-            at_once(cores) if self._is_shared else credits_for(job, cores)
-        ):
+        spare = 0 if self._is_shared else _SPARE_PASSES
+        if self._passes_that_fit(job) < (1 + spare) * at_once(self._server_cores):
             return False
         is_fresh = at_once(self._all_cores) <= min(self._bearable_passes(), job.open_steps)
         return is_fresh or job.numerics.threads_a_pass >= _MOST_THREADS_FOR_FRESHNESS
