@@ -44,6 +44,11 @@ def make_kits(asked: argparse.Namespace) -> None:
     (asked.dir / "alliance.toml").write_text("\n".join(lines))
     provision = ["provision", "alliance.toml", "--dir", "alliance", "--trial"]
     subprocess.run([sys.executable, "-m", "splitledger", *provision], cwd=asked.dir, check=True)
+    folder = RunFolder(asked.dir / "alliance")
+    for name in folder.job().hospitals:  # without mirrors, the whole history would have to fit
+        (folder.kit(name).root / "mirror").mkdir()
+        node_file = folder.kit(name).node_file(name)
+        node_file.write_text(f'mirror = "../mirror"\n{node_file.read_text()}')
 
 
 def timed(asked: argparse.Namespace, folder: RunFolder, warm_rounds: int) -> Figures:

@@ -1,6 +1,7 @@
 """Rounds, each of which makes the next version of the trunk from saved steps.
 
 sums.py        adds up the gradients, on the servers where they lie
+running.py     begins to add large ones before their round is due
 rounds.py      takes the optimiser's step and proposes `Round`, on the coordinator
 versions.py    spreads the new weights, and makes old ones again
 snapshots.py   the trunk's part of a snapshot
