@@ -48,6 +48,8 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Filling long links](stripes.md) | stripes on lanes that all steps share | a pool of connections; wider buffers |
 | [Three round trips](early-grants.md) | an ask that names no step, and news that stays | submitting a step early |
 | [Stalls and cold lanes](stalls.md) | gentle probes, and lanes that are kept warm | stripes on thin links |
+| [Lossy and wavering paths](wavering-paths.md) | stripes on lossy links, and staying with warm lanes | unequal stripes |
+| [The whole job on separate machines](whole-job-apart.md) | whole epochs on 60 machines | the largest hospital alone |
 | [Handing work to threads](hand-overs.md) | one future for each call | `ThreadPoolExecutor` |
 | [A newer OpenSSL](openssl.md) | conda-forge's, in the virtual environment | requiring a newer system |
 | [The chains](chains.md) | one kernel with portable bits at any width | oneDNN's native kernels at the hospitals |
@@ -55,8 +57,10 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [A step's processor time](processor-time.md) | all those changes, timed together | the same job on 0.2.0 |
 | [Gradients](gradients.md) | chunks, teams of three, and awaited forks | two copies; direct writes for every copy |
 | [Busy cores](busy-cores.md) | settings chosen from the network and the machines | fixed defaults |
-| [Slow nodes](slow-nodes.md) | followers that compare the ledger's leader with the others | a leader that judges itself |
-| [One log](one-log.md) | no retirement for absence, an ordinary first job, and sealed models | inferring absence; rebuilding chains |
+| [Slow nodes](slow-nodes.md) | one comparison of the chores that all peers do | a node that judges itself |
+| [Rooms and workspaces](rooms-and-workspaces.md) | a late pass holds only its activations | holding its graph too |
+| [One log](one-log.md) | one ledger for all jobs, no retirement for absence, and sealed models | a queue without a vote; inferring absence; rebuilding chains |
+| [Taking over an old queue](taking-over.md) | servers that convert by themselves | a command for each kit |
 | [Flow control](flow-control.md) | measure the link, pace both directions just below it, and upload by a timetable; on a thin link, downloads take turns | two uploads at once; stripes and one stream, in a model |
 | [Shortages](shortages.md) | a spoilt thread or a lost fork is replaced | starting the whole node again |
 | [Memory](memory.md) | tcmalloc where it is installed | a heap of our own in C; keeping all freed memory, or an allowance |
@@ -126,6 +130,8 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Using the result](using-the-result.md) | a `torch.export` program | a state dict; TorchScript |
 | [Evaluating](evaluating.md) | resampled patients, with a widened interval for shares; a signed entry with coarse numbers | percentiles; resampled studies; pooled predictions |
 | [A model without its run](external-tests.md) | an export that says how its scans are read | preprocessing in the graph |
+| [One model](one-model.md) | the head joins the trunk, and BatchNorm's statistics are pooled and then fixed | trained offsets |
+| [Views and clinical variables](views-and-variables.md) | one packed array, and a regression with its own loss | three inputs; one shared loss |
 | [The best epoch, and stopping early](best-epoch.md) | snapshots and scores in the log; a stop that leaves the open batches | a watcher that decides; refusing the open steps |
 | [Wrong answers and lost runs](wrong-answers.md) | whole patients; flagged scores; corrections once joined; watched builds | leaving findings out; a mark on disk; copying the folder |
 | [Hospitals' names](names.md) | any short DNS label that is no other role's; a table's order does not count | a prefix on every name; display names over numbers |
