@@ -371,9 +371,12 @@ class Passes:
             log.warning("the trunk fails in a pass (%s)", error)
             raise DeclinedError("model-failed") from None
         finally:
-            took_s = now_s() - began_s
-            self.computing_s += (took_s - self.computing_s) / 4
-            self._admission.budget.computing_s = self.computing_s
+            took_s, budget = now_s() - began_s, self._admission.budget
+            # It falls slowly, or a starved server would take all its credits after each lull.
+            self.computing_s += (took_s - self.computing_s) / (
+                4 if took_s > self.computing_s else 16
+            )
+            budget.computing_s += (took_s - budget.computing_s) / 4
             self._usual_s[kind] = max(took_s, 0.9 * self._usual_s.get(kind, 0.0))
 
     async def _require_caught_up(self, has_read_enough: Callable[[], bool]) -> None:
