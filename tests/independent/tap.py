@@ -28,7 +28,8 @@ from blake3 import blake3
 _LENGTHS = struct.Struct("!II")
 _WRITING = os.O_WRONLY | os.O_RDWR
 # Before each entry of a later job, or of a ledger that has been recovered.
-_GENERATION = re.compile(rb"\A([0-9a-f]{12})?generation \d+:")
+_GENERATION = re.compile(rb"\A(generation \d+:)?(\xc1[0-9a-f]{12}:)?")
+_OF_NO_JOB = b"\xc1"  # with which any other label begins
 
 
 class Notebook:
@@ -214,30 +215,31 @@ def fields_of(entry: bytes) -> list:
 
 def tap_ledger(notebook: Notebook) -> None:
     """A proposal is *posted* to one member after another, until one of them answers."""
-    from splitledger.ledger.client import EtcdLedger
     from splitledger.ledger.gateway import Gateway
+    from splitledger.trunk.log.window import Window
 
     def tapped(append, what: str, checksum_bytes: int):
         async def noted(self, value: bytes, *arguments, **options):
-            if entry := _GENERATION.sub(b"", value[: len(value) - checksum_bytes]):
+            entry = _GENERATION.sub(b"", value[: len(value) - checksum_bytes])
+            if entry and not entry.startswith(_OF_NO_JOB):
                 notebook.note(what, entry=msgspec.msgpack.decode(entry))
             return await append(self, value, *arguments, **options)
 
         return noted
 
-    async def tapped_follow(self, after: int, follow=EtcdLedger.follow):
+    async def tapped_follow(self, after: int, follow=Window.follow):
         async for entries in follow(self, after):
             for entry in entries:
                 fields, after = fields_of(entry), after + 1
                 notebook.note("read", entry=fields, position=after, digest=blake3(entry).digest(16))
             yield entries
 
-    async def tapped_trim(self, through: int, trim=EtcdLedger.trim) -> None:
+    async def tapped_trim(self, through: int, trim=Window.trim) -> None:
         notebook.note("trimmed", through=through)
         await trim(self, through)
 
-    EtcdLedger.follow, EtcdLedger.trim = tapped_follow, tapped_trim
-    EtcdLedger.append = tapped(EtcdLedger.append, "proposed", 0)
+    Window.follow, Window.trim = tapped_follow, tapped_trim
+    Window.append = tapped(Window.append, "proposed", 0)
     Gateway.append = tapped(Gateway.append, "posted", 8)
 
 
@@ -266,7 +268,8 @@ if __name__ == "__main__":
         sys.dont_write_bytecode = True
         own = Notebook(taps / f"{node}.{time.time_ns()}.jsonl")
         boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-        own.note("started", boot=boot, is_closed="--closed-at" in sys.argv)
+        is_closed = "--share" in sys.argv and json.loads(sys.argv[-1])["closing"] is not None
+        own.note("started", boot=boot, is_closed=is_closed)
         of_a_job = (tap_ledger,) if is_in_a_job else ()
         for tap in (tap_tls, tap_disk, *of_a_job, tap_interpreter):
             tap(own)
