@@ -25,6 +25,9 @@ changed, so a kill needs no rule.
 the stored kits passed, because their servers lacked only two entries. A new server, which read the whole tail, got another
 log. The test now compares the tail with a server's log, and another deletes every server's log first.
 
+The first version also went ahead without one server, on the other servers' notices alone. If one of those had an old disk, a
+confirmed command was lost. While a server is absent, three members must now show their notices too.
+
 **What it costs.** It adds about 600 lines. If most members have had new disks since the first job ended, the operator must
 run `recover` once. An offer that only a revoked key has signed is dropped if its number is beyond 2^50, or if over 200 such
 offers have no approval.

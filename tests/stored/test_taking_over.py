@@ -54,6 +54,8 @@ def adopted(home: Path, servers: tuple[str, ...], members: tuple[str, ...]) -> A
             gathered.holdings[name] = holdings._own_holdings(open_copy(home / "machines" / name))
         disks = {name: Disk(unfinished_at(home, name).node(name), 0).read() for name in members}
         gathered.disks[run, 0] = disks
+        for name in members:
+            gathered.members_notices[name] = notice_files(RunFolder(home / "machines" / name).queue)
         await upgrade.imported(copy, contacts, carry)
         for other in (each for each in gathered.disks.values() if each is not disks):
             other |= dict.fromkeys(MEMBERS, holdings.Found())  # the job `broken` has no log
@@ -84,6 +86,16 @@ def test_a_server_takes_over_only_what_enough_disks_show(tmp_path: Path) -> None
     assert adopted(tmp_path, SERVERS[:2], MEMBERS).startswith("trunk-2,")
     lost = adopted(tmp_path, SERVERS, MEMBERS)
     assert lost.ended.failure == adoption.LEDGER_LOST and 0 < lost.end <= whole.end
+
+
+def test_the_members_make_up_for_an_absent_server_and_an_old_disk(tmp_path: Path) -> None:
+    unpack("kits", tmp_path)
+    run = unfinished_at(tmp_path, SERVERS[0]).node(SERVERS[0]).run.encode()
+    for path in tmp_path.glob("machines/trunk-[01]/jobs/.queue/*.notice"):
+        if run in path.read_bytes():
+            path.unlink()
+    assert adopted(tmp_path, SERVERS[:2], MEMBERS[:2]).startswith("trunk-2 or the ledger members")
+    assert adopted(tmp_path, SERVERS[:2], MEMBERS[:3]).tail
 
 
 def test_the_running_job_keeps_its_turn(tmp_path: Path) -> None:

@@ -17,7 +17,7 @@ from splitledger.installation.copy import Copy
 from splitledger.installation.folders import folder_of
 from splitledger.installation.upgrade.holdings import Gathered, StoredLog, gather, is_needed
 from splitledger.installation.upgrade.old_queue import Begun, OldQueue, notice_files
-from splitledger.ledger.member.rules import BootstrapFrom, Found, decide
+from splitledger.ledger.member.rules import QUORUM, BootstrapFrom, Found, decide
 from splitledger.protocol.entries import NO_OP, encode
 from splitledger.protocol.generations import Generation
 from splitledger.protocol.machines import Machines
@@ -59,6 +59,9 @@ async def imported(copy: Copy, contacts: Contacts, carry: Carry) -> Imported | s
             machines.count_zones(unsure if old.notices else silent) > 1 or not are_enough
         ):
             raise _NotYetError(", ".join(silent))
+        # Or the other may have an old disk. The members have heard the notices too.
+        if silent and len(gathered.members_read) < QUORUM:
+            raise _NotYetError(" or ".join([*silent, "the ledger members"]))
         closed = [e for e in old.begun if not (e.job.is_first and old.is_first_running)]
         adopted = [_adopted(copy, each, gathered, machines, silent) for each in closed]
     except _NotYetError as awaited:

@@ -54,6 +54,7 @@ class Holdings(msgspec.Struct, frozen=True):
 
 class _Wanted(msgspec.Struct, frozen=True):
     ledgers: list[tuple[str, int]]  # by run and generation
+    lacks_notices: bool
     is_imported: bool
 
 
@@ -63,6 +64,8 @@ class Gathered:
 
     holdings: dict[str, Holdings] = field(default_factory=dict)  # by server
     disks: dict[tuple[str, int], dict[str, Found]] = field(default_factory=dict)  # and by member
+    members_notices: dict[str, list[bytes]] = field(default_factory=dict)
+    members_read: set[str] = field(default_factory=set)  # whose notices `gather` has last read
 
 
 _GATHERED = weakref.WeakKeyDictionary[Copy, Gathered]()
@@ -86,6 +89,8 @@ async def gather(copy: Copy, contacts: Contacts) -> tuple[Gathered, OldQueue, di
     gathered, asked = await _gathered_at(copy), set[str]()
     while True:
         files = [each for of in gathered.holdings.values() for each in of.notices]
+        files += [each for of in gathered.members_notices.values() for each in of]
+        gathered.members_read = {*gathered.members_notices}
         old = await asyncio.to_thread(OldQueue, copy, files)
         enrolled = old.queue.enrolled | old.queue.planned | copy.config.servers
         servers = {name: at for name, at in enrolled.items() if name not in old.queue.gone}
@@ -103,11 +108,18 @@ async def answer(copy: Copy, channel: Channel, opening: Message) -> None:
     if role == "trunk":
         await _send(channel, (await _gathered_at(copy)).holdings[copy.config.name])
         return
-    disks = _GATHERED.get(copy, Gathered()).disks
-    wanted = [each for each in disks if channel.peer not in disks[each]]
-    await _send(channel, _Wanted(wanted, copy.queue.is_founded))
-    for ledger, found in zip(wanted, await _receive(channel, list[Found]), strict=False):
-        disks[ledger][channel.peer] = found
+    gathered, member, is_imported = (
+        _GATHERED.get(copy, Gathered()),
+        channel.peer,
+        copy.queue.is_founded,
+    )
+    wanted = [each for each, shown in gathered.disks.items() if member not in shown]
+    lacks_notices = not (is_imported or member in gathered.members_notices)
+    await _send(channel, _Wanted(wanted, lacks_notices, is_imported))
+    disks, files = await _receive(channel, tuple[list[Found], list[bytes]])
+    gathered.members_notices.setdefault(member, files)
+    for ledger, found in zip(wanted, disks, strict=False):
+        gathered.disks[ledger][member] = found
 
 
 async def _gathered_at(copy: Copy) -> Gathered:
@@ -172,7 +184,8 @@ async def at_a_member(copy: Copy) -> None:
             wanted = await _receive(channel, _Wanted)
             for ledger in (each for each in wanted.ledgers if each not in read):
                 read[ledger] = await asyncio.to_thread(read_disk, *ledger)
-            await _send(channel, [read[ledger] for ledger in wanted.ledgers])
+            files = notice_files(copy.kit.queue) if wanted.lacks_notices else []
+            await _send(channel, ([read[ledger] for ledger in wanted.ledgers], files))
         satisfied.update([server] * wanted.is_imported)
 
     with Contacts(copy, copy.config.queue_egress_path) as contacts:
