@@ -81,6 +81,8 @@ class Servers:
         if server in self._trusted():
             log.warning("avoids %s for a while: %s", server, why)
         self._failed_s[server] = now_s()
+        if server == self._last:  # or it would always be preferred to the others in its zone
+            self._last = None
         if server == self.home or (self.home in self._beside_failures() and self._apart()):
             self.home = self._any()
 
