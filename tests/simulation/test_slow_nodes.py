@@ -28,8 +28,8 @@ Mend = Callable[[], None]
 class Scene:
     """Six servers and three hospitals, whose steps take about as long as the main job's."""
 
-    def __init__(self, monkeypatch, seed: int = 0) -> None:
-        job = Job(studies=(320_000,) * 3, trunk_servers=6, in_flight=2)
+    def __init__(self, monkeypatch, seed: int = 0, servers: int = 6) -> None:
+        job = Job(studies=(320_000,) * 3, trunk_servers=servers, in_flight=2)
         shape = Shape(job, 4, 0.002, 0.002, 0.06, 0, 0, "trunk", {})
         self.alliance = Alliance(World(seed), shape)
         self.world, self.servers, self.patch = (
@@ -172,6 +172,19 @@ def test_a_slow_server_still_serves_a_hospital_that_reaches_no_other(scene) -> N
     scene.run_until(STRUCK_S + 25)
     assert scene.ever_slow == {slow.name}
     assert scene.alliance.oracle.histories["hospital-0"].saved_s[-1] > STRUCK_S + 10
+
+
+def test_a_coordinator_without_the_ledger_lets_a_slow_successor_lead(monkeypatch, caplog) -> None:
+    with signing_by_hashes(), contextlib.ExitStack() as stack:
+        stack.callback((scene := Scene(monkeypatch, servers=2)).alliance.end)
+        scene.run_until(CALM_S)
+        scene.processor(scene.servers[1])
+        links = [("trunk-0", member.name) for member in scene.alliance.members]
+        scene.alliance.wires.cuts.update(links + [link[::-1] for link in links])
+        scene.run_until(SETTLED_S)
+        caplog.clear()
+        scene.run_until(MENDED_S)
+        assert scene.speed(SETTLED_S, MENDED_S) and "trunk-0 has failed: " not in caplog.text
 
 
 def test_neither_long_rounds_nor_distant_servers_are_slow(scene) -> None:

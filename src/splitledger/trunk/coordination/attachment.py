@@ -147,7 +147,9 @@ class Attachment:
         self, coordinator: str, election: int, post: Callable[[Report], None]
     ) -> None:
         """Until a later link takes this one's place."""
-        if election < max(self._archive.state.elections, self._election if self.is_led else 0):
+        # A coordinator that has not read of its successor must not cut that one's link here.
+        is_bound = self.is_led or (self._link and coordinator == self._peers.name)
+        if election < max(self._archive.state.elections, self._election if is_bound else 0):
             raise DeclinedError("fenced")
         if election != self._election:
             log.info("is coordinated by %s, since election %d", coordinator, election)
@@ -161,7 +163,7 @@ class Attachment:
             raise DeclinedError("fenced")
         finally:
             if self._link is link:
-                self._led_s = -math.inf
+                self._link, self._led_s = None, -math.inf
                 if coordinator == self._peers.name:  # and its successor has not dialled it yet
                     self._lose_touch_soon()
 
