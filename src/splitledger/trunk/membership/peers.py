@@ -184,7 +184,7 @@ class Peers:
         Their keepalives may still reach a hospital, which would then wait for them.
         """
         slow = list(filter(self._roster.counts, self.stragglers.causes))
-        since_s, missed = now_s() - timing().failover_s, self._missed_since_s
+        since_s, missed = now_s() - timing().failover_s, sorted(self._missed_since_s)
         return slow + [
             s for s in missed if self.missed_since_s(s) < since_s and self._roster.counts(s)
         ]
