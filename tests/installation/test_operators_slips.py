@@ -70,6 +70,10 @@ def test_an_order_for_a_closed_job_is_not_called_done(
         monkeypatch.setattr(orders.Operator, question, mock.AsyncMock(return_value=status))
     with pytest.raises(ClosedError, match=r"has finished.*jobs/NAME"):
         orders.give(alliance, order)
+    status.finished = False
+    monkeypatch.setattr(orders, "doubt_about_survey", lambda _: "")
+    with pytest.raises(ClosedError, match="or waits for its turn"):
+        orders.give(alliance, order)
 
 
 def operators(alliance: RunFolder, home: Path) -> list[Copy]:

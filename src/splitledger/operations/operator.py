@@ -33,10 +33,9 @@ from splitledger.protocol.ports import DeclinedError, LinkError, M
 from splitledger.protocol.snapshots import MOST_MARKS, Snapshot
 from splitledger.transport.network import TlsNetwork
 
-JOB_HAS_ENDED = (
-    "This job has ended, so it accepts no more commands. A later job's folder is jobs/NAME: see "
-    "`splitledger jobs DIR`."
-)
+_SEE_JOBS = "A later job's folder is jobs/NAME: see `splitledger jobs DIR`."
+JOB_HAS_FINISHED = f"This job has finished, so it accepts no more commands. {_SEE_JOBS}"
+JOB_IS_CLOSED = f"This job has ended or waits for its turn, so it accepts no commands. {_SEE_JOBS}"
 
 
 class Operator:
@@ -59,7 +58,7 @@ class Operator:
                 return await channel.receive(answer)
         except LinkError as error:
             if isinstance(error, DeclinedError) and error.reason == "closed":
-                raise ClosedError(JOB_HAS_ENDED) from None
+                raise ClosedError(JOB_IS_CLOSED) from None
         return None
 
     async def revoke(self, lists: Revoked) -> dict[str, bool]:

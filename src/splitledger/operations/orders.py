@@ -20,7 +20,7 @@ from splitledger.config.names import name_problem
 from splitledger.config.timing import MIRRORS_PATIENCE_S, ORDER_PATIENCE_S, RETRY_S
 from splitledger.config.zones import Zones
 from splitledger.errors import BadInputError, ClosedError, FatalError
-from splitledger.operations.operator import JOB_HAS_ENDED, Operator
+from splitledger.operations.operator import JOB_HAS_FINISHED, JOB_IS_CLOSED, Operator
 from splitledger.protocol.entries import Add, Admit, Drain, Pause, Prune, Resume, Stop
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Status
@@ -63,9 +63,7 @@ async def _require_open(operator: Operator) -> None:
     if (status := await operator.newest()).closed:
         if why := doubt_about_survey(await operator.survey()):
             raise FatalError(f"Nothing has changed, because {why}. Start those servers.")
-        raise ClosedError(
-            JOB_HAS_ENDED.replace("ended", "finished") if status.finished else JOB_HAS_ENDED
-        )
+        raise ClosedError(JOB_HAS_FINISHED if status.finished else JOB_IS_CLOSED)
 
 
 def is_at_rest(folder: RunFolder) -> bool:
