@@ -68,10 +68,14 @@ def signed_by(alliance: RunFolder, author: str, statement: Statement) -> Notice:
     return signed(statement, Certificate.read(who.certificate).der, read_key(who.key))
 
 
-async def extend(alliance: RunFolder, copy: Copy, *notices: Notice) -> None:
-    """Has the copy read the notices, as if they had come next in the ledger."""
+def _read(alliance: RunFolder, copy: Copy, *notices: Notice) -> None:
     for notice in signed_by(alliance, "trunk-0", Imported(copy.config.run)), *notices:
         copy.take(copy.count, [Record(10 * (1 + copy.count), encode(notice))])
+
+
+async def extend(alliance: RunFolder, copy: Copy, *notices: Notice) -> None:
+    """Has the copy read the notices, as if they had come next in the ledger."""
+    _read(alliance, copy, *notices)
     await copy.save()
 
 
@@ -179,8 +183,12 @@ class Desks:
         await self.append()
 
     async def append(self, *notices: Notice) -> None:
-        for name in self.nodes.keys() - self.cut_off - self.lying:
-            await extend(self._alliance, self.nodes[name].copy, *notices)
+        """All read them at once, as a ledger has one order, and these desks call it current."""
+        copies = [self.nodes[name].copy for name in self.nodes.keys() - self.cut_off - self.lying]
+        for copy in copies:
+            _read(self._alliance, copy, *notices)
+        for copy in copies:
+            await copy.save()
 
     async def all(self, story: Callable[[Lonely], Coroutine[Any, Any, Any]]) -> Any:
         """Tells it to every server that follows the ledger."""
