@@ -25,6 +25,8 @@ from tests.promises import (
     forgeries,
     long_links,
     membership,
+    one_ledger,
+    one_model,
     partitions,
     repairs,
     results,
@@ -58,6 +60,10 @@ SCENARIOS = {
         zones.two_members,
         zones.late_zones,
         upgrades.upgrade,
+        upgrades.upgrade_queue,
+        one_ledger.no_ledger,
+        one_ledger.recover_jobs,
+        one_model.one_model,
         membership.absences,
         repairs.flipped_bit,
         scenarios.recover,
@@ -73,7 +79,9 @@ SCENARIOS = {
         scenarios.lost_part,
         consent.no_consent,
         zones.lost_zone,
+        one_ledger.side_by_side,
         slowness.slow_nodes,
+        slowness.partial_cuts,
         slowness.standby,
         scenarios.stall_one_step,
         scenarios.stall_two_steps,
@@ -83,14 +91,16 @@ SCENARIOS = {
 # With the row for which each must have timed a gap.
 ALONE = {
     "lost-zone": "Z3",
+    "side-by-side": "Q16",
     "slow-nodes": "L9",
+    "partial-cuts": "L17",
     "standby": "L10",
     "stall-one-step": "L1",
     "stall-two-steps": "L1",
     "stall-several": "L1",
 }
-# Beside others, the first may outlast `LONGEST_S`. The second needs an earlier release.
-ONLY_BY_NAME = ("partitions", "upgrade")
+# Beside others, the first may outlast `LONGEST_S`. The others need an earlier release.
+ONLY_BY_NAME = ("partitions", "upgrade", "upgrade-queue")
 
 
 def play_inside(seed, scenario, home):

@@ -39,6 +39,12 @@ def weights(path):
     return {name: each + found.get(f"optimiser.lead.{name}", 0) for name, each in found.items()}
 
 
+def one_model(path):
+    """Returns the bytes of the trunk and the head of the one model that a snapshot holds."""
+    parts = "trunk.trunk.", "trunk.head."
+    return {name: each.tobytes() for name, each in weights(path).items() if name.startswith(parts)}
+
+
 def snapshots(state, secret=None):
     found = {}
     for path in state.glob("snapshots/*.safetensors"):

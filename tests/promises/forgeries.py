@@ -205,6 +205,23 @@ def a_slow_node_stops_a_hospital(record, job):
     delay(record, job, "L9", 5.1)
 
 
+@breaks("L17")
+def a_partial_cut_stops_a_hospital(record, job):
+    delay(record, job, "L17", 5.1)
+
+
+@breaks("L18")
+def a_partial_cut_halves_the_speed(record, job):
+    began = next(each for each in record["stalls"] if "healed" in each)["began"]
+    for line in job["told"]["hospital-0"]:
+        line["time"] += max(0, line["time"] - began)
+
+
+@breaks("Q16")
+def one_job_stops_another(record, job):
+    delay(record, record["jobs"]["a"], "Q16", 8.1)  # the calm lasts 6 s, so no gap in it is longer
+
+
 @breaks("L10")
 def a_lost_coordinator_stops_a_hospital(record, job):
     delay(record, job, "L10", 10.1)

@@ -6,13 +6,17 @@ Each check yields `(promise, holds, what)` for everything that it has compared.
 import base64
 import bisect
 import collections
+import functools
 import json
 import math
 import re
 
 from tests.promises.rig import fingerprint
 
-GAPS_S = {"L1": 5.0, "L9": 5.0, "L10": 10.0, "Z3": 10.0}  # by the row that a stall is timed for
+# By the row that a stall is timed for.
+GAPS_S = {"L1": 5.0, "L9": 5.0, "L10": 10.0, "L17": 5.0, "Z3": 10.0}
+ADDED_S = 2.0  # to the longest gap of the calm before, for L20 and Q16
+KEPT_SPEED, KEPT_FROM_S = 0.8, 5.0  # for L18
 LOSSES = ("wipe", "rollback", "damage", "rewind", "stranded", "scratch", "destroy")
 SMALL = {
     "Ask",
@@ -49,6 +53,7 @@ def judge(record):
                 replay,
                 autopsies,
                 orders,
+                gaps,
                 liveness,
             ):
                 findings += (
@@ -536,7 +541,7 @@ def replay(job):
         }
         yield (
             "V1",
-            wanted <= set(job.job["exported"].values()),
+            wanted and wanted <= set(job.job["exported"].values()),
             "the exported trunk is not the last snapshot's",
         )
 
@@ -685,23 +690,45 @@ def orders(job):
         yield promise, most <= allowed, f"a hospital saved {most} steps during: {outage['kind']}"
 
 
-def liveness(job):
-    for stall in job.record["stalls"]:
-        for name in job.hospitals if stall["kind"] != "nothing" else ():
-            if name not in stall["nodes"]:
-                told = [line["time"] for line in job.job["told"][name] if line["event"] == "saved"]
-                times = [
-                    stall["began"],
-                    *(when for when in told if stall["began"] < when < stall["ended"]),
-                    stall["ended"],
-                ]
-                gap_s = max(map(job.between, times, times[1:]))
+def gaps(job):
+    stalls = [each for each in job.record["stalls"] if each.get("job", job.name) == job.name]
+    for name in job.hospitals:
+        told = [line["time"] for line in job.job["told"][name] if line["event"] == "saved"]
+
+        def speed(began, ended, told=told):
+            return sum(began < when < ended for when in told) / job.between(began, ended)
+
+        for stall in stalls:
+            began, ended = stall["began"], stall["ended"]
+            times = [began, *(when for when in told if began < when < ended), ended]
+            gap_s = max(map(job.between, times, times[1:]))
+            if stall["kind"] == "nothing":
+                calm_gap_s, calm_speed = gap_s, speed(began, ended)
+            if stall["kind"] == "nothing" or name in stall["nodes"]:
+                continue
+            during = (
+                f"at a load of {stall.get('load')}, during: {stall['kind']} of "
+                f"{', '.join(stall['nodes'])}"
+            )
+            waited = f"{name} waited {gap_s:.1f} s between saved steps, {during}"
+            if (promise := stall.get("promise", "L1")) != "Q16":
+                yield promise, gap_s <= GAPS_S[promise], waited
+            if promise == "Q16" or stall["kind"] == "slow links":
                 yield (
-                    promise := stall.get("promise", "L1"),
-                    gap_s <= GAPS_S[promise],
-                    f"{name} waited {gap_s:.1f} s between saved steps, at a load of "
-                    f"{stall.get('load')}, during: {stall['kind']} of {', '.join(stall['nodes'])}",
+                    "Q16" if promise == "Q16" else "L20",
+                    calm_speed and gap_s <= calm_gap_s + ADDED_S,
+                    f"{waited}, and {calm_gap_s:.1f} s before",
                 )
+            if "healed" in stall:
+                kept = speed(began + KEPT_FROM_S, stall["healed"])
+                yield (
+                    "L18",
+                    kept >= KEPT_SPEED * calm_speed > 0,
+                    f"{name} went from {calm_speed:.1f} to {kept:.1f} steps a second, {during}",
+                )
+
+
+def liveness(job):
     for name, mib in job.record["memory"].items():
         yield (
             "L2",
@@ -759,6 +786,11 @@ def whole_run(record):
         )
 
 
+def exclude_each_other(record, name, other):
+    ours, theirs = (record["jobs"][each]["spec"]["studies"].keys() for each in (name, other))
+    return name != other and ("first" in (name, other) or bool(ours & theirs))
+
+
 def queue(record):
     listings = [
         {job["name"]: job for job in json.loads(each["out"])}
@@ -794,7 +826,7 @@ def queue(record):
         # Only a job that its scenario has made to give way may have a second turn.
         count = bisect.bisect(times, record["jobs"][name].get("gave_way_at", math.inf))
         turns = [turn for turn in (times[:count], times[count:]) if turn]
-        for other in spans.keys() - {name}:
+        for other in filter(functools.partial(exclude_each_other, record, name), spans):
             inside = [when for when in spans[other] for turn in turns if turn[0] < when < turn[-1]]
             yield (
                 "Q1",
@@ -813,7 +845,11 @@ def queue(record):
     for (verb, name, by), when in done.items():
         shown = last.get(name)
         if verb == "approve":
-            is_kept = shown and (by in shown["hospitals"] or ("decline", name, by) in asked)
+            is_left_out = any(
+                each["words"] == ["leave-out", "alliance", name, by] for each in record["commands"]
+            )
+            listed = shown and shown["left_out" if is_left_out else "hospitals"]
+            is_kept = shown and (by in listed or ("decline", name, by) in asked)
         else:
             is_kept = (
                 shown
@@ -866,7 +902,8 @@ def queue(record):
             (times[-1] for times in spans.values() if times[-1] < spans[name][0]), default=0
         )  # it cannot have begun before this
         for other in ready.keys() & spans.keys():
-            if ready[other][0] < ready[name][0] and ready[other][1] < free:
+            is_ahead = ready[other][0] < ready[name][0] and ready[other][1] < free
+            if is_ahead and exclude_each_other(record, name, other):
                 yield (
                     "Q2",
                     spans[other][0] < spans[name][0],

@@ -1,7 +1,7 @@
 """The queue of jobs while the network is split in two, and each side has two trunk machines.
 
-The operator's side can change the queue, and the other side can train. Commands are always typed on
-the operator's side, also those of a hospital.
+Only the side with three members can change the queue. Commands are always typed on the operator's
+side, also those of a hospital.
 """
 
 import contextlib
@@ -45,6 +45,10 @@ def partitions(rig):
         offer(rig, job, STUDIES, tables, chance)
         answer(rig, "approve", job, 0, 1)
 
+    def in_vain(*words):
+        status = rig.call(*words)["status"]
+        rig.see("Q19", status == 1, f"`{words[0]}` exits {status} on the side without the ledger")
+
     def until_saved(job, steps):
         rig.wait_for("L4", f"{steps} steps of {job}", lambda: rig.saved(job=job) >= steps, job)
 
@@ -58,34 +62,45 @@ def partitions(rig):
 
     # One side is offered a job, while the other finishes the running one.
     with split(rig, far):
-        approved("a")
+        in_vain("submit", rig.dir, path := rig.write_job("a", STUDIES, 4), "--name", "a")
         until_trained("first")
+    rig.insist("submit", rig.dir, path, "--name", "a", chance=chance)
+    answer(rig, "approve", "a", 0, 1)
     until_it_trains("a")
 
-    # One side cancels the running job and begins the next. The other finishes the cancelled job.
+    # One side tries to cancel the running job. The other finishes that job, and begins the next.
     approved("b")
     with split(rig, far):
-        rig.insist("cancel", rig.dir, "a")
+        in_vain("cancel", rig.dir, "a")
         until_trained("a")
         rig.pace(0.5)
         until_it_trains("b")
 
-    # One side cancels a job that waits, while the other trains it. An old disk comes back.
+    # One side tries to cancel a job that waits, while the other trains it. An old disk comes back.
     approved("c", '[start]\nrun = "first"')
     with split(rig, far):
         until_trained("b")
         until_it_trains("c")
-        rig.insist("cancel", rig.dir, "c")
+        in_vain("cancel", rig.dir, "c")
         strikes.strike("rollback", near[:1], 0, chance)
         time.sleep(10)
-    rig.wait_for("Q5", "job c to be cancelled", lambda: states(rig).get("c") == "failed", "c")
+
+    # The operator's side has the ledger, and cancels a job. An old disk comes back there.
+    offer(rig, "d", STUDIES, "", chance)
     wait_until_nothing_is_listed(rig)
-    rig.insist("retry", rig.dir, "c", chance=chance)
+    with split(rig, [*far[:3], *rig.hospitals]):
+        rig.insist("cancel", rig.dir, "d")
+        strikes.strike("rollback", near[:1], 0, chance)
+        time.sleep(10)
+    rig.wait_for("Q5", "job d to be cancelled", lambda: states(rig).get("d") == "failed", "d")
+    wait_until_nothing_is_listed(rig)
+    rig.insist("retry", rig.dir, "d", chance=chance)
+    answer(rig, "approve", "d", 0, 1)
 
     # The network splits anywhere, again and again, while one job ends and the next begins.
-    approved("d")
+    approved("e")
     rig.pace(None)
-    until_saved("c", STEPS - 20)
+    until_saved("d", STEPS - 20)
     for _ in range(8):
         with split(rig, chance.sample(rig.nodes, chance.randint(2, 7))):
             time.sleep(chance.uniform(1, 6))

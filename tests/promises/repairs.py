@@ -30,9 +30,9 @@ def wait_until_whole(rig):
 
 def wait_until_nothing_is_listed(rig):
     def is_clear():
-        """Every server answers, and nothing is listed as waiting."""
+        """Every server answers, and nothing waits, but for a job that lacks an answer."""
         done = rig.call("jobs", rig.dir)
-        return done["status"] == 0 and not done["err"] and "waiting for" not in done["out"]
+        return done["status"] == 0 and not done["err"] and ": waiting for" not in done["out"]
 
     rig.wait_for("Q8", "`jobs` to list no repair", is_clear)
 

@@ -27,7 +27,7 @@ STILL_S = 120  # a job that stands still this long, with no fault left, is stuck
 
 # A small network, with 32 KiB of activations in a step. Importing it leaves a mark.
 NETWORK = """
-import os, time
+import contextlib, os, time
 from torch import nn
 from splitledger import SplitNetwork
 
@@ -62,6 +62,23 @@ def build_wide(setting):
     bottom = nn.Sequential(nn.Conv2d(1, 64, 3, 1, 1), nn.BatchNorm2d(64), nn.ReLU())
     trunk = nn.Sequential(nn.Conv2d(64, 4, 2, 2), *network.trunk)
     return SplitNetwork(bottom=bottom, trunk=trunk, head=network.head, input_shape=(1, 32, 32))
+
+
+class Fragile(nn.Module):
+    # At a trunk server, it hangs or ends its process while a file says so, and notes that there.
+    def forward(self, features):
+        for how in ("hang", "crash") if os.environ["PROMISES_NODE"].startswith("trunk") else ():
+            while os.path.exists(flag := f"{os.environ['PROMISES_MARKS']}.{how}"):
+                with contextlib.suppress(FileNotFoundError), open(flag, "r+") as file:
+                    file.write("struck")
+                os._exit(1) if how == "crash" else time.sleep(0.2)
+        return features
+
+
+def build_fragile(setting):
+    network = build(setting)
+    network.trunk.append(Fragile())
+    return network
 """
 
 
@@ -181,6 +198,16 @@ class Machine:
     def sent_bytes(self):
         return int(re.search(rf"\b{self.port}:\s*(\d+)", Path("/proc/self/net/dev").read_text())[1])
 
+    def received_bytes(self):
+        return int(
+            re.search(r"eth0:\s*(\d+)", Path(f"/proc/{self.holder.pid}/net/dev").read_text())[1]
+        )
+
+    def lose_packets_to(self, other, is_lost):
+        """They go to a hardware address that nobody has, so the sender is told nothing."""
+        change = "replace {} lladdr 02:00:00:00:00:01" if is_lost else "delete {}"
+        shell(f"{self.inside} ip neighbour {change.format(other.address)} dev eth0")
+
 
 class Rig:
     """Starts and strikes nodes, gives commands, and keeps the `record` that `judge.py` sees."""
@@ -240,6 +267,10 @@ class Rig:
         network = (
             f'[network]\nbuild = "tiny:{build}"\npath = "."\ncut = "float32"\n' if is_small else ""
         )
+        if isinstance(named := studies, dict):
+            studies = "{" + ", ".join(f"{site} = {count}" for site, count in named.items()) + "}"
+        else:
+            named = {f"hospital-{n}": count for n, count in enumerate(studies)}
         text = (
             f"seed = {self.chance.randrange(1000)}\nstudies = {studies}\nepochs = {epochs}\n"
             "in_flight = 4\n"
@@ -248,11 +279,12 @@ class Rig:
         )
         (path := self.home / f"{name}.toml").write_text(text)
         spec = tomllib.loads(text)
-        spec["studies"] = {f"hospital-{n}": count for n, count in enumerate(studies)}
+        spec["studies"] = named
         self.record["jobs"][name] = {
             "spec": spec,
             "cut_bytes": 32 << 10 if is_small else 16 << 20,
             "complete": [],
+            "absent": [site for site in self.hospitals if site not in named],
         }
         if name == "first":
             self.hospitals, self.servers = (
@@ -807,9 +839,9 @@ class Rig:
             default=None,
         )
         with contextlib.suppress(Exception):
-            job["last_trunk"] = {
-                key: disks.digest(data) for key, data in disks.tensors(last.read_bytes()).items()
-            }
+            is_one = job["spec"].get("network", {}).get("one_model")
+            tensors = disks.one_model(last) if is_one else disks.tensors(last.read_bytes())
+            job["last_trunk"] = {key: disks.digest(data) for key, data in tensors.items()}
         if name == "first" and job.get("is_finished"):
             self._spoil(folder, job)
 

@@ -1,5 +1,7 @@
 """Scenarios that time the hospitals while a server or a member is slow, or the coordinator dies."""
 
+import contextlib
+import itertools
 import time
 
 import numpy
@@ -45,6 +47,63 @@ def slow_nodes(rig):
     with strikes.holding("slow", several, chance):
         rig.snapshot()
         strikes.strike("pause", [name for name in rig.servers if name not in several], 3, chance)
+    rig.insist("stop", rig.dir)
+    rig.finish()
+
+
+@contextlib.contextmanager
+def cut_between(rig, ones, others, is_one_way=False):
+    """Only the links between those two groups of nodes lose their packets."""
+    pairs = [
+        *itertools.product(ones, others),
+        *itertools.product(others, () if is_one_way else ones),
+    ]
+    with rig.noting("faults", kind="partial cut", nodes=[*ones, *others]):
+        for sender, receiver in pairs:
+            rig.machines[sender].lose_packets_to(rig.machines[receiver], True)
+        yield
+        for sender, receiver in pairs:
+            rig.machines[sender].lose_packets_to(rig.machines[receiver], False)
+
+
+def partial_cuts(rig):
+    """Single links are cut, and then servers are slow. Each fault is compared with a calm time."""
+    rig.write_job("first", [64000] * 3, 4)
+    rig.launch(mbit_s=2)
+    strikes, chance = Faults(rig), rig.chance
+    rig.wait_for("C6", "every member to vote", lambda: all(map(rig.is_voting, MEMBERS)))
+
+    def roles():
+        head = coordinator(rig)
+        return [head, *chance.sample(sorted({*rig.servers} - {head}), 3)]
+
+    @contextlib.contextmanager
+    def compared(promise, kind, names, fault):
+        with rig.noting("stalls", kind="nothing", nodes=[]):
+            time.sleep(8)
+        with rig.noting("stalls", kind=kind, nodes=names, promise=promise) as noted:
+            with fault:
+                time.sleep(15)
+                noted["healed"] = time.time()
+                yield
+            time.sleep(6)
+        rig.wait_for("L4", "every hospital to train", trains_again(rig, rig.hospitals))
+
+    def cut(kind, ones, others, is_one_way=False):
+        with compared("L17", kind, [*ones, *others], cut_between(rig, ones, others, is_one_way)):
+            pass
+
+    cut("a cut beside the coordinator", (names := roles())[:1], names[1:2])
+    cut("a one-way cut to the coordinator", (names := roles())[1:2], names[:1], is_one_way=True)
+    cut("a split into two pairs", (names := roles())[:2], names[2:])
+    cut("a cut from the ledger", roles()[:1], MEMBERS)
+    for n in 0, 2:  # so one of them is the leader
+        cut("a cut between members", [MEMBERS[n]], [MEMBERS[n + 1]])
+    for n in 0, 1:
+        names = [name := roles()[n]]
+        with compared("L9", "slow", names, strikes.holding("slow", names, chance)):
+            said = rig.call("status", rig.dir)["out"]
+            rig.see("L19", f"{name} is slow" in said, f"`status` does not name {name}: {said}")
     rig.insist("stop", rig.dir)
     rig.finish()
 

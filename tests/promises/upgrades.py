@@ -1,11 +1,31 @@
-"""A scenario in which an alliance of release 0.2.0 is upgraded in the middle of its job."""
+"""Scenarios in which an alliance of release 0.2.0 is upgraded in the middle of a job."""
 
 import os
+import shutil
 import time
 
+from tests.promises import disks
 from tests.promises.faults import Faults
+from tests.promises.one_ledger import begin, wait_until_training
+from tests.promises.repairs import wait_until_nothing_is_listed
 from tests.promises.rig import MEMBERS, SetUpError
-from tests.promises.scenarios import ANY, blackout, storm, trains_again
+from tests.promises.scenarios import (
+    ANY,
+    BESIDE,
+    answer,
+    blackout,
+    finish_queue,
+    offer,
+    states,
+    storm,
+    trains_again,
+)
+
+
+def earlier_command():
+    if not (earlier := os.environ.get("PROMISES_EARLIER")):
+        raise SetUpError("set PROMISES_EARLIER to the `splitledger` command of release 0.2.0")
+    return earlier
 
 
 def upgrade(rig):
@@ -14,11 +34,9 @@ def upgrade(rig):
     The last hospital keeps its old program for longer than `retire_after_s`. Faults follow. A
     fourth hospital has trained all its steps by then, or no absence would count.
     """
-    if not (earlier := os.environ.get("PROMISES_EARLIER")):
-        raise SetUpError("set PROMISES_EARLIER to the `splitledger` command of release 0.2.0")
     rig.write_job("first", [64000] * 3 + [400], 3, "retire_after_s = 45.0")
     rig.record["jobs"]["first"]["is_of_earlier_release"] = True
-    rig.programs = dict.fromkeys(["operator", *rig.nodes], earlier)
+    rig.programs = dict.fromkeys(["operator", *rig.nodes], earlier_command())
     rig.launch(mbit_s=2)
     strikes, chance, (*early, last, small) = Faults(rig), rig.chance, rig.hospitals
     rig.wait_for("L4", f"{small} to train all its steps", lambda: rig.saved(small) == 50)
@@ -43,3 +61,54 @@ def upgrade(rig):
     rig.insist("stop", rig.dir)
     rig.finish()
     rig.check_apart("first", last)
+
+
+def upgrade_queue(rig):
+    """The power fails while a later job of 0.2.0 trains, and another waits for an answer.
+
+    The server with the longest log loses its disk, and all nodes return upgraded. The power fails
+    twice more as they convert their kits. Later, that server's machine gets back disks of 0.2.0.
+    """
+    rig.write_job("first", [80] * 3, 3)
+    rig.programs = dict.fromkeys(["operator", *rig.nodes], earlier_command())
+    rig.launch(BESIDE[:3], verb="serve")
+    strikes, chance, jobs = Faults(rig), rig.chance, rig.record["jobs"]
+    rig.pace(2)
+    begin(rig, "a", [0, 1, 2])
+    offer(rig, "b", [80] * 3)
+    answer(rig, "approve", "b", 0)
+    answer(rig, "decline", "b", 2)
+    jobs["b"]["absent"] = ["hospital-2"]
+    for job in jobs.values():
+        job["is_of_earlier_release"] = True
+    wait_until_training(rig, "L4", "a")
+    strikes.strike("copy", rig.nodes, 0, chance)
+    wait_until_nothing_is_listed(rig)
+    wait_until_training(rig, "L4", "a")
+
+    def log_length(name):
+        return len(disks.log_copy(rig.state(name, "a"), rig.run_of("a"))[0])
+
+    with strikes.holding("blackout", rig.nodes, chance):
+        rig.programs = {}
+        for name in rig.hospitals:  # as the changelog asks, for a job that has not begun
+            text = (file := rig.kit(name) / "config" / f"{name}.toml").read_text()
+            file.write_text(
+                text.replace("[policy]\n", "[policy]\nallow_unprotected_labels = true\n")
+            )
+        with rig.noting("faults", kind="wipe", nodes=[lost := max(rig.servers, key=log_length)]):
+            for folder in "nodes", "jobs":
+                shutil.rmtree(rig.kit(lost) / folder)
+    for _ in range(2):
+        time.sleep(chance.uniform(3, 15))
+        strikes.strike("blackout", [*rig.servers, *MEMBERS], 0, chance)
+    wait_until_training(rig, "U7", "a")
+    shown, wanted = states(rig), {"first": "finished", "a": "running", "b": "waiting"}
+    rig.see("U7", shown == wanted, f"after the upgrade, `jobs` shows {shown}")
+    wait_until_nothing_is_listed(rig)
+    strikes.strike("rollback", rig.beside(lost), 0, chance)
+    wait_until_training(rig, "U7", "a")
+    answer(rig, "approve", "b", 1)
+    rig.insist("stop", rig.kit("operator", "a"))
+    finish_queue(rig)
+    rig.check_apart("a", "hospital-0")
