@@ -10,7 +10,7 @@ from unittest import mock
 import pytest
 
 from splitledger.concurrency import now_s
-from splitledger.config.timing import KEEPALIVE_S, timing
+from splitledger.config.timing import KEEPALIVE_S, RETRY_REJECTED_S, timing
 from splitledger.identity.authorities import Authorities
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import (
@@ -359,6 +359,22 @@ async def test_a_server_cannot_pass_for_another(bench: RealBench) -> None:
         with pytest.raises(LinkError, match="mismatch"):
             async with TlsNetwork(credentials, {"trunk-1": bench.address}).dial("trunk-1"):
                 pass
+
+
+@on_real
+async def test_a_revoked_node_calls_seldom_and_is_answered_once_renewed(bench: RealBench) -> None:
+    credentials = bench.authorities.issue(CLIENT, folder := bench.folder / "revoked")
+    bench.authorities.revoke(CLIENT, bench.authorities.issued(CLIENT))
+    async with bench.served_by(echo):
+        with contextlib.closing(TlsNetwork(credentials, {SERVER: bench.address})) as network:
+            calls, until_s = 0, now_s() + RETRY_REJECTED_S
+            while now_s() < until_s:
+                with pytest.raises(LinkError, match="revoked"):
+                    await echoed(network)
+                calls += 1
+            assert calls <= 2
+            bench.authorities.issue(CLIENT, folder)
+            assert await echoed(network) == CLIENT.encode()
 
 
 @on_real

@@ -14,6 +14,7 @@ from splitledger.config.files import Section
 RETRY_AT_ONCE_S = 0.01  # only so that a loop does not hold the processor
 RETRY_SOON_S = 0.05  # on a step's path
 RETRY_S = 0.1
+RETRY_REJECTED_S = 1.0  # after a server has rejected this node's certificate
 LOOK_S = 0.5  # at what changes seldom
 
 # A state folder, and a disk that is filling.

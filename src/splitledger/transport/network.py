@@ -209,6 +209,8 @@ class TlsNetwork:
         return await self._connect(peer)
 
     async def _connect(self, peer: str) -> TlsChannel:
+        if pause_s := self.trust.pause_s(peer):
+            await asyncio.sleep(pause_s)
         with contextlib.ExitStack() as unless_connected:
             try:
                 plain = await self._routes.connect(self._servers[peer])

@@ -11,7 +11,7 @@ import weakref
 from collections.abc import Callable
 
 from splitledger.concurrency import now_s
-from splitledger.config.timing import timing
+from splitledger.config.timing import RETRY_REJECTED_S, timing
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import RENEW, Credentials
@@ -30,7 +30,7 @@ class Trust:
         self._peers = weakref.WeakKeyDictionary[TlsChannel, Certificate]()
         self._rejected: dict[str, str] = {}  # why each server did not take our certificate,
         self._unreached: dict[str, str] = {}  # or was not reached, since any last answered
-        self._answered_s = -math.inf
+        self._answered_s = self._rejected_s = -math.inf
         self.has_left: Callable[[str], bool] = lambda _: False  # set by a node that reads the log
 
     def admit(self, channel: TlsChannel, shown: Certificate) -> bool:
@@ -72,8 +72,16 @@ class Trust:
             )
         else:
             return None
-        self._rejected[server] = why
+        self._rejected[server], self._rejected_s = why, now_s()
         return why
+
+    def pause_s(self, server: str) -> float:
+        """Returns how long to wait before dialling a server that has rejected our certificate.
+
+        Only a person can mend that, and each try costs both ends a handshake.
+        """
+        left_s = self._rejected_s + RETRY_REJECTED_S - now_s()
+        return max(left_s, 0.0) if server in self._rejected else 0.0
 
     @property
     def own(self) -> Certificate:
