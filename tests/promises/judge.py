@@ -92,6 +92,7 @@ class Job:
         self.statuses = [
             (name, of)
             for each in self.succeeded("status")
+            if "--json" in each["words"]
             for name, of in json.loads(each["out"]).items()
             if of
         ]
