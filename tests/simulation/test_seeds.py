@@ -168,7 +168,8 @@ def test_seeds_that_strike_a_closed_job_keep_the_promises() -> None:
 
 
 def test_seeds_with_several_jobs_in_one_ledger_keep_the_promises() -> None:
-    results = list(map(simulate, [*QUEUE_SEEDS[:25], 500_000_856]))  # which once failed
+    once_failed = 500_000_856, 500_001_679, 500_001_730
+    results = list(map(simulate, [*QUEUE_SEEDS[:25], *once_failed]))
     assert {result.seed: result.failure for result in results if result.failure} == {}
     wanted = [f"{kind} counted" for kind in ("Cancelled", "Kept", "Removed", "Revoke")]
     wanted += ["jobs open side by side", "old disk under several jobs", "shared ledger recovered"]

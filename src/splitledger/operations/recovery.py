@@ -23,6 +23,7 @@ each server's `serve`, and in the second, every one of those logs is measured an
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -300,6 +301,8 @@ class _ServedRecovery(_Recovery):
     async def _require_none_lost_so_far(self) -> None:
         """To end the generation stops every job, so a loss that is plain is refused before that."""
         serves = await self._until_all(lambda _: True, ORDER_PATIENCE_S, "does not answer.")
+        if any(one.ends != other.ends for one, other in itertools.pairwise(serves.values())):
+            return  # a server with an old queue may run a job that has since been removed
         logs = {}
         for label in {e for of in serves.values() for e in of.unready if e in of.logs}:
             survey = await self._of_job(label, serves)._operator.survey()
