@@ -201,6 +201,9 @@ class Reading:
     def _elect(self, server: str, term: int) -> None:
         """It decides nothing, so no check may rest on which server coordinates."""
 
+    def _preside(self, *_: int) -> None:
+        """It decides nothing either."""
+
     def _mark(self, number: int) -> None:
         if number == len(self.snapshots) and not self.is_trained:
             parties = {"trunk", *self.cursors} - self.retired
