@@ -30,7 +30,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import now_s
+from splitledger.concurrency import every, now_s
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import MEMBERS
 from splitledger.config.timing import LOSS_NOTICED_S, ORDER_PATIENCE_S, RETRY_S
@@ -242,6 +242,11 @@ class _Recovery:
         )
         return max(statuses.values(), key=lambda status: status.position)
 
+    async def until_back(self) -> None:
+        """Waits for an open job's new processes, so that the operator's next command finds them."""
+        with contextlib.suppress(FatalError):  # the ledger is recovered even if this job is broken
+            await self._until_all(lambda of: of.ready, ORDER_PATIENCE_S, "", among=_counted)
+
     async def _until_all(
         self,
         holds: Callable[[Status], bool],
@@ -336,6 +341,7 @@ class _ServedRecovery(_Recovery):
         cuts |= {label: status.position for label, status in longest.items()}
         new = Generation((*ending.ends, end), cuts=ending.cuts | {ending.number: cuts})
         begun = await self._begin(new)
+        await every(jobs[label].until_back() for label in jobs if begun.ends.get(label, 0) is None)
         of_jobs = (replace(of, generation=new.of_job(label)) for label, of in longest.items())
         return max(of_jobs, key=lambda status: status.saved, default=begun)
 
