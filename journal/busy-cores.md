@@ -39,7 +39,7 @@ costs 0.034 against 64 passes. So the rule is a pass for every 750 steps, which 
 So a pass gets threads only where memory or staleness calls for them. A pass of ResNet-50 took 2,489 MiB, and is booked at 3,060. A pass of ViT-B/16 took
 3,756 MiB, and is booked at 5,360. Fresh pages are no cause of idle cores: a fork's first pass spent 5.4 s in the kernel, and later ones under 0.1 s.
 
-## The 85% is missed
+## The first attempt missed the 85%
 
 `python -m benchmarks.networks resnet50 --seconds 85` ran once, with e519debb, on 32 quiet cores of a virtual Zen 3 with 128 GiB. It timed 100 s, and not ten minutes.
 The job had 8 hospitals and 3 servers, and got 2 threads a pass, 9 in flight and 27,552 MiB. It was not replayed.
@@ -58,12 +58,53 @@ The passes alone ran out of time, so the ratio is not known. But passes had only
 About 2.7 cores were idle or not counted. ViT-B/16 and DDP were not measured at this size. Ten steps were refused as `server-lost`, with one election, but none
 of the first 201: probably all came as the run was stopped.
 
-What to try next:
+A lease can run out if a server suddenly gets four times slower. One did, on a machine whose load was over 200.
 
-- **One thread a pass.** 33 passes are booked at 99 GiB, and do not fit beside the hospitals. A pass is still booked five times the weights, though it now shares its version and its gradient.
-- **Rounds of 4.3 s** would limit 16 servers to 30 steps a second with rounds of up to 127 steps, which is an epoch in 56 minutes. 25 minutes needs a round in 1.9 s, and under 15 CPU s a step.
-- **The start took about six minutes,** most of it before any node had started: `run` checks the cut network and times a pass, on one core.
-- **A lease can still run out** if a server suddenly gets four times slower. One did, on a machine whose load was over 200.
+## Ten minutes on 32 cores
+
+`python -m benchmarks.networks resnet50` ran once more, on such a Zen 3, with 80e98ab before it was rebased. It had the same settings, and was not replayed.
+[The measurements](../docs/reference/measurements.md#large-networks) have its rate. The passes alone made 51.6 studies a second before the run and
+57.4 after it, so the share is 95% or 85.1%. They were timed for only one pass each, and the benchmark now times a minute.
+
+| | |
+|---|---|
+| cores: passes, servers' other work, rounds, hospitals, ledger and launcher, idle | 25.9, 2.1, 0.7, 1.1, 0.8, 1.4 |
+| CPU s a step: its pass, and the servers' other work with the rounds | 16.9, 1.8 |
+| a round, from its last step to its entry: median, most | 3.1 s, 5.8 s |
+| elections, refused steps, the longest gap, one server's slowest answer | 0, 0, 6.2 s, 0.11 s |
+
+| change | why | its gain by itself |
+|---|---|---|
+| Half as many passes again compute at once, if they have threads. | Alone, 16 passes of two threads left a sixth of the cores idle: 40.3 studies a second, against 46.9 for 32 passes of one. | With the next two, 38.7 of those 46.9, over 80 s on a busy host. 3.2 cores were idle. |
+| [A running subtotal](gradients.md#a-running-subtotal) | A round waited for all its additions. | See there. |
+| Owners take turns by size. | Each was given the memory for the largest weight, so ResNet-50 had three. It now has nine. | not timed |
+| A server is full at its credits, and has more of them. | Steps could wait for memory at one server while another had some. | These three together took the idle cores from 3.2 to 1.4. |
+| Hospitals compute at the usual priority. | They queued behind the servers' passes, which kept their memory meanwhile. | |
+| `reclaim_s` grows with the passes. | A lag of 0.8 s says little beside a pass of 10 s. | |
+
+The reasons for the last three come from reading the code, and not from a trace. One thread a pass does not fit: the run took 110 of the 128 GiB with two.
+
+**ViT-B/16 is not measured.** Its job of 4,800 steps is refused on a disk of 78 GiB, as three servers may need 238 GiB. Three quarters of that
+is for the gradients that could pile up behind a stalled round. With that refusal taken out, the run used 27 cores on average, with its start. But we had allowed
+it only 15 minutes, and it was ended before it printed its figures. The passes alone ran out of time too. DDP made 14.6 studies a second, in one timed step.
+
+## The start
+
+ResNet-50's first step came after about six minutes. It now comes after 90 s on the quiet Zen 3, and after 121 s on a busy one. These times are from one profile on a Zen 5:
+
+| | before | now |
+|---|---|---|
+| `run` builds and checks the network | 98 s | Each check has a process of its own. |
+| `run` tries to export it | 32 s, and 79 s for a ViT | A fork does that while the nodes start. |
+| `run` estimates the time | 122 s, of which 104 s were a second check in a fork server | The same fork does that, and needs no fork server for portable kernels. |
+| each node checks the network again | about 100 s | A node of `run` checks only its own last batch, or kernels that the launcher lacks. |
+
+The launcher now checks with the hospitals' own number of findings, so that nothing goes unchecked. The rest is mostly builds, of about 8 s each, as cutting runs the
+whole model four times. We did not cache the recordings, as a secret bottom's may differ. Nor does a node on its own machine remember a check:
+a library may have changed since. Huge pages gained nothing, and the chains made the comparison of the parts a quarter quicker.
+
+The estimate of time said 40 minutes for the run above, whose rate gives 54. A pass is slower on a full machine, and the standby's rounds were left out.
+The estimate is now fitted to that one run, and no other has tested it.
 
 ## Options
 

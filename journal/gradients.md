@@ -66,6 +66,24 @@ the stand-in's blob threads fell from 8.8 to 4.6 ms. The pieces were not timed o
 - **The page cache is fresh memory too.** Zeroing pages, nearly all for the summer's one cached copy, took 18% of the servers'
   time in a profile with a trunk of 25 MB.
 
+## A running subtotal
+
+A profile of three servers with ResNet-50 showed 19% of their time in zeroing the summer's page cache. So a summer now adds each large gradient once its step is
+saved, and then drops it from the cache (`trunk/aggregation/running.py`). These are single runs at 32 pixels on three shared cores of a Zen 5. The later one
+also has more owners, which three cores cannot use. It passed `verify` and `replay`.
+
+| | before | after |
+|---|---|---|
+| the servers' own processes, CPU ms for each MB of a step | 7.5 | 5.2 |
+| the same with the rounds' forks | 9.0 | 6.7 |
+| a round of 24 steps, from its last step to its entry | 3.7 s | 1.8 s |
+
+**The target of 4 ms is still missed.** No hot spot is left: Python and NumPy take 27%, files 24%, TCP 15%, hashes 14%, copies 7% and AES 6%.
+On a full Zen 3, at 224 pixels and 1.5 steps a second, the servers' own processes took 14 ms for each MB, before and after. That includes the
+activations and all that an idle server does, and we did not find out why it showed no gain.
+
+A summer could keep a gradient in memory until it is saved. By the profile that would spare a fifth, with one hash. It needs two more copies of the weights, and was not built.
+
 ## Options
 
 | | for | against | |

@@ -81,8 +81,8 @@ checks a digest, at 0.2 ms a MB. If the disk is full the copy stays in memory, o
 
 **Threads, and not processes, as owners.** A prototype had 16 owner processes. But nearly all of a round is matrix
 products, in which PyTorch lets go of Python's lock. Threads need no protocol, and `replay` and `baseline` get them too.
-The number of owners is the trunk's size over 2.5 times its largest weight. More could not be much quicker, as the largest weight
-sets the least time, and each owner needs about five times its weight's size in memory.
+The number of owners is the trunk's size over its largest weight, and at most 16. Each owner needs about five times its weight's size in
+memory, so they take turns to have at most two fifths of the trunk in hand.
 
 **Gradients went through the fork's socket,** until [their way was redesigned](gradients.md). We expected shared memory to win there too. It does not, because fresh
 shared pages are dear. These are medians of six, in CPU ms on a virtual Zen 5:
@@ -113,5 +113,4 @@ and ViT without a new format. A tensor of an odd size misaligns those before it,
 
 - A step's gradient is still sent twice, written three times and hashed five times ([its costs](gradients.md)).
 - All owners are on the coordinator.
-- A version that a server receives lies on its heap before it is copied to shared memory, and the budget does not count the chunks of replicas.
 - We have not measured a server's memory at a checkpoint, or while it makes old versions.
