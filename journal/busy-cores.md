@@ -118,3 +118,22 @@ These were reasoned through, and not built.
 
 One machine cannot answer this question: do 16 servers stay busy when the gradients cross a network, and five teams' subtotals meet at the
 coordinator? And how long does a round then take, which bounds an epoch on larger servers?
+
+`benchmarks.apart` ran once, for five minutes and not ten, on the code from before [the one log](one-log.md). It was neither verified nor replayed. An earlier attempt never
+trained: its kits had no mirrors, so the servers rightly refused the history. [The measurements](../docs/reference/measurements.md#large-networks) have the rates. **Both targets are missed.**
+
+| threads a pass, alone on these servers | 1 | 2 | 8 |
+|---|---|---|---|
+| CPU s a pass, the mean of 16 servers | 6.9 | 8.0 | 10.5 |
+| studies a second at each | 36.5 | 29.1 | 19.8 |
+
+So a pass now keeps one thread if a server holds an eighth more passes than it has cores, where it needed half as many again. We did not time the cluster with two threads.
+The job got one thread, 15 in flight and rounds of at least 64 steps.
+
+**The servers are busy, but not only with passes.** Of a server's 8 cores, the passes' own code had 5.2, the kernel 1.5, other programs 0.5 and the host 0.4, and 0.4 were idle.
+The kernel's share includes the passes' page faults, and a network that is tunnelled in software, through which each server sends and receives about 200 MB a second.
+We did not tell those apart. Fewer bytes a step is the next thing to try.
+
+**Rounds bound the epoch.** A round took 5.8 s from its last step to its entry, and 7.7 s after the coordinator was lost. With at most 127 steps a round, 5.8 s gives an epoch
+of 76 minutes on 16 servers of 64 cores. The cores alone would allow 25.4 minutes. The 76 may be too long, as one round's sum overlaps the round before, and such a coordinator
+would have cores to spare. But it takes in six or more subtotals and sends seven copies in each round. Owners on all the servers would spread that, and are not built.
