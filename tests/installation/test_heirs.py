@@ -28,6 +28,7 @@ from splitledger.protocol.entries import encode
 from splitledger.protocol.notices import Inheritance, Offer, Plan
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.steps import Blob, private_digest
+from splitledger.storage.blobs import blob_folder
 from splitledger.storage.files import make_folder, part_path
 from tests.installation.lonely import SITE, Lonelies, Lonely, alliance, lonely, node, played
 
@@ -149,6 +150,24 @@ def test_no_job_fails_while_a_job_further_back_can_be_mended(lonely: Lonelies) -
         await site._note_whole(Duty(node.first, 0))
         assert [each.run for each in site._to_refill()] == [second.run]
         assert await inherits(site, second) == ""
+
+
+def test_a_repair_keeps_its_turn_only_while_it_gains_replicas(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        await (node := lonely(SITE)).hears_that_first_has_finished()
+        heir, site = await heir_of(node, node.first), site_of(node)
+        site._lacking = {node.first: 30.0, heir.run: 31.0}
+
+        def repaired_after(passed_s: float) -> list[str]:
+            later_s = now_s() + passed_s
+            with mock.patch("splitledger.installation.duties.now_s", return_value=later_s):
+                return [each.run for each in site._to_refill()]
+
+        assert repaired_after(0) == [node.first]
+        (make_folder(blob_folder(node.state)) / "replica").touch()
+        assert repaired_after(40) == [node.first]
+        assert repaired_after(80) == [heir.run]
 
 
 def test_a_closed_job_whose_start_is_lost_says_so_and_makes_way(

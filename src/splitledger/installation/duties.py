@@ -75,7 +75,7 @@ class Node:
         self._told: dict[str, str] = {}  # the last thing that was logged of each matter
         self._waits = Waits()
         self._lacking: dict[str, float] = {}  # by run: how long its next turn at refilling is
-        self._turn = "", -math.inf  # whose it is, and until when
+        self._turn = "", -math.inf, 0  # whose it is, until when, and its replicas at the start
         self._with_code: set[str] = set()  # the runs whose code was here at the last look
         self._with_false_code: set[str] = set()  # and those whose code is not worth fetching again
         self._scrubbed_s: dict[Duty, float] = {}
@@ -343,18 +343,26 @@ class Node:
         return not self._is_failing(job.run)
 
     def _to_refill(self) -> list[Queued]:
-        """One at a time. Each has ever longer turns, so one that is beyond help holds up none."""
+        """One at a time. Each has ever longer turns, so one that is beyond help holds up none.
+
+        A job that has gained replicas keeps its turn, as several processes would start again.
+        """
         sound = filter(self._can_refill, reversed(self._kept()))
         lacking = {job.run: job for job in sound if job.run in self._lacking}
         for start in (job.plan.start for job in self._copy.queue.open):
             if start and start.run in lacking:
                 return [lacking[start.run]]
-        run, until_s = self._turn
+        run, until_s, had = self._turn
+        if run in lacking and now_s() > until_s and (has := self._replicas_of(lacking[run])) > had:
+            self._turn = run, (until_s := now_s() + REFILL_TURN_S), has
         if lacking and (run not in lacking or now_s() > until_s):
             run = min(lacking, key=self._lacking.__getitem__)
-            self._turn = run, now_s() + self._lacking[run]
+            self._turn = run, now_s() + self._lacking[run], self._replicas_of(lacking[run])
             self._lacking[run] *= 2
         return [lacking[run]] if lacking else []
+
+    def _replicas_of(self, job: Queued) -> int:
+        return keeping.count_replicas(state_of(self._copy, job))
 
     async def _note_whole(self, duty: Duty) -> None:
         """With the duty, since an old disk has a true note of a time when less was asked."""

@@ -45,6 +45,13 @@ def glance(state: Path) -> list[int]:
     return []
 
 
+def count_replicas(state: Path) -> int:
+    """Counts a job's replicas. An unreadable folder has none, so it holds up no other job."""
+    with contextlib.suppress(OSError):
+        return sum(1 for _ in blob_folder(state).iterdir())
+    return 0
+
+
 def is_whole(state: Path, stamp: object) -> bool:
     with contextlib.suppress(OSError):
         return (state / _WHOLE).read_bytes() == _digest(state, stamp, from_disk=True)
