@@ -28,7 +28,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Counting by zone](zones.md) | a third level in the one count, and zones that any server brings into the log | the zone in place of the host; a command of its own; six members |
 | [Suspicion](suspicion.md) | keep what reads badly until a good copy replaces it | deleting it; rebuilding from nothing |
 | [Room](room.md) | memory is granted before a byte is sent | two simpler rules for how many passes run at once |
-| [The queue of jobs](queue.md) | signed notices that need no vote, and one port that `serve` shares out | a second ledger; the running job's log; Paxos among the servers |
+| [The queue of jobs](queue.md), since replaced | signed notices that need no vote, and one port that `serve` shares out | a second ledger; the running job's log; Paxos among the servers |
 | [Membership](membership.md) | each change to a live run is an entry in the log | editing the job and node files |
 | [Counting studies](counting.md) | the job estimates, and a hospital's first `Join` settles its count | a number that must match; waiting for every count |
 | [Mirrors and pruning](disks.md) | each hospital signs away the steps that it has mirrored | automatic snapshots; consent held by the servers |

@@ -3,7 +3,7 @@
 **The problem.** On one machine, a step of the main job cost about seven times the hardware's floor. We wanted twice the speed of 90df1a5 with
 AVX-512, and 1.5 times without.
 
-**We reached 1.41 times with AVX-512 and 1.39 times without, so both targets are missed.** The changes are
+**We reached 1.41 times with AVX-512, and 1.30 to 1.39 times without, so both targets are missed.** The changes are
 [the chains](chains.md), [a newer OpenSSL](openssl.md), [the control plane](control-plane.md), [hand-overs](hand-overs.md) and [gradients](gradients.md).
 
 We ran `python -m benchmarks splitledger --steps 8000` on 90df1a5 and caf6e7a in turn, three times each, on 32 cores of a virtual Zen 3.
@@ -38,8 +38,67 @@ On 32 quiet cores of a Zen 5, which has AVX-512, we ran 5,000 steps in the same 
 | longest gap at a hospital, s | 4.5, 2.2, 3.0 | 1.4, 1.2, 1.4 |
 | CPU ms a step | 190, 198, 208 | 128, 134, 133 |
 
-In the second run, the passes took 38 ms, TLS and TCP 36, the event loops 38, and replicas 8. The same passes take 20 ms in a process that runs
-alone, so the next thing to measure is how much they wait for memory.
+In the second run, the passes took 38 ms, TLS and TCP 36, the event loops 38, and replicas 8. The same passes take 20 ms in a process that runs alone.
 
 On the Zen 3, `python -m benchmarks.control --rate 2000` made 592, 602 and 646 steps a second, against 518, 566 and 588 on a4b4f3f. That gain is within
 the noise, and the target is 1,500. With 400 hospitals and 64 servers at 300 steps a second, the busiest process took 0.48, 0.50 and 0.51 cores.
+
+## What binds
+
+[A later comparison](../docs/reference/measurements.md#compared-with-release-02-on-one-machine) on the Zen 3 gave only 1.30 times. The new code was as fast as before,
+although it had gained rooms, stragglers and the one ledger. But 90df1a5 made 112 steps a second, and not 103. We did not replay those runs.
+
+**Our floor was wrong by half.** We had measured it on a few cores of an idle machine. With all 32 virtual cores busy, the same arithmetic takes 1.6 times as
+long, probably because they are 16 cores with two threads each. TCP takes 3.5 times as long. These are CPU ms a step on the Zen 3, as medians of three.
+The floors are from `python -m benchmarks.floors`.
+
+| | floor, one core busy | floor, 32 busy | cfde921f | 90df1a5 |
+|---|---|---|---|---|
+| passes, and the activations' digest | 24 | 37 | 61 | 98 |
+| encryption and TCP | 29 | 64 | 70 | 67 |
+| event loops | | | 39 | 55 |
+| replicas' threads | | | 9 | 11 |
+| etcd | | | 4 | 8 |
+| the rest | | | 10 | 12 |
+| **all** | **53** | **100** | **193** | **251** |
+
+So TLS and TCP are within a tenth of their floor, and the passes are at 1.65 times theirs. The target of 1.5 times needs 167 ms, so the 93 ms above the
+floor would have to lose 26. Nothing in them is large. In the passes, 56% is the convolutions' kernel, and the next largest item has 7%. In a server's
+event loop, 16% reads the log, 10% wakes threads, and 6% shakes hands.
+
+## What gained nothing
+
+Settings took turns every few seconds within one running job, so that the machine's noise fell on all alike. The script is `benchmarks/trials.py` in acb2ac33.
+The first table is the main job on the Zen 3, in two runs. A third timed out on a busy host.
+
+| setting | steps a second | CPU ms a step |
+|---|---|---|
+| as it is | 138, 144 | 196, 194 |
+| three credits a server, and not two | 141, 144 | 197, 201 |
+| four credits | 147, 141 | 192, 205 |
+| a reader wakes only for 512 KiB | 138, 144 | 198, 196 |
+| windows of 512 KiB, to stay in the cache | 134, 141 | 201, 200 |
+| a backlog of 4 MiB, and a reader that wakes for 1 MiB | 134, 139 | 201, 199 |
+| `SCHED_BATCH` for the pumps | 138, 144 | 194, 193 |
+| `SCHED_BATCH` for all threads | 136, 146 | 195, 190 |
+| `SCHED_IDLE` for passes | 131, 140 | 204, 199 |
+| huge pages for the shared activations | 140, 139 | 194, 199 |
+| and for every heap | 142, 144 | 193, 194 |
+
+The second is seven hospitals and three servers on five cores of a busy Zen 5, in twelve turns.
+
+| setting | CPU ms a step | of which the event loops |
+|---|---|---|
+| as it is | 146 | 40.5 |
+| threads return through an eventfd, and not `call_soon_threadsafe` | 147 | 40.5 |
+| half as many keepalives | 147 | 40.8 |
+| `SCHED_BATCH` for all threads | 144 | 40.0 |
+| loops doze for up to 3 ms to gather events, with one more credit | 137 | 37.4 |
+
+We kept none. Dozing gained most, but only 3 of its 9 ms were in the loops, and it would lengthen each of a step's thirty hand-overs on a fast link.
+
+- Debian's Python, which is built with profiling, took 100, 106 and 108 ms a step in a small job. A plain build beside it took 103, 112 and 110.
+- OpenSSL 4.1 has no quicker AES for processors that have VAES but lack AVX-512. With AVX-512 masked it made 3.3 GB/s, and AES-128 made 3.6.
+- Two replicas in place of three might save 8 ms. We did not try that, as it gives up the slack that a second failure needs.
+
+What is left is to write a step's conversations without an event loop, or in another language. That could save at most 39 ms.

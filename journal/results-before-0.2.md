@@ -449,3 +449,21 @@ These were met on thinner evidence than we wanted:
   curves are one seed too.
 - A tenth of the million fuzzed cases are frames.
 - `deploy/` has been run with podman and systemd-nspawn, [but not with Docker's own engine](../deploy/README.md#what-has-been-tried).
+
+## Compared with release 0.1 on one machine
+
+No alliance runs on one machine, but this test shows how much processor time a step needs. Release 0.1 and commit b6d8cec took turns on a virtual machine with
+32 cores, with 40 hospitals and 16 trunk servers.
+
+```sh
+make bench BENCH="splitledger:0.1 splitledger --steps 5000"
+```
+
+| | Turn 1 | Turn 2 | Turn 3 |
+|---|---|---|---|
+| Release 0.1, saved steps a second | 94 | 93 | 112 |
+| Release 0.2, saved steps a second | 81 | 89 | 111 |
+| Release 0.1, processor time for a step | 277 ms | 295 ms | 254 ms |
+| Release 0.2, processor time for a step | 324 ms | 300 ms | 253 ms |
+
+**On one machine, release 0.2 is 1% to 14% slower than release 0.1.** The machine's host had other work during the first two turns.
