@@ -690,3 +690,26 @@ The same reader then attacked the changes to the system, and found no way to los
 
 The audit of dd252ae changed two of its checks, and another reader compared each with the earlier version. The matching of egress lines to processes (6957a4a) is as strict as before.
 Allowing a server the file `end` (4f66a3c) is looser than it needs to be, since it checks only the file's size, and in every schedule. That is still to be tightened.
+
+## A second reading of the tests that the one ledger replaced
+
+A model that had written none of these changes compared each test with its earlier version, at 62ff93f3. It did so by reading.
+
+| Test | Verdict |
+|---|---|
+| The planted bugs, the leader that runs in bursts, and the restore of all servers | They are stricter. |
+| The wait for the third server in `test_changes.py` | It is as strict. `drain` rightly refuses while a server has yet to answer. |
+| The best epoch in `test_calls.py` | It has two stricter checks, and a new tolerance for the rounding of shared scores. |
+| Doubted notices, removals and floods | Three cases had no successor: an unreadable notice, a cancellation or removal across a revocation, and `retry` at the limit of offers. `test_queue.py` now has them. |
+| The thief on real processes, and the restored hospital | They are weaker, as the promises are: the operator must `retry`, and [one case is an open bug](bugs/a-liar-hides-a-withdrawal.md). |
+| The job whose code has broken | **It is weaker.** It no longer gives `retry` while the ledger is lost, and so no longer sees the job's servers wait. |
+| The schedules of the queue and of thefts | **They are weaker.** The seeds do not require that every job ends and is usable after a theft. The fuzzer closes the thief's open jobs itself. One story on real processes is left for that. |
+
+Three checks of the drill `queue-1` objected to the one ledger. The drill's record was gone, so the new checks have met only small
+made-up records. They have yet to be played, and to be read by someone else.
+
+| Check | Verdict |
+|---|---|
+| `on_two_machines` | The promise has changed to one server and the ledger. `commands_last` wants one server's record as the command returns, and every server's at the end. It does not read the members' disks, so only the blackouts test those. |
+| `shown_truly` | The promise has changed. Two jobs may run together if they share no hospital and neither is the first. |
+| `kept` | The check was wrong, as it did not know the name of a blob's second draft. The check of durable replicas had the same flaw. Both still require the blob's own name and digest. |

@@ -127,7 +127,7 @@ trims in the ledger, and skips a trimmed stretch only if it finds no such entry.
   run jobs side by side, which leaves 870. The estimate counted whole files as deleted, such as the steward, the desk and the contacts,
   whose work is still needed. It also left out the reading, trimming and recovering of a second log.
 - A server that falls behind the trimmed ledger takes the queue's order from one other server, as it takes a job's log. No notice can be
-  forged so, but a hostile server could leave some out. Deleting that server's `jobs/.queue` makes it copy again.
+  forged so, but a hostile server could [leave some out](bugs/a-liar-misleads-a-server-that-catches-up.md). Deleting that server's `jobs/.queue` makes it copy again.
 
 **What failed.**
 

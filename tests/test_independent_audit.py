@@ -1,6 +1,7 @@
 """The independent audit passes a true record of a run under faults, and fails doctored ones."""
 
 import copy
+import json
 import re
 import subprocess
 import sys
@@ -10,9 +11,9 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from tests.independent import queueing
+from tests.independent import conduct, queueing
 from tests.independent.audit import judge
-from tests.independent.evidence import Evidence, Note, digest, gather
+from tests.independent.evidence import Evidence, Life, Note, digest, gather
 from tests.independent.reading import Reading
 from tests.independent.retraining import Retraining
 from tests.independent.schedules import SCHEDULES, play
@@ -397,7 +398,7 @@ def delay(record: queueing.Record, job: str, by_s: float) -> None:
 
 
 QUEUE_FORGERIES = [
-    ("on_two_machines", lambda r: change(r.obeyed("decline"), "held", lambda _: {})),
+    ("commands_last", lambda r: change(r.obeyed("decline"), "held", lambda _: {})),
     (
         "refusals",
         lambda r: change(r.commands("approve", "second", "charite"), "status", lambda _: 0),
@@ -428,3 +429,49 @@ def test_many_jobs_keep_every_promise_and_each_forgery_fails(tmp_path: Path) -> 
     for check, doctor in QUEUE_FORGERIES:
         doctor(forged := copy.deepcopy(record))
         assert [each for each in getattr(queueing, check)(forged) if not isinstance(each, Note)]
+
+
+def record_of(*commands: dict) -> queueing.Record:
+    usual = {"what": "command", "status": 0, "time": 0, "out": ""}
+    return queueing.Record([usual | each for each in commands], {}, {}, {}, [], set(), [])
+
+
+def listing(**hospitals: list[str]) -> dict:
+    usual = {"state": "running", "unanswered": [], "declined": [], "saved_steps": 0}
+    jobs = [usual | {"name": name, "run": name, "hospitals": of} for name, of in hospitals.items()]
+    return {"who": "watcher", "words": ["jobs", "--json"], "out": json.dumps(jobs)}
+
+
+@pytest.mark.parametrize(
+    ("name", "site", "is_sound"),
+    [("b", "ost", True), ("b", "mercy", False), ("first", "ost", False)],
+)
+def test_only_later_jobs_of_different_hospitals_may_run_together(name, site, is_sound) -> None:
+    shown = listing(a=["mercy"], **{name: [site]})
+    assert any(queueing.shown_truly(record_of(shown, shown))) != is_sound
+
+
+@pytest.mark.parametrize(
+    ("at_first", "at_last", "is_sound"),
+    [("r-", "rr", True), ("ww", "rr", True), ("w-", "rr", False), ("rr", "r-", False)],
+)
+def test_a_command_must_be_stored_as_it_returns_and_in_the_end(at_first, at_last, is_sound) -> None:
+    disks = {"r": [["Answer", "a", "declined", "ost"]], "w": [["Withdrawal", "a", "ost"]], "-": []}
+    commands = (
+        {"who": "ost", "words": [verb, "a"], "held": dict(enumerate(map(disks.get, letters)))}
+        for verb, letters in (("decline", at_first), ("jobs", at_last))
+    )
+    assert any(queueing.commands_last(record_of(*commands, listing(a=[])))) != is_sound
+
+
+@pytest.mark.parametrize("ending", ["draft", "0123abcd.draft"])
+@pytest.mark.parametrize("flaw", ["", "other bytes", "another blob"])
+def test_only_its_own_whole_draft_may_replace_a_blob(ending: str, flaw: str) -> None:
+    blob = f"blobs/sum.1.{digest(b'sum')}"
+    draft = f"{blob.replace('.1.', '.2.') if flaw == 'another blob' else blob}.{ending}"
+    held = digest(b"other" if flaw == "other bytes" else b"sum")
+    life = Life("trunk-0", [{"what": "synced", "path": draft, "held": held}])
+    life.lines.append({"what": "renamed", "path": draft, "to": f"{blob}.safetensors", "at_s": 1})
+    life.lines.append({"what": "synced", "path": "blobs", "began_s": 2, "at_s": 3})
+    assert any(conduct._given_up(life)) == bool(flaw)
+    assert bool(conduct._durable_s(life)) != bool(flaw)

@@ -7,6 +7,7 @@ it told. The hospital, whose disk was from before the withdrawal, was ready to s
 
 **Fix.** It is fixed whenever the ledger works. [The queue is in the ledger](../one-log.md), so every server that has read the
 ledger to its end has the withdrawal, and a hospital waits for two such machines. That holds for an image of the whole disk too.
+The exception is [a server that has copied its queue from the liar](a-liar-misleads-a-server-that-catches-up.md).
 
 It is open for a withdrawal that two machines took while the ledger was down, until the honest one reaches the ledger or
 the hospital. We first made `decline` fail without the ledger, which closes the case by promising nothing. But the scenario

@@ -253,9 +253,11 @@ def votes(evidence: Evidence, reading: Reading, _):
             yield f"{step.step_id} is saved otherwise than it was voted for"
 
 
-def _is_whole(path: PurePath, held: dict[str, str]) -> bool:
-    """Whether the file held the digest in its name when it was last synced."""
-    return held.get(path.name) == path.stem.rpartition(".")[2]
+def _is_whole(draft: PurePath, blob: PurePath, held: dict[str, str]) -> bool:
+    """Says whether this is a draft of that blob, and held its digest when it was last synced."""
+    stem = re.sub(r"\.[0-9a-f]{8}\Z", "", draft.stem)  # which a second draft of one blob adds
+    is_its_own = blob == draft.with_name(f"{stem}.safetensors")
+    return is_its_own and held.get(draft.name) == stem.rpartition(".")[2]
 
 
 def _durable_s(life: Life) -> dict[str, float]:
@@ -264,9 +266,9 @@ def _durable_s(life: Life) -> dict[str, float]:
     for line in life.of("synced", "renamed", "wrote"):
         path = PurePath(line["path"])
         if line["what"] == "renamed":
-            is_named = PurePath(line["to"]) == path.with_suffix(".safetensors")
-            if path.parent.name == "blobs" and is_named and _is_whole(path, held):
-                named[path.stem.partition(".")[2]] = line["at_s"]
+            target = PurePath(line["to"])
+            if path.parent.name == "blobs" and _is_whole(path, target, held):
+                named[target.stem.partition(".")[2]] = line["at_s"]
         elif path.name != "blobs":
             held[path.name] = line.get("held")  # a write undoes an earlier sync
         else:
@@ -436,9 +438,7 @@ def _given_up(life: Life):
         path, target = PurePath(line["path"]), PurePath(line.get("to", ""))
         if line["what"] != "synced" and path.suffix == ".safetensors":
             yield path.stem, here
-        if target.suffix == ".safetensors" and not (
-            target.stem == path.stem and _is_whole(path, held)
-        ):
+        if target.suffix == ".safetensors" and not _is_whole(path, target, held):
             yield target.stem, here  # it was replaced by something else
         held[path.name] = line.get("held")
 

@@ -80,8 +80,21 @@ def _first_s(lines: list[dict], key: str = "time") -> float:
     return min((line[key] for line in lines), default=math.inf)
 
 
-def on_two_machines(record: Record):
-    """A command that succeeded had left its notice on two servers' disks, and its job's offer."""
+def _holders(command: dict, form: str) -> set[str]:
+    """Returns the servers whose disks had such a notice as the command returned."""
+    return {
+        server
+        for server, held in command["held"].items()
+        if any(re.fullmatch(form, " ".join(each)) for each in held)
+    }
+
+
+def commands_last(record: Record):
+    """A command that succeeded was then in a server's queue, and is in every server's in the end.
+
+    Only a withdrawal can succeed without the ledger, and two servers must then hold it.
+    """
+    last = [line for line in record.of("command") if "held" in line][-1]
     notices = {
         "submit": ["Offer"],
         "retry": ["Offer"],
@@ -99,13 +112,12 @@ def on_two_machines(record: Record):
                 before = record.obeyed("submit")[-1]["held"].values()
                 most = max(int(each[2]) for held in before for each in held if each[0] == "Offer")
                 form = f"Offer {run} ({'|'.join(map(str, range(most + 1, most + 9)))})"
-            holders = [
-                server
-                for server, held in line["held"].items()
-                if any(re.fullmatch(form, " ".join(each)) for each in held)
-            ]
-            if len(holders) < 2:
-                yield f"`{' '.join(line['words'])}` said {line['out']!r} with it only on {holders}"
+            said = f"`{' '.join(line['words'])}` said {line['out']!r}"
+            waiting = _holders(line, f"Withdrawal {run} {line['who']}") if verb == "decline" else ()
+            if not _holders(line, form) and len(waiting) < 2:
+                yield f"{said} while it was in no server's queue"
+            if lacking := last["held"].keys() - _holders(last, form):
+                yield f"{said}, but in the end {sorted(lacking)} lack it"
 
 
 def refusals(record: Record):
@@ -197,8 +209,10 @@ def _views_of(record: Record, job: str) -> list[tuple[dict, dict[str, dict]]]:
 def shown_truly(record: Record):
     """`jobs` tells of no step that is not saved, and takes back no job, answer or end."""
     for (_, before), (line, view) in itertools.pairwise(record.views("watcher")):
-        if [job["state"] for job in view.values()].count("running") > 1:
-            yield f"two jobs were shown running at {line['time']}"
+        running = [name for name, job in view.items() if job["state"] == "running"]
+        for one, other in itertools.combinations(running, 2):
+            if "first" in (one, other) or {*view[one]["hospitals"]} & {*view[other]["hospitals"]}:
+                yield f"{one} and {other} were both shown running at {line['time']}"
         yield from (f"{name} is no longer shown" for name in before.keys() - view.keys())
         for name in before.keys() & view.keys():
             old, new = before[name], view[name]
@@ -302,7 +316,7 @@ def queue_boundary(record: Record):
 
 
 OF_THE_QUEUE = (
-    *(on_two_machines, refusals, consent, withdrawals, outcomes, shown_truly, one_at_a_time),
+    *(commands_last, refusals, consent, withdrawals, outcomes, shown_truly, one_at_a_time),
     *(kept_apart, privacy, removal, one_enrolment, queue_boundary),
 )
 

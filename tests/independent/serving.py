@@ -250,7 +250,9 @@ class Serving(Kits):
         return details | {"out": out}
 
     def _notices(self, server: str) -> list[list]:
-        found = []
+        # These come first, as a server deletes each once it has the record.
+        held = self.kit(server).glob("jobs/.queue/*.withdrawal")
+        found = [["Withdrawal", *path.stem.split(".", 1)] for path in held]
         for path in self.kit(server).glob("jobs/.queue/*.record"):
             with contextlib.suppress(OSError, ValueError, TypeError, msgspec.DecodeError):
                 _, (_, notice, _) = msgspec.msgpack.decode(path.read_bytes())

@@ -209,6 +209,26 @@ def test_no_thief_can_use_up_the_attempts_or_the_turns() -> None:
     assert not counts(("trunk-0", Open(A.run, 1, 1 << 62)), *READY)
 
 
+def test_a_job_that_is_cancelled_or_removed_stays_so_once_every_key_is_revoked() -> None:
+    orders: list[Said] = [("operator", Cancelled(B.run, 2)), ("operator", Removed(A.run, 1))]
+    queue = queue_of(*FAILED, *orders, ("trunk-1", revoking("trunk-0", "operator", *SITES)))
+    assert not any(say(queue, ("operator/new", Offer(A.run, 3, A))))
+    assert queue.by_run[B.run].is_cancelled and queue.by_run[A.run].is_removed
+
+
+def test_a_notice_that_cannot_be_read_is_never_kept_and_hides_no_other() -> None:
+    queue = queue_of()
+    assert not queue.read(Record(20, b"junk"))
+    assert say(queue, ("trunk-0", Grown(FIRST, 1001)), FIRST_ENDS) == [False, True]
+    assert len(queue.records) == 2
+
+
+def test_an_operator_who_may_offer_no_more_jobs_can_still_retry_one(monkeypatch) -> None:
+    monkeypatch.setattr(alliance, "MOST_OFFERS", 2)
+    offers = Offer(HEIR.run, 3, HEIR), Offer(A.run, 3, A)
+    assert say(queue_of(*FAILED), *(("operator", each) for each in offers)) == [False, True]
+
+
 def test_a_close_that_does_not_count_ends_only_the_turn() -> None:
     queue = queue_of(*RUNNING, ("mercy", Close(A.run, 1, has_final_snapshot=True)))
     assert states(queue)[1] == "a waiting" and queue.by_run[A.run].end == 10
