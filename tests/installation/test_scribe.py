@@ -48,16 +48,18 @@ def test_a_server_with_an_empty_disk_skips_only_what_was_written_without_serve(
 
 
 BELIEVED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="It believes the first server that answers."
+    strict=True, raises=AssertionError, reason="It believes the only server that answers."
 )
 
 
-@pytest.mark.parametrize("lies", [False, pytest.param(True, marks=BELIEVED)])
-def test_one_server_hides_no_notice_from_a_server_that_catches_up(lies: bool) -> None:
+@pytest.mark.parametrize(
+    ("lies", "others_s"), [(False, 0.1), (True, 0.1), pytest.param(True, 3, marks=BELIEVED)]
+)
+def test_one_server_hides_no_notice_from_a_server_that_catches_up(lies, others_s) -> None:
     true = queue_of(("mercy", Answer(FIRST, "declined", bytes(16))))
 
     async def hear(peer: str) -> tuple[QueueNews, int, list]:
-        await asyncio.sleep(0.01 if peer == "trunk-1" else 0.1)
+        await asyncio.sleep(0.01 if peer == "trunk-1" else others_s)
         records = true.records[:-1] if lies and peer == "trunk-1" else true.records
         return QueueNews(copy.count, 0, read_to=30), copy.count, records[copy.count :]
 

@@ -16,6 +16,7 @@ import msgspec
 from splitledger.concurrency import Signal, Waits, every, now_s, race
 from splitledger.config.timing import (
     ABSENT_S,
+    ANSWER_S,
     GIVE_UP_S,
     LOOK_S,
     QUEUE_GOSSIP_S,
@@ -47,6 +48,7 @@ from splitledger.trunk.log import reader
 MOST_HELD = 8000  # entries that the ledger keeps for one job. A sound job needs about half as many.
 
 Hear = Callable[[str], Awaitable[tuple[QueueNews, int, list[Record]]]]
+_Told = tuple[int, list[Record]]  # how far a server has read the ledger, and its further records
 
 
 class Bookmarks(Protocol):
@@ -253,11 +255,7 @@ class Scribe:
 
     async def _bridge(self, through: int, may_skip: bool) -> None:
         """Tries once to get the records up to a position that the ledger no longer has."""
-
-        async def until_asked() -> bool:
-            return bool(await every(self._compare(server, through) for server in self._others))
-
-        await race(until_asked(), self._read.until(lambda: self.position >= through))
+        await race(self._copy_up_to(through), self._read.until(lambda: self.position >= through))
         first = self._copy.queue.first
         if may_skip and first.is_open and not first.turn:
             self._position = max(self._position, through)
@@ -288,25 +286,52 @@ class Scribe:
 
     # The other servers.
 
-    async def _compare(self, server: str, through: int = 0) -> None:
-        """Finds out how far a server is, and takes its records up to a position."""
+    async def _copy_up_to(self, through: int) -> bool:
+        """Takes the records that most servers tell, and returns whether it has got any further.
+
+        A liar can leave a notice out, but cannot forge one. So in a tie the fuller answer counts.
+        """
+        copy, count = self._copy, self._copy.count
+        answers = await self._hear_those_ahead()
+        reach = min([through, *(read_to for read_to, _ in answers)])
+        if not answers or copy.count != count or reach <= self.position:
+            return False
+        told = [[each for each in records if each.position <= reach] for _, records in answers]
+        copy.take(count, due := max(told, key=lambda each: (told.count(each), len(each))))
+        if copy.count == count + len(due):
+            self._position = reach
+        self._read.notify()
+        return True
+
+    async def _hear_those_ahead(self) -> list[_Told]:
+        """Asks every server. Once one has read further than this one, the rest have a moment."""
+        answers: list[_Told] = []
+
+        async def ask(server: str) -> None:
+            if (told := await self._compare(server)) and told[0] > self.position:
+                if not answers:
+                    patience.reschedule(now_s() + ANSWER_S)
+                answers.append(told)
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(None) as patience:
+                await every(map(ask, self._others))
+        return answers
+
+    async def _compare(self, server: str) -> _Told | None:
+        """Notes how far a server is. Returns what it tells, if that continues this queue."""
         copy, count = self._copy, self._copy.count
         try:
             news, after, records = await self._hear(server)
         except (LinkError, OSError):
             if now_s() > self._missed_since_s.setdefault(server, now_s()) + ABSENT_S:
                 self._absent.add(server)
-            return
+            return None
         self._missed_since_s.pop(server, None)
         self._absent.discard(server)
         self._heard[server] = news
-        reach = min(through, news.read_to)
         is_alike = copy.queue.generation <= news.generation <= self.generation.number
-        if is_alike and after == count == copy.count and reach > self.position:
-            copy.take(after, due := [each for each in records if each.position <= reach])
-            if copy.count == after + len(due):
-                self._position = reach
-            self._read.notify()
+        return (news.read_to, records) if is_alike and after == count == copy.count else None
 
     async def _keep_comparing(self) -> None:
         await every(map(self._compare, self._others))
