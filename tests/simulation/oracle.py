@@ -532,10 +532,11 @@ class Oracle:
             fits = final or self._job.training.keeps_best
             settlement = replay.settlement(hospital, state, version, statistics, fits)
             state = site.model.settled(state, settlement)
-        activations = site.model.held_out_activations(state, 0)
-        features = replay.trunk.infer(replay.served(version), activations, statistics)
+        batches = range(site.model.held_out_batches)
+        sent = (site.model.held_out_activations(state, batch) for batch in batches)
+        features = [replay.trunk.infer(replay.served(version), each, statistics) for each in sent]
         self._require(
-            scores == site.model.score(state, [features])
+            scores == site.model.score(state, features)
             and (not final or replay.versions[version][0] == len(replay.steps)),
             f"replay: {hospital} is scored on other weights than the log gives",
         )

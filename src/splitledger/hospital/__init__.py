@@ -8,6 +8,7 @@
 * What it knows: `state.py`, which `store.py` keeps on disk and `rebuilding.py` computes again.
   `mirror.py` keeps a second copy, also of `papers.py`, and tells the servers what they may prune.
 * Beside steps: `home.py` fetches news and proposes entries; `snapshots.py`; `scoring.py`.
+  `passes.py` makes the passes of `scoring.py` and `settling.py`.
   `showing.py` tells the servers that it is there while it reads its scans.
 * For its own people: `history.py` says what happened, which `history_file.py` takes through a loss
   of power. `metrics.py` has its losses and scores, and `gauges.py` tells Prometheus.

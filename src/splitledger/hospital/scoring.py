@@ -11,6 +11,7 @@ one value for each of the job's epochs and one for the end, however often it is 
 """
 
 import collections
+import functools
 import logging
 import math
 from collections.abc import Callable
@@ -23,6 +24,7 @@ from splitledger.config.policy import Policy
 from splitledger.hospital.boundary import Parcel
 from splitledger.hospital.home import HomeServer, PrunedError
 from splitledger.hospital.measuring import Measurement, Measuring
+from splitledger.hospital.passes import pass_each
 from splitledger.hospital.settling import Settler
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.store import Store
@@ -157,7 +159,8 @@ class Scorer:
             if self._model.settles:
                 model = model._replace(state=await self._settled(model))
             batches = range(self._model.held_out_batches)
-            results = [await self._results(model, batch) for batch in batches]
+            results_of = functools.partial(self._results, model, final)
+            results = await pass_each(batches, results_of, self._job, has_the_link=final)
             scores = await self._workers.run(self._model.score, model.state, results)
             await self._metrics.note_scores(epochs, version, final, scores)
             return scores.mean
@@ -185,9 +188,11 @@ class Scorer:
         )
         return await self._workers.run(self._model.settled, model.state, settlement)
 
-    async def _results(self, model: _Model, batch: int) -> bytes:
+    async def _results(self, model: _Model, final: bool, batch: int, place: int) -> bytes:
+        """Makes one pass. All servers hold the `final` version, so each place has its own."""
         run = self._workers.run
         activations = await run(self._model.held_out_activations, model.state, batch)
         parcel = await run(Parcel.of, activations)
-        features = await self._home.infer(model.version, parcel, model.statistics)
+        turn = place if final else None
+        features = await self._home.infer(model.version, parcel, model.statistics, turn=turn)
         return await run(self._model.held_out_results, model.state, batch, features)

@@ -9,6 +9,7 @@ The servers of a zone often fail together, so after a failure it turns to anothe
 """
 
 import asyncio
+import bisect
 import collections
 import contextlib
 import logging
@@ -121,9 +122,9 @@ class Servers:
         return self._refuge
 
     def in_turn(self, turn: int) -> str:
-        """The same server for the same number, for as long as the same ones are trusted."""
+        """Returns the trusted server that comes so many after the home, in a ring."""
         servers = sorted(self._apart() or self._trusted()) or [self.home]
-        return servers[turn % len(servers)]
+        return servers[(bisect.bisect_left(servers, self.home) + turn) % len(servers)]
 
     def _quick(self, servers: list[str]) -> list[str]:
         """Those that it has not lately left for a slow path, if there are any."""

@@ -4,14 +4,13 @@ These passes go only forward, as those of held-out studies do. They have no leas
 nothing, and any server gives the same features, so a pass that fails is simply made again.
 """
 
-import asyncio
 from dataclasses import dataclass
 
-from splitledger.concurrency import every, now_s
 from splitledger.config.job import Job
 from splitledger.hospital.boundary import Parcel
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.measuring import Measurement
+from splitledger.hospital.passes import pass_each
 from splitledger.protocol.models import HospitalModel
 from splitledger.protocol.ports import Workers
 
@@ -36,26 +35,18 @@ class Settler:
     ) -> bytes:
         """Returns the settlement of `state` on this version of the trunk, with its `statistics`.
 
-        If it `has_the_link` to itself, it makes several passes at once. It begins to do so only
-        once a pass has been quick, because on a thin link they would time each other out.
+        If it `has_the_link` to itself, it makes several passes at once.
         `is_spread` shares the passes among the servers, which suits only a version that all hold.
         """
-        run, lanes = self._workers.run, asyncio.Semaphore(self._job.in_flight)
+        run = self._workers.run
         settling = await run(self._model.begin_settling, state, batches, fits_offsets)
 
         def parcel_of(batch: int) -> Parcel:
             return Parcel.of(settling.activations(batch))
 
-        async def features(batch: int) -> bytes:
-            async with lanes:
-                parcel, turn = await run(parcel_of, batch), batch if is_spread else None
-                return await self._home.infer(version, parcel, statistics, "settle its model", turn)
+        async def features(batch: int, place: int) -> bytes:
+            parcel, turn = await run(parcel_of, batch), place if is_spread else None
+            return await self._home.infer(version, parcel, statistics, "settle its model", turn)
 
-        received = list[bytes]()
-        for batch in settling.batches:
-            began_s = now_s()
-            received.append(await features(batch))
-            if has_the_link and (now_s() - began_s) * self._job.in_flight < self._job.usual_lease_s:
-                break
-        received += await every(map(features, settling.batches[len(received) :]))
+        received = await pass_each(settling.batches, features, self._job, has_the_link)
         return await run(settling.finish, received)

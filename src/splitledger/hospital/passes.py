@@ -1,0 +1,37 @@
+"""Makes the passes that go only forward, with which a hospital settles and scores its model."""
+
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
+
+from splitledger.concurrency import every, now_s
+from splitledger.config.job import Job
+
+T = TypeVar("T")
+
+
+async def pass_each(
+    batches: Sequence[int],
+    make_pass: Callable[[int, int], Awaitable[T]],
+    job: Job,
+    has_the_link: bool,
+) -> list[T]:
+    """Returns what `make_pass` gives for each batch, in the order of the batches.
+
+    A hospital that `has_the_link` to itself uses all its places in flight. It begins to do so only
+    once a pass has been quick, because on a thin link the passes would time each other out.
+
+    `make_pass` is given the batch and the number of its place. Whichever place is free takes the
+    next batch. So if each place has a server of its own, a slow server gets few of the passes.
+    """
+    left, results = enumerate(batches), dict[int, T]()
+
+    async def fill(place: int, until_quick: bool = False) -> None:
+        for index, batch in left:
+            began_s = now_s()
+            results[index] = await make_pass(batch, place)
+            if until_quick and (now_s() - began_s) * job.in_flight < job.usual_lease_s:
+                return
+
+    await fill(0, until_quick=has_the_link)
+    await every(map(fill, range(job.in_flight)))
+    return [results[index] for index in range(len(batches))]
