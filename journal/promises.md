@@ -411,3 +411,61 @@ We read the changes, except those of pruning to fit and of the first three commi
 | Four tests of `test_machines_counted.py` | They were deleted, although their code stayed. | Restored. |
 | `tests/faults/test_shortages.py`, and one test each of `test_starting.py` and `test_identity.py` | They start a job's process directly. | Open: they no longer cover the process of `start` itself. |
 | `test_nobody_is_retired_on_the_word_of_a_hospital_beside_the_servers[True]` | It runs only under the rules of 0.2.0. | A new job with `retire_after_s` does retire those hospitals, as the runbook says. |
+
+## One ledger, slow nodes and one model: 19 new rows, six new scenarios, and seeds 1501 to 1506
+
+Someone who wrote none of that code added the rows, which makes 151, and played 25 of the 40 scenarios. **C6 was broken once, and is
+not fixed.** B3, Q8 and L9 were broken, and held with the same seeds after fixes. No saved step was lost, and no weight was wrong.
+The checker had 7 of 32 cores, and played up to seven scenarios at once, so much of the load was its own.
+
+| Seed | Source | Load | Scenarios | Broken |
+|---|---|---|---|---|
+| 1501 | efe432c3 | 95 to 200 | `queue`, `giving-way`, `old-consent`, `upgrade`, `revoked-keys`, `shared` | none |
+| 1502 | efe432c3 | 115 to 175 | `side-by-side`, `recover-jobs`, `one-model`, `slow-nodes` | **L9** |
+| 1502 | 39e67492 | 125 to 175 | `slow-nodes`, `no-ledger`, `upgrade-queue` | **B3** |
+| 1503 | 39e67492 | 125 to 180 | `old-queue`, `old-queues`, `new-servers` | **Q8**, and so P4 |
+| 1502 | 183b1520 with the fix for B3 | 80 to 180 | `no-ledger`, `upgrade-queue` | none |
+| 1504 | the same | 75 to 180 | `recover`, `lost-zone`, `stall-several`, `standby` | none |
+| 1503 | 6983afa4 with that fix | 100 to 180 | `partial-cuts` | none |
+| 1504 | the same | 17 to 160 | `partitions`, `full-disks`, `one-model`, `replaced-member` | **C6** |
+| 1505 | 0c9c443c with that fix | 50 to 160 | `faults`, `two-members` | none |
+| 1503 | 026babd3 with the fix for Q8 | 75 to 160 | `new-servers` | none |
+
+These were not played: `newcomers`, `long-link`, `prune`, `prune-to-fit`, `prune-by-hand`, `lost-part`, `late-zones`, `absences`, `flipped-bit`,
+`scores`, `launcher`, `stale-job`, `no-consent`, `stall-one-step` and `stall-two-steps`. To free the cores, we ended some runs before they had a verdict:
+`slow-nodes` with seed 1501, the first starts of five new scenarios and of `partitions`, `faults` with seed 1504, and all with seed 1506.
+
+- **C6, in `replaced-member`. Open.** The new machine had no vote after 150 s, of which it ran freely for 120 s. It said that its address did not lead
+  to it, and joined at the next bootstrap. A member has a fixed second for that call to itself, which a starved process may always miss. We have not
+  shown that this is the cause, and did not play the seed again. The first check of C11 in that run proves little.
+- **B3.** [A revoked hospital flooded the servers](bugs/a-revoked-hospital-flooded-the-servers.md). The one who ran the checker wrote this fix and the next.
+- **Q8.** [A repair lost its turn near its end](bugs/a-repair-lost-its-turn-near-its-end.md). The run after the fix had less load and a higher priority,
+  so only the regression test shows what the fix does.
+- **L9.** A coordinator on a thin link cost 6.2 s, and a slow one just over 5.0 s, at a load of 170. The next source had 00df597a and 9318026f, which take
+  steps from such servers, and the gaps were 2.5 s and 1.0 s at a load of 130. That run also had three cores to itself, so it does not separate the two causes.
+
+| Fault | Limit | Worst | Load |
+|---|---|---|---|
+| A partial cut, or a slow server, in `partial-cuts` | 5 s, and 80% of the speed | 2.6 s, and 95% | 100 to 180 |
+| Another job stalls, hangs, crashes, ends or begins | 2 s more | 0.9 s more | 115 to 165 |
+| Three hospitals of four turn slow | 2 s more | no more | 108 |
+| A zone is destroyed | 10 s | 2.7 s | 151 |
+| The coordinator is lost | 10 s | 3.0 s | 121 |
+
+The hospitals' links limit the speed in `partial-cuts`, so that figure says nothing of busy servers.
+
+### What was wrong with the checker
+
+- **`partitions` relied on a queue that changed without the ledger.** Its three commands on the side without the ledger must now fail. It has gained a
+  split in which the operator's side has the ledger and cancels a waiting job. It no longer retries a job that was cancelled while it trained.
+  Nobody else has checked that replacement yet.
+- The first `one-model` broke V1 and B14 by our mistakes. The one model is exported with its look-ahead added, and the kept export had exactly those bits.
+  The job's variables were misspelt.
+- The first `upgrade-queue` broke P2, and so L4 and P4, because it left out the changelog's step on `allow_unprotected_labels`.
+- The first `no-ledger` broke Q5, because the judge did not know `leave-out`.
+- The wait for repairs mistook a job that lacks an answer for a repair, and the judge crashed on `status` as text. Three runs were lost to those, and begun again.
+
+### Fault tests that have changed since 34a1f385
+
+Only the wording of Q1 had changed in this folder, as jobs may now run side by side. The judge now spares two later jobs with no hospital in common,
+which no old scenario has. The changes in tests/independent follow the new formats, and ease no limit. We read those, and did not run them.
