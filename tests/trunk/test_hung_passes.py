@@ -23,6 +23,7 @@ def passes_of(lease_s: float | None = None) -> Passes:
 
     fields = [each for each in dataclasses.fields(Passes) if each.name.startswith("_")]
     parts = {it.name: mock.Mock() for it in fields if it.default_factory is dataclasses.MISSING}
+    parts["_admission"].budget.computing_s = 0.0
     return Passes(**parts | {"_workers": mock.Mock(run=run), "_lease_s": lease_s})
 
 
