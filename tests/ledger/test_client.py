@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import signal
+import socket
+import ssl
 from pathlib import Path
 
 import pytest
@@ -204,3 +206,19 @@ def test_a_later_patch_release_of_etcd_is_accepted(tmp_path: Path, monkeypatch, 
     (tmp_path / "etcd").chmod(0o755)
     monkeypatch.setenv("PATH", str(tmp_path))
     assert find_etcd() == tmp_path / "etcd"
+
+
+def test_a_write_that_outlasts_its_client_only_fails() -> None:
+    """A server's `serve` closes its client when `recover` ends a generation, whoever is writing."""
+
+    async def write_and_close(address: str) -> None:
+        ledger = EtcdLedger([address], ssl.create_default_context())
+        writing = asyncio.create_task(ledger.end())
+        await asyncio.sleep(0)
+        await ledger.close()
+        with pytest.raises(LedgerUnavailableError):
+            await writing
+
+    with socket.socket() as refusing:
+        refusing.bind(("127.0.0.1", 0))
+        asyncio.run(write_and_close(f"127.0.0.1:{refusing.getsockname()[1]}"))

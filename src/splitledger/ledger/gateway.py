@@ -222,6 +222,8 @@ class Gateway:
             return msgspec.json.decode(body, type=kind, strict=False)
 
     async def _post(self, path: str, request: object) -> aiohttp.ClientResponse:
+        if self._session.closed:  # as when a generation ends, under a write that is still trying
+            raise MemberError(f"{self.address}: this client has been closed")
         url = f"https://{self.address}/v3/{path}"
         data = request if isinstance(request, AsyncIterator) else msgspec.json.encode(request)
         return await self._session.post(url, data=data)

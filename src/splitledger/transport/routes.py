@@ -146,7 +146,7 @@ async def accept(listener: socket.socket) -> tuple[socket.socket, tuple[str, int
 
 def _taken_from(inbox: socket.socket) -> tuple[socket.socket, tuple[str, int]]:
     if not (descriptors := socket.recv_fds(inbox, 1, 1)[1]):
-        raise OSError("there is no free file descriptor")
+        raise OSError("there is no free file descriptor, or `serve` has ended")
     with contextlib.ExitStack() as unless_connected:
         connection = unless_connected.enter_context(socket.socket(fileno=descriptors[0]))
         connection.set_inheritable(False)
