@@ -3,7 +3,7 @@
 **The aim** was an epoch of 5 minutes, which is 333 steps a second. With a machine failing every 30 s it was to take at most 10% longer, with no gap of over 4 s at a
 healthy hospital.
 
-**The epoch took 16 min 46 s, so the aim is missed by far.** That is also slower than release 0.2 was on links of 1 Gbit/s, on other machines. We did not run 0.2 in turn with it.
+**The epoch took 16 min 46 s, so the aim is missed by far.** That is also slower than release 0.2 was on links of 1 Gbit/s, on other machines. But [in turn on the same machines](#against-release-02-in-turn), a quarter of the job is quicker than with 0.2.
 The faults added 8% until the last step, and 11% until the last score. The longest gap was 5.4 s with them and 5.5 s without. The AUROC and every promise held.
 [The measurements](../docs/reference/measurements.md#the-main-job-on-separate-machines) have the table.
 
@@ -49,7 +49,9 @@ On the first set of machines, each variant ran for 20 s after 20 s of warming, w
 
 A last run of 140 s had 73412213, with stragglers. It made 99 to 128 steps a second in each 10 s, refused nothing, and had no gap of over 3 s. No node was called slow, although five hosts withheld 27% to 43%.
 
-## What the runs showed, and is not mended
+## What the runs showed
+
+Only the third has since been mended.
 
 1. **Small hospitals have the longest gaps,** as they make a step only every 1.4 s anyway. When a member lost power, the servers declined steps as `not-ready` for about a second. The gap was 5.4 s at the smallest hospital,
    and 4.0 to 4.3 s at three others. One more gap of 4.3 s came when a server lost power.
@@ -58,3 +60,52 @@ A last run of 140 s had 73412213, with stragglers. It made 99 to 128 steps a sec
 4. **Small hospitals ended 100 s before the largest,** so they used the servers' links while the large ones needed them most.
 5. **A hospital's four places drift to four servers,** one redirect at a time. Each step then waits for the slowest of the four.
 6. The median staleness was 87 steps, against 59 on links of 1 Gbit/s. The AUROC did not suffer.
+
+## Against release 0.2, in turn
+
+**The question for separate machines** was whether this release is slower than 0.2 with many hospitals, and whether small changes mend 3, 4 and 5 above. Only separate machines give each server a link of its own.
+We ran a quarter of the job on each of three sets of 18 machines. [The measurements](../docs/reference/measurements.md#a-quarter-of-the-main-job-compared-with-release-02) have the method and every run.
+
+**It is not slower at that size.** By the medians, the total rose by 16% at 1 Gbit/s and by 17% with no limit. The largest hospital gained 9% and 23%. At 1 Gbit/s it lost two of six pairs, by 4% and 2%,
+so that gain is within the noise. A cost that appears only with 16 servers or 40 hospitals would not show here.
+
+The two whole epochs agree with that. The largest hospital needed 884 s in the run above, and about 874 s in the older one. It was the sixth largest, on a starved host, that ended after 1,005 s.
+
+**Half the servers are not within 5%.** By the means, two servers made 19% fewer steps than four, and the largest hospital 14% fewer. Each server then carried 9 to 15 steps a second and was 54% to 66% busy.
+The way from the vote to the news grew most, from 100 to 127 ms to 165 to 205 ms. Two servers are a poor model of eight: they keep two replicas and not three, and one of them coordinates.
+
+### Scoring at several servers: kept
+
+Each of a hospital's places in flight now has its own server, and takes the next batch when it is free (2e476963). Settling does the same. Our first draft gave the servers the batches in turn, as settling did.
+We dropped that unmeasured, as a slow server would still get its full share. Ten hospitals trained 20 steps each, and then made 20 passes to settle and 64 to score, with no limit on their links.
+
+| seconds from the last step to the last pass | one pass at a time, at the home | now |
+|---|---|---|
+| four like servers | 26.2, 26.0, 28.8 | 10.7, 9.6, 9.1 |
+| one of them limited to 400 Mbit/s | 25.1, 29.8, 34.4 | 13.4, 11.7, 13.5 |
+
+The second row does not reproduce the whole job's minute at a slow home: no hospital needed over 21 s to score with the old code. In three of those six runs, the limited server was found slow during the steps.
+
+### Small changes to the steps: none kept
+
+c3eabbe5 has the switches. These five took turns by the clock within one run with no limit, six times each. Each turn had 12 s, of which the last 10 counted.
+
+| | in all | the largest | its worst and best turn | its ms from the vote to the news |
+|---|---|---|---|---|
+| as it is | 39.1 | 7.72 | 7.4, 7.9 | 99 |
+| `HEADROOM` of 1.0, not 0.9, so that small hospitals run less far ahead | 37.0 | 7.80 | 6.3, 8.8 | 95 |
+| `HEADROOM` of 1.15 | 35.1 | 8.37 | 6.3, 9.6 | 84 |
+| 32 group commits in a step's time, not 16 | 38.9 | 7.88 | 6.0, 9.0 | 85 |
+| a group commit every 4 ms | 39.1 | 7.93 | 7.0, 8.8 | 83 |
+
+- **Holding small hospitals back shortens no epoch.** With 1.15 the largest gained 8%, but the others would then end last, as if it made 7.5 steps a second.
+- **The ration of commits costs about 15 ms of 520.** The 2% or 3% that it may be worth are within the noise. More writes cost processor time where cores are short, and we did not measure that side.
+
+**Keeping a hospital's places at one server** (947d9fb4) makes all later asks follow a redirect. Four steps in a row then use 1.0 or 1.1 servers, where they mostly used 2 to 3.7. These are whole runs, in turn:
+
+| steps a second at the largest | as it is | at one server |
+|---|---|---|
+| 1 Gbit/s | 6.72, 6.42, 5.84 | 6.40, 6.82, 6.66 |
+| no limit | 6.98, 8.60, 8.10, 8.72, 8.62, 7.50 | 9.52, 9.40, 7.36, 9.16, 8.26, 7.26 |
+
+The first pair with no limit made us expect a third more. The mean gain is 5% on both kinds of link, and it won only five pairs of nine. It is worth a trial with 16 servers, where places have further to drift.
