@@ -177,3 +177,17 @@ def test_a_path_on_which_every_tenth_payload_is_slow_is_still_probed() -> None:
         return sum([(await upload(link, bytes_s)).up_pace.probe > 0 for bytes_s in rates])
 
     assert 4 <= asyncio.run(probes()) <= 12
+
+
+def test_steps_in_stripes_follow_one_that_was_redirected() -> None:
+    async def chosen() -> set[str]:
+        names, used = ["trunk-0", "trunk-1"], set()
+        servers = Servers(SimpleNamespace(servers=names), random.Random(0))
+        servers.heard(names, [])
+        servers.choose("trunk-1")
+        for _ in range(3):
+            servers.vacate("trunk-0", (False, False), is_striped=True)
+            used.add(servers.choose())
+        return used
+
+    assert asyncio.run(chosen()) == {"trunk-1"}

@@ -3,6 +3,7 @@
 Any server can do anything. The hospital follows the log through one, its *home*, for as long as
 that answers and takes steps. A step asks at the server that has just finished another, because on a
 long link only a connection in constant use runs at full speed. If that is full, it is redirected.
+If the steps have lanes, the later ones follow it there, because each waits for those before it.
 If step after step at a server is slower on the wire than the link allows, the hospital leaves it.
 
 The servers of a zone often fail together, so after a failure it turns to another zone.
@@ -42,6 +43,7 @@ class Servers:
         self._vacated: list[str] = []  # one for each step that has ended and has no successor yet
         self._last: str | None = None  # where a step last voted
         self._has_lanes = False  # that step had
+        self._chosen: str | None = None  # for the last ask
         self._refuge = ""  # where a step last went that could not go where it wanted
         self._steps: dict[asyncio.Timeout, tuple[str, float]] = {}  # where each began, and when
         self.home = chance.choice(network.servers)
@@ -84,6 +86,8 @@ class Servers:
         self._failed_s[server] = now_s()
         if server == self._last:  # or it would always be preferred to the others in its zone
             self._last = None
+        if server == self._chosen:
+            self._chosen = None
         if server == self.home or (self.home in self._beside_failures() and self._apart()):
             self.home = self._any()
 
@@ -112,6 +116,13 @@ class Servers:
         return sum(map(sum, recent)) / max(len(recent), SLOW_STEPS // 2)
 
     def choose(self, named: str | None = None) -> str:
+        """Returns the server for the next ask, which is the `named` one if that is trusted."""
+        if self._has_lanes:  # so all steps follow the last, and keep one server's lanes warm
+            self._vacated, self._last = [], self._chosen
+        self._chosen = self._choose(named)
+        return self._chosen
+
+    def _choose(self, named: str | None) -> str:
         wanted = named or (self._vacated.pop() if self._vacated else self._last)
         acceptable = self._trusted() if named else self._quick(self._apart() or self._trusted())
         if wanted is not None and wanted in acceptable:
