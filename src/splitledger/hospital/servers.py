@@ -16,6 +16,7 @@ import math
 import random
 from collections.abc import AsyncIterator, Collection
 
+from splitledger.x import on
 from splitledger.concurrency import now_s
 from splitledger.config.timing import AVOID_S, SLOW_PATH_S, timing
 from splitledger.protocol.ports import LinkError, Network
@@ -40,6 +41,7 @@ class Servers:
         self._left_s: dict[str, float] = {}  # when, for a slow path
         self._vacated: list[str] = []  # one for each step that has ended and has no successor yet
         self._last: str | None = None  # where a step last voted
+        self._chosen: str | None = None
         self._has_lanes = False  # that step had
         self._refuge = ""  # where a step last went that could not go where it wanted
         self._steps: dict[asyncio.Timeout, tuple[str, float]] = {}  # where each began, and when
@@ -111,6 +113,12 @@ class Servers:
         return sum(map(sum, recent)) / max(len(recent), SLOW_STEPS // 2)
 
     def choose(self, named: str | None = None) -> str:
+        if on("one") and self._has_lanes:  # all places follow the last redirect
+            self._vacated, self._last = [], self._chosen
+        self._chosen = self._choose(named)
+        return self._chosen
+
+    def _choose(self, named: str | None = None) -> str:
         wanted = named or (self._vacated.pop() if self._vacated else self._last)
         acceptable = self._trusted() if named else self._quick(self._apart() or self._trusted())
         if wanted is not None and wanted in acceptable:

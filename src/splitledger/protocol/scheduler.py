@@ -45,6 +45,7 @@ import statistics
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
+from splitledger.x import on
 from splitledger.config.timing import ANSWER_S, FEW_STEPS, GUESSED_STEP_S, LATE_S, LONGEST_SPACING_S
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.lags import Lags, longest_lag_s
@@ -156,7 +157,7 @@ def _due(now: Situation, slow: set[str], now_s: float) -> list[Waiting]:
     spacings: dict[Waiting, tuple[bool, float]] = {}
     for hospital, step in first.items():
         left = max(1, now.batches[hospital].left)
-        spacing_s = min(longest_s, HEADROOM * now.cycle_s * largest_left / left)
+        spacing_s = min(longest_s, (1.0 if on("h100") else 1.15 if on("h115") else HEADROOM) * now.cycle_s * largest_left / left)
         waited_s = now_s - now.started_s.get(hospital, -math.inf)
         if (waited_s >= spacing_s or left >= largest_left) and running[hospital] < now.in_flight:
             turns = now.turns.get(hospital, 1)
@@ -181,6 +182,8 @@ def _place(
     step: Waiting, loads: Mapping[str, int], shares: Mapping[str, float], full: float
 ) -> str:
     here, share = step.server, shares[step.server]
+    if on("even") and share:
+        full = min(full, max(5 / share, 1.25 * (sum(loads.values()) + 1) / sum(shares.values())))
     if share and (loads[here] < full * share or not step.request.may_move):
         return here
     willing = (server for server in (here, *shares) if shares[server])
