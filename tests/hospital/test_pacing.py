@@ -123,9 +123,9 @@ def test_a_link_whose_losses_limit_each_connection_gets_all_stripes_and_their_sp
 
     async def last() -> Crossing:
         link = Link(4, PAYLOAD_BYTES)
+        link.note_ask(0.02)
         for _ in range(4):
-            link.note_ask(crossing := link.plan(8), 0.02)
-            crossing = await upload(link, each_bytes_s * max(1, crossing.stripes), down=False)
+            crossing = await upload(link, each_bytes_s * max(1, link.plan(8).stripes), down=False)
         return crossing
 
     crossing = asyncio.run(last())
@@ -144,17 +144,6 @@ def test_steps_in_stripes_leave_a_failed_server_together() -> None:
 
     [server] = asyncio.run(chosen())
     assert server != "trunk-0"
-
-
-@pytest.mark.parametrize(("stripes", "took_s", "asks"), [(8, 0.1, 4), (8, 0.5, 1), (0, 0.02, 1)])
-def test_asks_overlap_on_lanes_unless_the_server_has_kept_one_waiting(stripes, took_s, asks):
-    async def most_asks() -> int:
-        link = await warm_link()
-        for each_s in 0.02, took_s:
-            link.note_ask(link.plan(stripes), each_s)
-        return link.most_asks
-
-    assert asyncio.run(most_asks()) == asks
 
 
 def test_a_link_rests_from_probes_after_a_slow_payload_but_not_for_good() -> None:

@@ -147,7 +147,7 @@ def test_waiting_for_credits_does_not_lengthen_the_cycle_that_a_hospital_reports
     async def cycles_s() -> list[float]:
         link, reported_s = hospital_link.Link(in_flight=4, size_bytes=1000), []
         for ask_s in [0.02] + [0.7] * 1000:
-            link.note_ask(link.plan(), ask_s)
+            link.note_ask(ask_s)
             link.note_saved(took_s=0.5, longest_stage_s=0.15, lease_s=10)
             reported_s.append(link.plan().cycle_s)
         return reported_s

@@ -188,5 +188,5 @@ class Grants:
                 if redirect := await exchange.ask(ask):
                     return redirect
             crossing.stripes = exchange.stripes
-            link.note_ask(crossing, now_s() - asked_s)
+            link.note_ask(now_s() - asked_s)
             return Granted(server, exchange, crossing, lease_s, now_s(), conversation.pop_all())

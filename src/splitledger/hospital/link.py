@@ -105,14 +105,14 @@ class _Direction:
         """The best rate of the last few payloads."""
         return max(itertools.islice(reversed(self._rates), _WARMING))
 
-    def paced(self, bytes_s: float, haste: float, may_probe: bool = True) -> Pace:
-        """Returns the next payload's limit: `bytes_s` with this share more, or with a probe's."""
+    def paced(self, bytes_s: float, may_probe: bool = True) -> Pace:
+        """Returns the next payload's limit, which is `bytes_s` unless that payload is a probe."""
         self._planned += 1
         is_its_turn = self._planned > self._rests_until and not self._planned % _PROBE_EVERY
         is_due = self._boldness > 0 or is_its_turn
         probe = PROBES[self._boldness] if may_probe and is_due else 0.0
         self._probed = self._planned if probe else self._probed
-        bytes_s *= 1 + max(probe, haste)
+        bytes_s *= 1 + probe
         return Pace(math.ceil(bytes_s), probe) if bytes_s < MOST_NUMBER else _UNPACED
 
 
@@ -132,12 +132,6 @@ class Crossing:
     were_slow: tuple[bool, bool] = False, False  # its upload and its download
 
     @property
-    def haste(self) -> float:
-        """The share by which its stripes pass the pace, as the last of them starts late."""
-        share = _HANDLING_S * self.up_bytes_s / self.size_bytes
-        return min(share, PROBES[0]) if self.stripes else 0.0
-
-    @property
     def left_s(self) -> float:
         spent_s = 0 if self.began_s is None else now_s() - self.began_s
         return max(0.0, self.size_bytes / self.up_bytes_s - spent_s)
@@ -151,9 +145,8 @@ class Link:
         self.crossing_s = 0.0  # for which the last step's two payloads were on the link
         self._up, self._down = _Direction(), _Direction()
         self.ask_s = 0.0  # the quickest ever, since all recent ones may have waited for credits
-        self._close_asks = 1  # that overlap, as steps follow each other so closely
+        self.most_asks = 1  # that may await their answers
         self._widest = 0  # the most stripes that an upload has had
-        self._has_lanes = False  # the last grant had
         self.has_waited = False  # the last ask took so long that others must have come first
         self._saved_s = collections.deque([-math.inf], maxlen=in_flight)  # when the last steps were
         self._is_thin = False  # an upload is too long for another step to wait out
@@ -210,17 +203,9 @@ class Link:
         queued_s = _QUEUED_BYTES / min(self._up.bytes_s, self._down.bytes_s)
         return min(max(queued_s, self._turn_s), LONGEST_QUEUE_S)
 
-    def note_ask(self, crossing: Crossing, took_s: float) -> None:
+    def note_ask(self, took_s: float) -> None:
         self.ask_s = min(self.ask_s or took_s, took_s)
-        self._has_lanes = crossing.stripes > 0
-        # Lanes can put a whole payload on the path, and the ask may have been behind that.
-        behind_s = crossing.left_s if self._has_lanes else 0.0
-        self.has_waited = took_s > ASKS_AHEAD * self.ask_s + behind_s
-
-    @property
-    def most_asks(self) -> int:
-        """How many asks may await their answers. Only a server with room to spare grants lanes."""
-        return self._in_flight if self._has_lanes and not self.has_waited else self._close_asks
+        self.has_waited = took_s > ASKS_AHEAD * self.ask_s
 
     def enqueue(self, crossing: Crossing) -> None:
         """Gives a step the next place in the uplink's timetable."""
@@ -242,7 +227,7 @@ class Link:
         if crossing.stripes > self._widest:  # so fewer windows may have limited what was measured
             self._widest = crossing.stripes
         else:
-            crossing.up_pace = self._up.paced(self._up.bytes_s, crossing.haste)
+            crossing.up_pace = self._up.paced(self._up.bytes_s)
         # If uploads came more often than turns, steps would queue for those in a server's memory.
         self._next_upload_s = crossing.began_s + self._turn_s
 
@@ -256,7 +241,7 @@ class Link:
         """
         await self._wait_out(lambda: self._next_download_s - now_s())
         bytes_s = max(self._up.bytes_s, self._down.bytes_s)
-        crossing.down_pace = self._down.paced(bytes_s, crossing.haste, may_probe=not self._is_thin)
+        crossing.down_pace = self._down.paced(bytes_s, may_probe=not self._is_thin)
         download_s = crossing.size_bytes / self._down.last_bytes_s if self._is_thin else 0.0
         began_s = now_s()
         self._next_download_s = ends_s = began_s + LONGEST_TURN * download_s
@@ -300,7 +285,7 @@ class Link:
         # Asks go one at a time, unless steps follow each other more closely than a round trip.
         apart_s = (now_s() - self._saved_s[0]) / len(self._saved_s)
         self._saved_s.append(now_s())
-        self._close_asks = min(
+        self.most_asks = min(
             self._in_flight, 1 + int(HITCHES * self.ask_s / max(apart_s, _LEAST_S))
         )
         spare_s = max(0.0, LEASE_SHARE * lease_s - took_s)
