@@ -84,6 +84,8 @@ def outlet(witness: Witness) -> Outlet:
         (Vote(STEP, 0, 0.693, bytes(16), bytes(16)), None),
         (Ask(TICKET, 2**40), None),
         (Ask(TICKET, 0, stripes=9), None),
+        (Ask(TICKET, 0, shares=(1,) * 9), None),
+        (Ask(TICKET, 0, shares=(128,)), None),
         (Stripe(TICKET, 0), bytes(8)),
         (Activations(0, Submission(STEP, 0, b"a signature has 64 bytes")), bytes(8)),
         (Propose(Join(NAME, 1, bytes(16), (), Voucher(bytes(32), b"Mrs Jones", b""))), None),

@@ -7,19 +7,25 @@ from types import SimpleNamespace
 import pytest
 
 from splitledger.hospital.link import Crossing, Link
-from splitledger.hospital.servers import SLOW_STEPS, WARMING_STEPS, Servers
-from splitledger.protocol.stripes import Span, arrival_s
+from splitledger.hospital.servers import SLOW_STEPS, SLOW_STRIPED_STEPS, Servers
+from splitledger.hospital.stripes import Shares
+from splitledger.protocol.stripes import Span, arrival_s, paces, striped
 
 PAYLOAD_BYTES, LINK_BYTES_S = 16 << 20, 125e6
 
 
-async def upload(link: Link, most_bytes_s: float = LINK_BYTES_S, share: float = 1.0) -> Crossing:
-    """Has one payload arrive at this share of its pace, or at this rate if that is less."""
+async def upload(
+    link: Link, most_bytes_s: float = LINK_BYTES_S, share: float = 1.0, down: bool = True
+) -> Crossing:
+    """Has one payload arrive at this share of its pace, or at this rate if that is less.
+
+    The gradient comes at the link's whole speed if `down`, and otherwise as the payload did.
+    """
     link.enqueue(crossing := link.plan(8))
     await link.until_its_turn(crossing)
     bytes_s = min(share * crossing.up_pace.bytes_s or most_bytes_s, most_bytes_s)
     link.note_uploaded(crossing, PAYLOAD_BYTES / bytes_s)
-    link.note_downloaded(crossing, PAYLOAD_BYTES / LINK_BYTES_S)
+    link.note_downloaded(crossing, PAYLOAD_BYTES / (LINK_BYTES_S if down else bytes_s))
     return crossing
 
 
@@ -85,8 +91,8 @@ def test_a_few_slow_uploads_do_not_make_a_link_thin(payloads, took_s, is_thin) -
     assert (asyncio.run(cycle_s()) > 0.5) == is_thin
 
 
-@pytest.mark.parametrize(("is_striped", "grace"), [(False, 0), (True, WARMING_STEPS)])
-def test_a_server_is_not_left_because_its_lanes_are_new(is_striped: bool, grace: int) -> None:
+@pytest.mark.parametrize(("is_striped", "slow"), [(False, SLOW_STEPS), (True, SLOW_STRIPED_STEPS)])
+def test_a_server_is_not_left_because_its_lanes_are_new(is_striped: bool, slow: int) -> None:
     async def steps_there() -> int:
         names = ["trunk-0", "trunk-1"]
         servers = Servers(SimpleNamespace(servers=names), random.Random(0))
@@ -97,7 +103,60 @@ def test_a_server_is_not_left_because_its_lanes_are_new(is_striped: bool, grace:
             steps += 1
         return steps
 
-    assert asyncio.run(steps_there()) == grace + SLOW_STEPS
+    assert asyncio.run(steps_there()) == slow
+
+
+def test_warm_lanes_are_not_given_up_on_a_path_that_is_slow_for_two_seconds_at_a_time() -> None:
+    async def chosen() -> set[str]:
+        names, used = ["trunk-0", "trunk-1"], set()
+        servers = Servers(SimpleNamespace(servers=names), random.Random(0))
+        servers.heard(names, [])
+        for step in range(400):
+            used.add(server := servers.choose())
+            servers.vacate(server, (False, step % 40 >= 20), is_striped=True)
+        return used
+
+    assert len(asyncio.run(chosen())) == 1
+
+
+def test_a_link_whose_losses_limit_each_connection_gets_all_stripes_and_their_speed() -> None:
+    each_bytes_s = 2.8e6  # as with CUBIC, 20 ms and 0.1% loss
+
+    async def last() -> Crossing:
+        link = Link(4, PAYLOAD_BYTES)
+        for _ in range(4):
+            link.note_ask(crossing := link.plan(8), 0.02)
+            crossing = await upload(link, each_bytes_s * max(1, crossing.stripes), down=False)
+        return crossing
+
+    crossing = asyncio.run(last())
+    assert crossing.stripes == 8 and crossing.up_pace.bytes_s > 7 * each_bytes_s
+
+
+def crossed(shares: Shares, routes: list[int], route_bytes_s: float) -> float:
+    """Returns how long a paced payload takes, if each lane takes the route with its number."""
+    used = shares.of(len(routes))
+    sizes = [PAYLOAD_BYTES * share / sum(used) for share in used]
+    loads = [sum(size for size, of in zip(sizes, routes, strict=True) if of == r) for r in routes]
+    took_s = [max(PAYLOAD_BYTES / LINK_BYTES_S, load / route_bytes_s) for load in loads]
+    shares.note(used, took_s)
+    return max(took_s)
+
+
+def test_lanes_that_crowd_one_route_get_smaller_stripes() -> None:
+    shares, due_s = Shares(), PAYLOAD_BYTES / LINK_BYTES_S
+    took_s = [crossed(shares, [0, 0, 0, 1, 2, 0, 3, 0], LINK_BYTES_S / 3) for _ in range(20)]
+    assert took_s[0] > 1.8 * due_s and took_s[-1] < 1.1 * due_s
+
+
+@pytest.mark.parametrize("took_s", [[], [0.0] * 8, [1e9, *[0.0] * 7], [0.0] * 3 + [1e9] * 5, [1.0]])
+def test_no_times_that_a_server_reports_leave_a_lane_without_a_stripe(took_s: list[float]) -> None:
+    shares, payload = Shares(), random.Random(0).randbytes(1001)
+    for _ in range(100):
+        shares.note(shares.of(8), took_s)
+    stripes = striped(payload, 8, shares.of(8))
+    assert b"".join(stripes) == payload and all(stripes)
+    assert 10**6 <= sum(paces(10**6, 8, shares.of(8))) <= 10**6 + 8
 
 
 def test_steps_in_stripes_leave_a_failed_server_together() -> None:

@@ -208,7 +208,7 @@ class Exchange:
         self._cut, self._longest_s = cut, longest_s
         self._studies = self._gradient_bytes = 0  # known once the activations are
         self._pace = 0, 0.0
-        self._stripes: tuple[Ticket, int] | None = None  # that the server has granted
+        self._stripes: tuple[Ticket, int, tuple[int, ...]] | None = None  # if any are granted
         self.upload_s = self.download_s = 0.0  # as their receivers timed them
         # What the server says that it read and computed, once the pass has turned back.
         self.said = ActivationGradient(0, b"")
@@ -255,7 +255,7 @@ class Exchange:
         if answer.stripes:
             if not isinstance(request, Ask) or answer.stripes > request.stripes:
                 raise LinkError(f"{server} has granted more stripes than were asked for")
-            self._stripes = request.ticket, answer.stripes
+            self._stripes = request.ticket, answer.stripes, request.shares
         return None
 
     async def upload(
@@ -299,8 +299,8 @@ class Exchange:
     async def turn_back(self, feature_gradient: bytes, pace_bytes_s: int = 0) -> memoryview:
         """Has the trunk run backward, and returns the activations' gradient."""
 
-        async def turn_back(lanes: Ticket | None = None) -> None:
-            message = FeatureGradient(lanes, pace_bytes_s)
+        async def turn_back(lanes: Ticket | None = None, shares: tuple[int, ...] = ()) -> None:
+            message = FeatureGradient(lanes, pace_bytes_s, shares)
             await self._outlet.send(message, Parcel.of(feature_gradient))
             reach("hospital.turned")
             self.said = await self._channel.receive(ActivationGradient)

@@ -181,6 +181,7 @@ class Grants:
                 as_asked(lease_s),
                 microseconds(crossing.cycle_s),
                 crossing.stripes,
+                self._boundary.lanes.up_shares[server].of(crossing.stripes),
             )
             exchange.pace(0, link.queue_s)
             asked_s = now_s()

@@ -41,7 +41,8 @@ ASKS_AHEAD = 3  # times the quickest ask, as most take longer
 HITCHES = 1.1  # times the best case is how long a step takes a site that runs flat out
 LONGEST_TURN = 1.1  # times a download. The next step's backward pass may overlap what is left.
 LEASE_SHARE = 0.75  # that steps are planned to use. The rest is for a link that falters.
-STRIPE_WINDOW_BYTES = 1 << 18  # that a stripe is to keep on its way. Any kernel allows far more.
+# That a stripe is to keep on its way. TCP keeps so much even if 1% of its packets are lost.
+STRIPE_WINDOW_BYTES = 1 << 14
 LEAST_STRIPE_BYTES = 1 << 19
 _REMEMBERED = 256  # payloads. So many, since too high a pace costs less than too low a one.
 _LATELY = 64  # payloads
@@ -150,6 +151,7 @@ class Link:
         self._up, self._down = _Direction(), _Direction()
         self.ask_s = 0.0  # the quickest ever, since all recent ones may have waited for credits
         self._close_asks = 1  # that overlap, as steps follow each other so closely
+        self._widest = 0  # the most stripes that an upload has had
         self._has_lanes = False  # the last grant had
         self.has_waited = False  # the last ask took so long that others must have come first
         self._saved_s = collections.deque([-math.inf], maxlen=in_flight)  # when the last steps were
@@ -236,7 +238,10 @@ class Link:
         await self._changed.until(lambda: all(each.is_sent for each in ahead()))
         await self._wait_out(lambda: self._busy_s(ahead()))
         crossing.began_s, crossing.up_bytes_s = now_s(), self._likely_bytes_s(self._up)
-        crossing.up_pace = self._up.paced(self._up.bytes_s, crossing.haste)
+        if crossing.stripes > self._widest:  # so fewer windows may have limited what was measured
+            self._widest = crossing.stripes
+        else:
+            crossing.up_pace = self._up.paced(self._up.bytes_s, crossing.haste)
         # If uploads came more often than turns, steps would queue for those in a server's memory.
         self._next_upload_s = crossing.began_s + self._turn_s
 
@@ -303,3 +308,4 @@ class Link:
     def note_overrun(self) -> None:
         """Whatever was measured has proved wrong, if only because a server lied about it."""
         self.most_steps, self._up, self._down = 1, _Direction(), _Direction()
+        self._widest = 0

@@ -5,21 +5,27 @@ A `Stripe` holds nothing but the ticket of a recorded `Ask`, and its place from 
 """
 
 import asyncio
+import collections
 import contextlib
 import logging
 import math
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from splitledger.concurrency import every, now_s, race, stop
 from splitledger.config.timing import FEWER_LANES_S
-from splitledger.protocol.messages import MOST_STRIPES, Done, Listen, Stripe, Ticket
+from splitledger.protocol.messages import MOST_SHARE, MOST_STRIPES, Done, Listen, Stripe, Ticket
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network
-from splitledger.protocol.stripes import Span, arrival_s, striped
+from splitledger.protocol.stripes import Span, arrival_s, arrivals_s, paces, striped
 
 log = logging.getLogger(__name__)
+
+EVEN_SHARE = 40
+_LEAST_SHARE = 10  # a smaller stripe could not be timed
+_ADAPTING = 0.25  # of the way to the shares with which a payload's stripes would have taken as long
+_EVENING = 0.01  # of the way to even shares, as a lane that keeps its pace does not show its speed
 
 
 class Striping(NamedTuple):
@@ -28,8 +34,32 @@ class Striping(NamedTuple):
     server: str
     ticket: Ticket
     stripes: int
+    shares: tuple[int, ...]  # of the upload
     pace_bytes_s: int  # of all the upload's stripes together
     queue_s: float  # see `Channel.pace`
+
+
+class Shares:
+    """Divides payloads among the lanes of one direction, by how quick each lane has been."""
+
+    def __init__(self) -> None:
+        self._shares: list[float] = []
+
+    def of(self, stripes: int) -> tuple[int, ...]:
+        if len(self._shares) != stripes:
+            self._shares = [EVEN_SHARE] * stripes
+        return tuple(min(max(round(share), _LEAST_SHARE), MOST_SHARE) for share in self._shares)
+
+    def note(self, used: Sequence[int], took_s: Sequence[float]) -> None:
+        """Takes note of what the stripes of one payload took, which had the shares `used`."""
+        if not len(used) == len(took_s) == len(self._shares) > 0:
+            return
+        # No stripe passes its pace, so the quickest few may only have been read late.
+        least_s = max(sorted(took_s)[len(took_s) // 4], 1e-4)
+        speeds = [share / max(each_s, least_s) for share, each_s in zip(used, took_s, strict=True)]
+        for index, (share, speed) in enumerate(zip(self._shares, speeds, strict=True)):
+            due = EVEN_SHARE * speed * len(speeds) / sum(speeds)
+            self._shares[index] += _ADAPTING * (due - share) + _EVENING * (EVEN_SHARE - share)
 
 
 class _Awaited(NamedTuple):
@@ -52,6 +82,8 @@ class Lanes:
     ) -> None:
         """`send` records a message and sends it. No gradient weighs more than `most_bytes`."""
         self._network, self._send, self._most_bytes = network, send, most_bytes
+        self.up_shares = collections.defaultdict[str, Shares](Shares)  # by server
+        self._down_shares = collections.defaultdict[str, Shares](Shares)
         self._downlinks: dict[str, _Downlink] = {}
         self._listeners: set[asyncio.Task[None]] = set()
         self._fewer, self._fewer_until_s = MOST_STRIPES, -math.inf
@@ -67,15 +99,15 @@ class Lanes:
     async def upload(self, striping: Striping, activations: Buffer) -> None:
         """Returns once the kernel has taken every stripe."""
 
-        async def upload(index: int, stripe: memoryview) -> None:
+        async def upload(index: int, stripe: memoryview, bytes_s: int) -> None:
             async with self.dial(striping.server, f"upload {index}", striping.stripes) as lane:
-                lane.pace(-(-striping.pace_bytes_s // striping.stripes), striping.queue_s)
+                lane.pace(bytes_s, striping.queue_s)
                 await lane.send(Stripe(striping.ticket, index), stripe)
 
+        stripes = striped(activations, striping.stripes, striping.shares)
+        each_bytes_s = paces(striping.pace_bytes_s, striping.stripes, striping.shares)
         try:
-            await every(
-                map(upload, range(striping.stripes), striped(activations, striping.stripes))
-            )
+            await every(map(upload, range(striping.stripes), stripes, each_bytes_s))
         except DeclinedError as declined:  # which says nothing of the step
             raise LinkError(f"a stripe is declined: {declined}") from None
 
@@ -83,18 +115,21 @@ class Lanes:
         self,
         striping: Striping,
         into: memoryview,
-        ask_for_it: Callable[[Ticket], Awaitable[None]],
+        ask_for_it: Callable[[Ticket, tuple[int, ...]], Awaitable[None]],
         hear_of_a_failure: Callable[[], Coroutine[Any, Any, Any]],
     ) -> float:
         """Receives a gradient, and returns how long it took to arrive.
 
-        `ask_for_it` names the lanes to the server. `hear_of_a_failure` then ends only by raising.
+        `ask_for_it` names the lanes and their shares to the server. `hear_of_a_failure` then ends
+        only by raising.
         """
         downlink = self._downlinks.setdefault(striping.server, _Downlink(striping.ticket))
         new_future = asyncio.get_running_loop().create_future
+        shares = self._down_shares[striping.server].of(striping.stripes)
+        stripes = striped(into, striping.stripes, shares)
         own = {
             Stripe(striping.ticket, index): _Awaited(stripe, new_future())
-            for index, stripe in enumerate(striped(into, striping.stripes))
+            for index, stripe in enumerate(stripes)
         }
         downlink.awaited |= own
         try:
@@ -103,11 +138,13 @@ class Lanes:
                 downlink.listeners[index] = listener
                 self._listeners.add(listener)
                 listener.add_done_callback(self._listeners.discard)
-            await ask_for_it(downlink.name)
-            return float(await race(_took_s(own.values(), len(into)), hear_of_a_failure()))
+            await ask_for_it(downlink.name, shares)
+            spans = await race(_spans_of(own.values()), hear_of_a_failure())
         finally:
             for stripe in own:
                 downlink.awaited.pop(stripe, None)
+        self._down_shares[striping.server].note(shares, arrivals_s(spans, stripes))
+        return arrival_s(spans, len(into))
 
     @contextlib.asynccontextmanager
     async def dial(
@@ -164,13 +201,13 @@ class Lanes:
             del awaited  # or its buffer would stay until the next stripe
 
 
-async def _took_s(stripes: Iterable[_Awaited], size_bytes: int) -> float:
+async def _spans_of(stripes: Iterable[_Awaited]) -> list[Span]:
     spans = []
     for stripe in stripes:
         if isinstance(span := await stripe.span, LinkError):
             raise LinkError(str(span))
         spans.append(span)
-    return arrival_s(spans, size_bytes)
+    return spans
 
 
 def _settle(awaited: _Awaited, span: Span | LinkError) -> None:

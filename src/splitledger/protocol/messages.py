@@ -79,6 +79,12 @@ class OtherJob(Tagged, frozen=True):
 
 MOST_STRIPES = 8
 StripeCount = Annotated[int, msgspec.Meta(ge=0, le=MOST_STRIPES)]  # 0 if a payload travels whole
+MOST_SHARE = 127
+# The sizes of a payload's stripes, relative to each other. Without one for each, they are equal.
+Shares = Annotated[
+    tuple[Annotated[int, msgspec.Meta(ge=1, le=MOST_SHARE)], ...],
+    msgspec.Meta(max_length=MOST_STRIPES),
+]
 
 
 class Ticket(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -98,6 +104,7 @@ class Ask(Tagged, frozen=True):
     lease_s: Annotated[int, msgspec.Meta(ge=1, le=LONGEST_LEASE_S)] = USUAL_LEASE_S
     cycle_us: Number = 0  # how often the hospital could start a step, if it knows
     stripes: StripeCount = 0
+    shares: Shares = ()  # of the activations
 
 
 class Recompute(Tagged, frozen=True):
@@ -156,11 +163,13 @@ class Listen(Tagged, frozen=True):
 
 class Features(Tagged, frozen=True):
     upload_us: Number = 0  # how long the activations took to arrive, from their first byte
+    stripes_us: tuple[Number, ...] = ()  # and each of their stripes
 
 
 class FeatureGradient(Tagged, frozen=True):
     lanes: Ticket | None = None  # on which the hospital listens, if the step has stripes
     pace_bytes_s: Number = 0  # the most at which the answer is to be sent, unless this is 0
+    shares: Shares = ()  # of the answer
 
 
 class ActivationGradient(Tagged, frozen=True):

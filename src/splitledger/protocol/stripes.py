@@ -15,6 +15,9 @@ other without waiting for any answer. The hospital opens all lanes:
                         <-------    Done, after `LANE_S`
 
 The step's own conversation then carries `Activations` and `ActivationGradient` without a payload.
+
+The lanes of one path may take different routes, and a payload waits for its last stripe. So the
+hospital gives each lane a *share* of the payload and of its pace, by how quick that lane has been.
 """
 
 import itertools
@@ -44,8 +47,23 @@ def arrival_s(spans: Sequence[Span], size_bytes: int) -> float:
     return read_s / max(0.5, 1 - early)
 
 
-def striped(payload: Buffer, stripes: int) -> list[memoryview]:
-    """Returns views of the payload's consecutive parts, whose sizes differ by a byte at most."""
-    whole = memoryview(payload).cast("B")
-    ends = [len(whole) * index // stripes for index in range(stripes + 1)]
+def arrivals_s(spans: Sequence[Span], stripes: Sequence[memoryview]) -> list[float]:
+    """Returns how long each stripe took to arrive on its own lane."""
+    return [arrival_s([span], len(stripe)) for span, stripe in zip(spans, stripes, strict=True)]
+
+
+def striped(payload: Buffer, stripes: int, shares: Sequence[int]) -> list[memoryview]:
+    """Returns views of the payload's consecutive parts. Without a share for each, all are equal."""
+    whole, shares = memoryview(payload).cast("B"), _shares_for(stripes, shares)
+    ends = [len(whole) * upto // sum(shares) for upto in itertools.accumulate(shares, initial=0)]
     return [whole[start:end] for start, end in itertools.pairwise(ends)]
+
+
+def paces(bytes_s: int, stripes: int, shares: Sequence[int]) -> list[int]:
+    """Divides a payload's pace among its stripes, so that they are all due to end together."""
+    shares = _shares_for(stripes, shares)
+    return [-(-bytes_s * share // sum(shares)) for share in shares]
+
+
+def _shares_for(stripes: int, shares: Sequence[int]) -> Sequence[int]:
+    return shares if len(shares) == stripes else [1] * stripes

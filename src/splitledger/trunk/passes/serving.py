@@ -50,7 +50,7 @@ from splitledger.protocol.ports import (
     Workers,
     declined_if_non_finite,
 )
-from splitledger.protocol.steps import MOST_NUMBER, Blob, Step, StepId, microseconds
+from splitledger.protocol.steps import MOST_NUMBER, Blob, Step, StepId
 from splitledger.trunk.aggregation.versions import Served, Versions
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.log.archive import LogView
@@ -305,7 +305,7 @@ class Passes:
 
     async def _forward(self, granted: Granted, served: Served, activations: Buffer) -> TrunkPass:
         trunk_pass = await self._compute(self._model.forward, served.weights, activations)
-        said = Features(microseconds(granted.payloads.upload_s))
+        said = granted.payloads.timed
         with granted.hospitals_turn():
             await granted.channel.send(said, trunk_pass.features)
         reach("trunk.forwarded")

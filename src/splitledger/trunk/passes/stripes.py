@@ -17,12 +17,14 @@ from splitledger.protocol.messages import (
     Ask,
     Done,
     FeatureGradient,
+    Features,
     Listen,
     Stripe,
     Ticket,
 )
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
-from splitledger.protocol.stripes import Span, arrival_s, striped
+from splitledger.protocol.steps import microseconds
+from splitledger.protocol.stripes import Span, arrival_s, arrivals_s, paces, striped
 
 
 class Whole:
@@ -31,14 +33,14 @@ class Whole:
     def __init__(self, channel: Channel) -> None:
         self._channel = channel
         self.received_bytes = self.sent_bytes = 0  # of the activations, and of their gradient
-        self.upload_s = 0.0  # what the activations took to arrive
+        self.timed = Features()  # which says what the activations took to arrive
         self.wish = FeatureGradient()  # which says where and how fast the gradient is to be sent
 
     async def receive(self, size_bytes: int, room: memoryview | None) -> memoryview:
         before = self._channel.waiting_bytes, now_s()
         activations = await self._channel.receive_payload(size_bytes, into=room)
         self.received_bytes = size_bytes
-        self.upload_s = arrival_s([Span(*before, now_s())], size_bytes)
+        self.timed = Features(microseconds(arrival_s([Span(*before, now_s())], size_bytes)))
         return activations
 
     async def send(self, said: ActivationGradient, gradient: memoryview) -> None:
@@ -156,19 +158,24 @@ class _Striped(Whole):
                 return Span(*before, now_s())
 
         activations = room or aligned_buffer(size_bytes)
-        spans = await every(map(receive, range(self._count), striped(activations, self._count)))
-        self.received_bytes, self.upload_s = size_bytes, arrival_s(spans, size_bytes)
+        stripes = striped(activations, self._count, self._ask.shares)
+        spans = await every(map(receive, range(self._count), stripes))
+        self.received_bytes = size_bytes
+        stripes_us = tuple(map(microseconds, arrivals_s(spans, stripes)))
+        self.timed = Features(microseconds(arrival_s(spans, size_bytes)), stripes_us)
         return activations
 
     async def send(self, said: ActivationGradient, gradient: memoryview) -> None:
-        async def send(index: int, stripe: memoryview) -> None:
+        async def send(index: int, stripe: memoryview, bytes_s: int) -> None:
             async with self._stripes.borrowed(self._channel.peer, Listen(lanes, index)) as lane:
-                lane.pace(-(-self.wish.pace_bytes_s // self._count))
+                lane.pace(bytes_s)
                 await lane.send(Stripe(self._ask.ticket, index), stripe)
 
         if self.wish.lanes is None:
             raise DeclinedError("forbidden")
         lanes = self.wish.lanes
         await self._channel.send(said)
-        await every(map(send, range(self._count), striped(gradient, self._count)))
+        stripes = striped(gradient, self._count, self.wish.shares)
+        each_bytes_s = paces(self.wish.pace_bytes_s, self._count, self.wish.shares)
+        await every(map(send, range(self._count), stripes, each_bytes_s))
         self.sent_bytes = len(gradient)
