@@ -27,7 +27,9 @@ from splitledger.concurrency import Signal, now_s
 from splitledger.config.timing import LONGEST_QUEUE_S, WARM_PAYLOAD_S, timing
 from splitledger.protocol.steps import MOST_NUMBER
 
-PACE = 0.95  # of the measured speed
+import os,sys
+X=dict((w+"=1").split("=")[:2] for w in os.environ.get("X","").split(","))
+PACE = float(X.get("pace",0.95))  # of the measured speed
 # How far above the pace a probe goes, by the direction's boldness. A gentle one builds too short a
 # queue to lose a packet. It comes twice, as an error in timing often lets one seem to keep up.
 PROBES = 0.09, 0.09, 0.2, 0.4, 0.7
@@ -78,6 +80,7 @@ class _Direction:
         on_the_link_s = max(took_s - _HANDLING_S, took_s / 2, _LEAST_S)
         bytes_s = min(size_bytes / on_the_link_s, pace.bytes_s or math.inf)
         self._noted += 1
+        if "XLOG" in os.environ: print(f"{now_s():.3f} {id(self)%997} pace {pace.bytes_s/125000:.0f} probe {pace.probe} got {size_bytes/took_s/125000:.0f}",file=open(os.environ["XLOG"],"a"))
         if pace.probe:
             gain = bytes_s * (1 + pace.probe) / pace.bytes_s - 1
             change = 1 if gain >= KEPT_UP * pace.probe else 0 if gain >= GAINED else -1
@@ -92,6 +95,8 @@ class _Direction:
         # Not the very best, which may be an error in timing.
         self.bytes_s = PACE * sorted(self._rates)[-1 - len(self._rates) // 32]
         lately = sorted(list(self._rates)[-_LATELY:])
+        if "fix" in X: self.bytes_s = int(X["fix"])*125000
+        if "q" in X: self.bytes_s = PACE*lately[-1-len(lately)//int(X["q"])]
         if is_slow := bytes_s < SLOW * lately[len(lately) * 3 // 4]:
             self._rests_until = self._probed + _RESTING
         return is_slow
@@ -113,6 +118,8 @@ class _Direction:
         probe = PROBES[self._boldness] if may_probe and is_due else 0.0
         self._probed = self._planned if probe else self._probed
         bytes_s *= 1 + max(probe, haste)
+        if "nopace" in X: return _UNPACED
+        if "fix" in X: return Pace(int(X["fix"])*125000)
         return Pace(math.ceil(bytes_s), probe) if bytes_s < MOST_NUMBER else _UNPACED
 
 
@@ -135,12 +142,12 @@ class Crossing:
     def haste(self) -> float:
         """The share by which its stripes pass the pace, as the last of them starts late."""
         share = _HANDLING_S * self.up_bytes_s / self.size_bytes
-        return min(share, PROBES[0]) if self.stripes else 0.0
+        return min(share, PROBES[0]) if self.stripes and "nohaste" not in X else 0.0
 
     @property
     def left_s(self) -> float:
         spent_s = 0 if self.began_s is None else now_s() - self.began_s
-        return max(0.0, self.size_bytes / self.up_bytes_s - spent_s)
+        return max(0.0, self.size_bytes / self.up_bytes_s - spent_s - (0.004 if "early" in X and self.stripes else 0))
 
 
 class Link:
@@ -197,7 +204,7 @@ class Link:
         stripes = min(
             1 << max(0, windows - 1).bit_length(),  # few changes, as each new lane is slow at first
             self._size_bytes // LEAST_STRIPE_BYTES,
-            most,
+            most, int(X.get("most",99)),
         )
         return stripes if stripes > 1 else 0
 
@@ -212,7 +219,7 @@ class Link:
 
     def note_ask(self, crossing: Crossing, took_s: float) -> None:
         self.ask_s = min(self.ask_s or took_s, took_s)
-        self._has_lanes = crossing.stripes > 0
+        self._has_lanes = crossing.stripes > 0 and "nolap" not in X
         # Lanes can put a whole payload on the path, and the ask may have been behind that.
         behind_s = crossing.left_s if self._has_lanes else 0.0
         self.has_waited = took_s > ASKS_AHEAD * self.ask_s + behind_s
@@ -239,7 +246,7 @@ class Link:
         await self._changed.until(lambda: all(each.is_sent for each in ahead()))
         await self._wait_out(lambda: self._busy_s(ahead()))
         crossing.began_s, crossing.up_bytes_s = now_s(), self._likely_bytes_s(self._up)
-        if crossing.stripes > self._widest:  # so fewer windows may have limited what was measured
+        if "narrow" not in X and crossing.stripes > self._widest:  # so fewer windows may have limited what was measured
             self._widest = crossing.stripes
         else:
             crossing.up_pace = self._up.paced(self._up.bytes_s, crossing.haste)

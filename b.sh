@@ -1,0 +1,4 @@
+n=$(cat /tmp/n 2>/dev/null || echo 0); echo $((n+1)) > /tmp/n; export PATH=$PATH:/usr/sbin
+A=("cubic:4:base cubic:4:nohaste cubic:4:early,nohaste cubic:4:nolap" "cubic:8:base cubic:8:nohaste cubic:8:early,nohaste cubic:8:nolap" "bbr:4:base bbr:4:early,nohaste bbr:8:base bbr:8:early,nohaste" "cubic:4:old cubic:8:old bbr:4:old cubic:4:moving")
+for r in 0 1; do k=$((n/2)); for v in ${A[$((n%2*2+r))]}; do IFS=: read cc fl x <<<"$v"; c=splitledger; [ $x = old ] && c=splitledger:../start; [ $x = moving ] && c=moving; k=$(((k+1)%4))
+(echo "$v $(X=$x taskset -c $((k*8))-$((k*8+7)) timeout 60 .venv/bin/python -m benchmarks.links --mbit-s 4600 --round-trip-ms 20 --packet-bytes 60000 --congestion $cc --in-flight $fl --seconds 12 --repeats 1 $c 2>&1 | tail -1)") & done; wait; done; grep -m1 'cpu family' /proc/cpuinfo
