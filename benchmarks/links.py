@@ -39,15 +39,16 @@ PROGRAM = [sys.executable, "-m", "splitledger"]
 
 
 @contextlib.contextmanager
-def running(command: list[str], log: Path, **variables: str) -> Iterator[None]:
-    with log.open("w") as said:
+def running(command: list[str], log: Path, **variables: str) -> Iterator[subprocess.Popen[bytes]]:
+    with log.open("a") as said:
         process = subprocess.Popen(
             command, stdout=said, stderr=said, env=os.environ | variables, process_group=0
         )
     try:
-        yield
+        yield process
     finally:
-        os.killpg(process.pid, signal.SIGKILL)
+        if process.returncode is None:
+            os.killpg(process.pid, signal.SIGKILL)
         process.wait()
 
 
