@@ -4,7 +4,8 @@
 
 Each folder holds one run: every hospital's kit (its history, metrics and egress record are enough),
 and `log.jsonl` from `splitledger log --json`. If `rss.txt` is there, with lines of a time, a node's
-name and its KiB, memory is drawn too. The machines' clocks must agree.
+name and its KiB, memory is drawn too. `faults.jsonl` may list the faults, each as an `Outage` of
+`cluster/logbook.py`, so that a hospital's own do not count as its gaps. The clocks must agree.
 """
 
 import argparse
@@ -17,8 +18,9 @@ import numpy
 from matplotlib.figure import Figure
 
 from splitledger.audit.disks import read_lines
+from splitledger.cluster.logbook import Outage
 from splitledger.console.report.scores import final_scores
-from splitledger.console.report.timing import latencies_s
+from splitledger.console.report.timing import latencies_s, longest_healthy_gap_s
 from splitledger.hospital.metrics import Note
 from splitledger.protocol.ports import HistoryLine
 
@@ -29,7 +31,8 @@ class Run:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         histories = folder.glob("**/history/*.jsonl")
-        self.lines = [line for path in histories for line in read_lines(path, HistoryLine)]
+        self.histories = {path.stem: list(read_lines(path, HistoryLine)) for path in histories}
+        self.lines = [line for lines in self.histories.values() for line in lines]
         self.began = min(line.time for line in self.lines)
         self.saved_s = numpy.sort([e.time - self.began for e in self.lines if e.event == "saved"])
 
@@ -44,11 +47,21 @@ class Run:
             "saved": len(staleness),
             "refused": len(steps) - len(staleness),
             "wall_s": self.wall_s(),
+            "last_saved_s": self.saved_s[-1],
+            "longest_healthy_gap_s": self.longest_healthy_gap_s(),
             "steady_steps_per_s": (last - first) / (self.saved_s[last] - self.saved_s[first]),
             "latency_s p50 p99": numpy.percentile(latencies_s(self.lines), [50, 99]).tolist(),
             "staleness p50 p99 max": numpy.percentile(staleness, [50, 99, 100]).tolist(),
             "auroc mean worst": [auroc["mean"], auroc["worst"]],
         }
+
+    def longest_healthy_gap_s(self) -> float:
+        faults = self.folder / "faults.jsonl"
+        outages = list(read_lines(faults, Outage)) if faults.exists() else []
+        return max(
+            longest_healthy_gap_s(lines, (each for each in outages if each.node == name))
+            for name, lines in self.histories.items()
+        )
 
     def wall_s(self) -> float | None:
         """A hospital sends `Recompute` to score itself once its own part and the trunk's are in."""
