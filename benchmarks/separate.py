@@ -35,7 +35,9 @@ def make_kits(asked: argparse.Namespace) -> None:
     hosts |= {f"ledger-{number}": host for number, host in enumerate(asked.members)}
     threads = {"trunk": asked.server_cores, "hospital": asked.hospital_cores}
     with tempfile.NamedTemporaryFile(suffix=".toml", buffering=0) as alliance:
-        tomli_w.dump({"job": str(asked.job.resolve()), "threads": threads, "hosts": hosts}, alliance)
+        tomli_w.dump(
+            {"job": str(asked.job.resolve()), "threads": threads, "hosts": hosts}, alliance
+        )
         provision = [*PROGRAM, "provision", alliance.name, f"--dir={asked.dir}", "--trial"]
         subprocess.run(["env", f"PYTHONPATH={asked.source}", *provision], check=True)
 

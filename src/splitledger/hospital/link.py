@@ -41,13 +41,14 @@ ASKS_AHEAD = 3  # times the quickest ask, as most take longer
 HITCHES = 1.1  # times the best case is how long a step takes a site that runs flat out
 LONGEST_TURN = 1.1  # times a download. The next step's backward pass may overlap what is left.
 LEASE_SHARE = 0.75  # that steps are planned to use. The rest is for a link that falters.
-STRIPE_WINDOW_BYTES = 1 << 18  # that a stripe is to keep on its way. Any kernel allows far more.
+# That a stripe is to keep on its way. TCP keeps so much even if 1% of its packets are lost.
+STRIPE_WINDOW_BYTES = 1 << 14
 LEAST_STRIPE_BYTES = 1 << 19
 _REMEMBERED = 256  # payloads. So many, since too high a pace costs less than too low a one.
 _LATELY = 64  # payloads
 _WARMING = 8  # payloads, within which new lanes get up to speed
 _PROBE_EVERY = 4  # payloads
-_RESTING = 16  # payloads without a probe after a slow one, which has probably lost a packet
+_RESTING = 16  # payloads between two probes if one was slow, as the first probably cost a packet
 _QUEUED_BYTES = 3 << 20  # in both directions together, at worst
 _LEAST_S = 1e-4
 # Of a payload's time, so much passes in starting and ending its stripes. If that counted, no probe
@@ -69,7 +70,7 @@ class _Direction:
     def __init__(self) -> None:
         self._rates = collections.deque[float](maxlen=_REMEMBERED)  # in bytes a second
         self._boldness = len(PROBES) - 1
-        self._planned = self._noted = self._rests_until = 0  # payloads
+        self._planned = self._noted = self._probed = self._rests_until = 0  # payloads
         self.bytes_s = math.inf  # the pace of a payload that is no probe
 
     def note(self, size_bytes: int, took_s: float, pace: Pace) -> bool:
@@ -92,7 +93,7 @@ class _Direction:
         self.bytes_s = PACE * sorted(self._rates)[-1 - len(self._rates) // 32]
         lately = sorted(list(self._rates)[-_LATELY:])
         if is_slow := bytes_s < SLOW * lately[len(lately) * 3 // 4]:
-            self._rests_until = self._planned + _RESTING
+            self._rests_until = self._probed + _RESTING
         return is_slow
 
     @property
@@ -110,6 +111,7 @@ class _Direction:
         is_its_turn = self._planned > self._rests_until and not self._planned % _PROBE_EVERY
         is_due = self._boldness > 0 or is_its_turn
         probe = PROBES[self._boldness] if may_probe and is_due else 0.0
+        self._probed = self._planned if probe else self._probed
         bytes_s *= 1 + max(probe, haste)
         return Pace(math.ceil(bytes_s), probe) if bytes_s < MOST_NUMBER else _UNPACED
 
@@ -150,6 +152,7 @@ class Link:
         self._up, self._down = _Direction(), _Direction()
         self.ask_s = 0.0  # the quickest ever, since all recent ones may have waited for credits
         self._close_asks = 1  # that overlap, as steps follow each other so closely
+        self._widest = 0  # the most stripes that an upload has had
         self._has_lanes = False  # the last grant had
         self.has_waited = False  # the last ask took so long that others must have come first
         self._saved_s = collections.deque([-math.inf], maxlen=in_flight)  # when the last steps were
@@ -236,7 +239,10 @@ class Link:
         await self._changed.until(lambda: all(each.is_sent for each in ahead()))
         await self._wait_out(lambda: self._busy_s(ahead()))
         crossing.began_s, crossing.up_bytes_s = now_s(), self._likely_bytes_s(self._up)
-        crossing.up_pace = self._up.paced(self._up.bytes_s, crossing.haste)
+        if crossing.stripes > self._widest:  # so fewer windows may have limited what was measured
+            self._widest = crossing.stripes
+        else:
+            crossing.up_pace = self._up.paced(self._up.bytes_s, crossing.haste)
         # If uploads came more often than turns, steps would queue for those in a server's memory.
         self._next_upload_s = crossing.began_s + self._turn_s
 
@@ -303,3 +309,4 @@ class Link:
     def note_overrun(self) -> None:
         """Whatever was measured has proved wrong, if only because a server lied about it."""
         self.most_steps, self._up, self._down = 1, _Direction(), _Direction()
+        self._widest = 0

@@ -20,7 +20,7 @@ from splitledger.protocol.ports import Network
 log = logging.getLogger(__name__)
 
 SLOW_STEPS = 6  # in a row at one server, in one direction. Leaving costs a new connection.
-WARMING_STEPS = 16  # in stripes at one server, which do not count as slow: their lanes are new
+SLOW_STRIPED_STEPS = 32  # likewise. New lanes are slow for seconds, at this server and at the next.
 
 
 class Servers:
@@ -32,9 +32,8 @@ class Servers:
         self._heard_s = -math.inf
         self._failed_s: dict[str, float] = {}
         self._were_slow = collections.defaultdict[str, collections.deque[tuple[bool, bool]]](
-            lambda: collections.deque(maxlen=SLOW_STEPS)
+            lambda: collections.deque(maxlen=SLOW_STRIPED_STEPS)
         )
-        self._striped = collections.Counter[str]()  # steps, since it last left that server
         self._left_s: dict[str, float] = {}  # when, for a slow path
         self._vacated: list[str] = []  # one for each step that has ended and has no successor yet
         self._last: str | None = None  # where a step last voted
@@ -54,7 +53,7 @@ class Servers:
     def failed(self, server: str, why: object) -> None:
         if server in self._trusted():
             log.warning("avoids %s for a while: %s", server, why)
-        self._failed_s[server], self._striped[server] = now_s(), 0
+        self._failed_s[server] = now_s()
         if server == self.home or (self.home in self._beside_failures() and self._apart()):
             self.home = self._any()
 
@@ -64,22 +63,21 @@ class Servers:
 
     def vacate(self, server: str, were_slow: tuple[bool, bool], is_striped: bool = False) -> None:
         """Servers are left one by one, since it may be the link itself that has become slow."""
-        recent = self._were_slow[server]
-        self._striped[server] += is_striped
-        is_cold = is_striped and self._striped[server] <= WARMING_STEPS
-        recent.append((False, False) if is_cold else were_slow)
-        is_slow = any(sum(direction) == SLOW_STEPS for direction in zip(*recent, strict=True))
+        steps = SLOW_STRIPED_STEPS if is_striped else SLOW_STEPS
+        self._were_slow[server].append(were_slow)
+        recent = list(self._were_slow[server])[-steps:]
+        is_slow = any(sum(direction) == steps for direction in zip(*recent, strict=True))
         if is_slow and now_s() - max(self._left_s.values(), default=-math.inf) > AVOID_S:
             slowest = max(self._were_slow, key=self._share_of_slow_payloads)
             log.info("avoids %s for a while, because the network path to it is slow", slowest)
-            self._left_s[slowest], self._striped[slowest] = now_s(), 0
+            self._left_s[slowest] = now_s()
             self._were_slow.clear()
         self._vacated.append(server)
         self._last, self._has_lanes = server, is_striped
 
     def _share_of_slow_payloads(self, server: str) -> float:
         """A slow path holds up the payloads to other servers too, but not every one of them."""
-        recent = self._were_slow[server]
+        recent = list(self._were_slow[server])[-SLOW_STEPS:]
         return sum(map(sum, recent)) / max(len(recent), SLOW_STEPS // 2)
 
     def choose(self, named: str | None = None) -> str:

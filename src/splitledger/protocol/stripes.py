@@ -1,8 +1,8 @@
 """Divides a step's two large payloads into *stripes*, each of which has a connection to itself.
 
 One TCP connection carries at most a window in each round trip, and Linux's windows end at a few
-MiB. One connection is also encrypted by one core. So on a long or fast path a hospital asks for
-stripes, and the server's `Grant` says how many it has room for (journal/stripes.md).
+MiB, or far sooner if packets are lost. One connection is also encrypted by one core. So a hospital
+asks for stripes, and the server's `Grant` says how many it has room for (journal/stripes.md).
 
 TCP keeps a connection's speed only while that is in constant use. So all steps between a hospital
 and a server share one *lane* for each stripe and direction, on which their stripes follow each
