@@ -122,7 +122,7 @@ def at_hospitals(job: Job, dealt: list[tuple[Batch, Batch]]) -> dict[str, float]
         simulation = Simulation(job, Timing(pass_ticks=5, round_ticks=2), threads, studies)
         before, result = decode(simulation.state), simulation.run()
     after = decode(simulation.served)
-    moved = [name for name in before if before[name].dim() > 1]
+    moved = [name for name in after if before[name].dim() > 1]
     moved = [name for name in moved if not before[name].equal(after[name])]
     start, end = (torch.cat([each[name].flatten() for name in moved]) for each in (before, after))
     return {

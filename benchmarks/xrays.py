@@ -16,6 +16,8 @@ class Site(NamedTuple):
     gamma: float
     contrast: float
     noise: float
+    brightness: float = 0.0
+    blur: float = 0.0  # below 0, the scanner sharpens
 
 
 def studies_of(training: Batch, held_out: Batch, findings: tuple[str, ...]) -> Studies:
@@ -23,6 +25,17 @@ def studies_of(training: Batch, held_out: Batch, findings: tuple[str, ...]) -> S
         return lambda rows: Batch(whole.scans[rows], whole.labels[rows])
 
     return Studies(findings, reader(training), reader(held_out), len(held_out.labels))
+
+
+def scanned(
+    site: Site, pixels: np.ndarray, labels: np.ndarray, draws: np.random.Generator
+) -> Batch:
+    """Returns the X-rays as the site's scanner shows them."""
+    shades = 4 * site.contrast * ((pixels[:, None] / 255) ** site.gamma - 0.5) + site.brightness
+    padded = np.pad(shades, [(0, 0), (0, 0), (1, 1), (1, 1)], "edge")
+    smooth = np.lib.stride_tricks.sliding_window_view(padded, (3, 3), (2, 3)).mean((4, 5))
+    shades += site.blur * (smooth - shades)
+    return Batch(np.float32(draws.normal(shades, site.noise)), np.float32(labels))
 
 
 def deal(npz: Path, sites: list[Site], split: str, seed: int) -> list[tuple[Batch, Batch]]:
@@ -34,13 +47,9 @@ def deal(npz: Path, sites: list[Site], split: str, seed: int) -> list[tuple[Batc
         )
     left = [draws.permutation(np.flatnonzero(training.labels == n)).tolist() for n in (0, 1)]
 
-    def scanned(site: Site, pixels: np.ndarray, labels: np.ndarray) -> Batch:
-        shades = 4 * site.contrast * ((pixels[:, None] / 255) ** site.gamma - 0.5)
-        return Batch(np.float32(draws.normal(shades, site.noise)), np.float32(labels))
-
     dealt = []
     for site in sites:
         rows = [left[n].pop() for n in [0] * site.healthy + [1] * site.ill]
-        own = scanned(site, training.scans[rows], training.labels[rows])
-        dealt.append((own, scanned(site, *held_out)))
+        own = scanned(site, training.scans[rows], training.labels[rows], draws)
+        dealt.append((own, scanned(site, held_out.scans, held_out.labels, draws)))
     return dealt

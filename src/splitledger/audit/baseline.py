@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from splitledger.audit.models import as_in_a_snapshot, evaluate, train_step
-from splitledger.config.job import Data, Job
+from splitledger.config.job import Job
 from splitledger.config.names import as_choices
 from splitledger.config.training import Training
 from splitledger.data.opening import open_studies
@@ -71,7 +71,7 @@ def central_job(job: Job, studies: int) -> Job:
         epochs=job.epochs,
         batch_size=job.batch_size,
         network=job.network,
-        data=Data(findings=job.data.findings),
+        data=job.data,
         training=training,
         versions=job.versions,
     )

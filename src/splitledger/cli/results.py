@@ -144,7 +144,7 @@ def predict(
     numerics.pin()
     from splitledger.results import predict as scoring
 
-    is_dataset = len(scans) == 1 and bool(re.fullmatch(r"[\w.]+:\w+", str(scans[0])))
+    is_dataset = _is_dataset(scans)
     screen = sys.stdout
 
     async def score() -> int:
@@ -266,12 +266,21 @@ def export(
         typer.Option(help="The file to write. By default, it is named after the snapshot."),
     ] = None,
 ) -> None:
-    """Write the trained model as PyTorch or ONNX. With an operator's kit, write only the trunk."""
+    """Write the trained model as PyTorch or ONNX. An operator gets the trunk, or the one model."""
     numerics.pin()
     from splitledger.results import places
     from splitledger.results.model import open_model
+    from splitledger.results.one_model import open_one_model, operator_of_one_model
 
     folder = RunFolder(place)
+    if not hospital and (operator := operator_of_one_model(place)):
+        if trunk:
+            raise BadInputError("The one model's trunk is read from the run. Omit `--trunk`.")
+        _check_suffix(out)
+        whole, part, (number, taken) = open_one_model(folder, operator, snapshot)
+        words = f"the one model of snapshot {number}, after {taken.steps:,} steps"
+        _write_model(whole, part, out, f"model-snapshot-{number}", words)
+        return
     if (own := folder.lone_node()) and role_of(own.name) == "operator":
         _hand_out_trunk(own, snapshot, hospital, out)
         return
@@ -281,21 +290,52 @@ def export(
     async def write() -> None:
         async with open_model(folder, config, snapshot, from_disks, trunk_file=trunk) as model:
             stem = f"{model.config.name}-snapshot-{model.chosen.number}"
-            path, content = _exported(model, model.trunk_part(trunk), out, stem)
-            with _writing(path, "wb") as file:
-                file.write(content)
-            loading = f"torch.export.load({str(path)!r}).module()"
-            if path.suffix == WEIGHTS:
-                loading = f"splitledger.load_model({str(path)!r}, {model.job.network.build!r})"
-            if path.suffix == ONNX:
-                loading = f"onnx.load({str(path)!r})"
-            shape = "×".join(map(str, model.network.input_shape))
-            print(f"Wrote {_described(model)}. Load it with `{loading}`.")
-            gives = model.network.task.prediction
-            print(f"The model takes N×{shape} scans, and gives {gives}.")
-            print("See docs/how-to/results.md.")
+            _write_model(model, model.trunk_part(trunk), out, stem, _described(model))
 
     asyncio.run(write())
+
+
+@app.command(rich_help_panel=_PANEL)
+def calibrate(
+    model_file: Annotated[Path, typer.Argument(help="An exported model.", metavar="MODEL")],
+    scans: Annotated[
+        list[Path],
+        typer.Argument(help="Files or folders, or a Dataset's module:function.", metavar="SCANS"),
+    ],
+    prevalence: Annotated[
+        list[str],
+        typer.Option(help="The share of such scans with a finding, as in 0.3 or effusion=0.3."),
+    ],
+    out: Annotated[Path, typer.Option(help="The .pt2 file to write.")],
+) -> None:
+    """Calibrate an exported model to a site, from its prevalences and some unlabelled scans."""
+    if out.suffix != PROGRAM or model_file.is_dir():
+        raise BadInputError(f"MODEL and `--out` must both be {PROGRAM} files. Check their names.")
+    numerics.pin()
+    from splitledger.results import calibrating
+    from splitledger.results import predict as scoring
+    from splitledger.results.exported import ExportedModel
+
+    model, is_dataset = ExportedModel(model_file), _is_dataset(scans)
+    prevalences = calibrating.prevalences_in(prevalence, model)
+    if model.reading.from_dataset and not is_dataset:
+        _say(_OTHER_SCALE)
+    with prints_aside():
+        new = (
+            scoring.in_dataset(str(scans[0]), model)
+            if is_dataset
+            else scoring.in_files(scans, model)
+        )
+        logits = asyncio.run(calibrating.logits_of(model, new, not is_dataset))
+    if doubt := calibrating.doubt(model, len(logits), prevalences):
+        _say(f"Warning: {doubt}")
+    offsets = calibrating.offsets_for(model.network.task, logits, prevalences)
+    content = calibrating.calibrated(model, offsets, prevalences)
+    with _writing(out, "wb") as file:
+        file.write(content)
+    print(f"Wrote {out}, calibrated on {len(logits):,} scans. It adds to the logits:")
+    for place in sorted(prevalences):
+        print(f"  {model.findings[place]}: {offsets[place]:+.2f}")
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -338,6 +378,11 @@ def fit(
 
     folder = RunFolder(source)
     job = require_code_in(folder, folder.job()) if source.is_dir() else load_approved_job(source)
+    if job.network.one_model:
+        raise BadInputError(
+            "This job has `network.one_model`, so a new hospital has nothing to train. Get the "
+            "model with `splitledger export DIR --out model.pt2`, and use `splitledger calibrate`."
+        )
     with prints_aside(), Console(stderr=True).status("reading the scans") as status:
         part = fitting.trunk_in(trunk, job) if trunk else fitting.last_trunk(source)
         require_record(home := source if source.is_dir() else source.parent)
@@ -449,6 +494,27 @@ def _exported(
                 raise BadInputError(f"{error} There is no need to train again: {WAY_OUT}") from None
             _say(f"{error} Its weights are written instead.")
     return out or Path(stem + WEIGHTS), as_weights(model, trunk_part)
+
+
+def _write_model(
+    model: "OwnModel", trunk_part: bytes, out: Path | None, stem: str, described: str
+) -> None:
+    path, content = _exported(model, trunk_part, out, stem)
+    with _writing(path, "wb") as file:
+        file.write(content)
+    loading = f"torch.export.load({str(path)!r}).module()"
+    if path.suffix == WEIGHTS:
+        loading = f"splitledger.load_model({str(path)!r}, {model.job.network.build!r})"
+    if path.suffix == ONNX:
+        loading = f"onnx.load({str(path)!r})"
+    shape = "×".join(map(str, model.network.input_shape))
+    print(f"Wrote {described}. Load it with `{loading}`.")
+    print(f"The model takes N×{shape} scans, and gives {model.network.task.prediction}.")
+    print("See docs/how-to/results.md.")
+
+
+def _is_dataset(scans: Sequence[Path]) -> bool:
+    return len(scans) == 1 and bool(re.fullmatch(r"[\w.]+:\w+", str(scans[0])))
 
 
 def _hand_out_trunk(

@@ -177,7 +177,7 @@ def _check_links(job: Job, job_file: Path) -> None:
     for hospital in job.hospitals:
         paces = [pace for pace in job.pace if pace.target in (hospital, EVERY_HOSPITAL)]
         if paces and (link_mbit_s := paces[-1].link_mbit_s):
-            step_mbit = 2 * job.batch_studies(hospital, 0) * cut.activation_bytes * 8e-6
+            step_mbit = job.batch_studies(hospital, 0) * cut.both_ways_bytes * 8e-6
             links_s[hospital] = step_mbit / link_mbit_s + 2 * paces[-1].rtt_ms / 1000
     hospital, link_s = max(links_s.items(), key=lambda each: each[1], default=("", 0.0))
     if job.lease_s and link_s >= job.lease_s:

@@ -85,6 +85,7 @@ Action = Literal[
 class Data(Section, frozen=True, kw_only=True):
     findings: tuple[str, ...] = ()  # if there are any, each hospital trains on its own scans
     npz: str | None = None
+    npz_findings: Count = 1  # how many it has, which the servers must know if they have the head
     held_out: Count | None = None  # synthetic studies that each hospital is scored on
 
     def __post_init__(self) -> None:
@@ -212,6 +213,12 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
         check_names("studies", self.studies)
         if self.scans and not self.data.findings:
             raise ValueError("`[scans]` needs the job's `data.findings`. Name the findings there.")
+        if self.network.one_model and self.training.bottom_learning_rate:
+            raise ValueError(
+                "`network.one_model` freezes the bottom. Remove `training.bottom_learning_rate`."
+            )
+        if self.network.one_model and self.versions.arithmetic == FIRST.arithmetic:
+            raise ValueError("`network.one_model` is only for new runs. Remove it from this one.")
         if self.staleness_steps < self.round_steps - 1:
             raise ValueError(
                 "`training.staleness_steps` is so small that no round could be completed. Raise it "
@@ -404,7 +411,12 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
     @property
     def has_known_bottom(self) -> bool:
         """Whether the servers know the weights from which the bottoms start."""
-        return self.privacy.common_start or self.network.weights is not None
+        return self.has_common_bottom or self.network.weights is not None
+
+    @property
+    def has_common_bottom(self) -> bool:
+        """Whether every bottom starts from the seed, and none from a hospital's secret."""
+        return self.privacy.common_start or self.network.one_model
 
     def identity(self) -> str:
         """All that decides what is learned, as JSON. The rest may change when a run resumes."""

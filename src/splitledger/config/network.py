@@ -25,6 +25,12 @@ class NetworkChoice(Section, frozen=True, kw_only=True):
     # and may cost more in long ones. Choose one if the hospitals' links limit the speed. See
     # journal/compression.md.
     cut: CutFormat | None = None
+    # Ends the job with one model for every site: the bottom is public and frozen, and the head is
+    # trained with the trunk. No gradient comes back, which halves the bytes. It is off because a
+    # server can then reconstruct the scans exactly. Turn it on if the model must serve a site
+    # outside the run, and the hospitals trust the servers with their scans. See
+    # journal/one-model.md.
+    one_model: bool = False
 
     def __post_init__(self) -> None:
         for key, names in {"files": [*self.files], "weights": [self.weights or ""]}.items():

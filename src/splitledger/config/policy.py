@@ -36,10 +36,10 @@ class Policy(Section, frozen=True, kw_only=True):
     answer_automatically: bool = False
     findings: tuple[str, ...] = ()  # a job that names any other is not approved automatically
     # Accepts a bottom that starts from weights that the servers know, so that the site can join
-    # jobs with `privacy.common_start` or pretrained weights. The former gained 0.005 to 0.008 of
-    # AUROC, and the latter's gain was not measured. It is off because a server can then reconstruct
-    # the scans exactly. Turn it on if the site trusts the servers with its scans. See
-    # journal/many-sites.md and journal/leakage.md.
+    # jobs with `privacy.common_start`, `network.one_model` or pretrained weights. The first gained
+    # 0.005 to 0.008 of AUROC, and the second gives a model for any site. It is off because a server
+    # can then reconstruct the scans exactly. Turn it on if the site trusts the servers with its
+    # scans. See journal/many-sites.md, journal/one-model.md and journal/leakage.md.
     allow_common_start: bool = False
     # Gives the site's word that it backs up its credentials folder, so that it may approve a job
     # with `[start]` without a mirror. It is off because only the site knows. Turn it on if a backup
@@ -91,6 +91,7 @@ class Policy(Section, frozen=True, kw_only=True):
                 )
         if job.has_known_bottom and not self.allow_common_start:
             key = "privacy.common_start" if job.privacy.common_start else "network.weights"
+            key = "network.one_model" if job.network.one_model else key
             raise BadInputError(
                 f"The job has `{key}`, so a trunk server could reconstruct the scans "
                 "exactly from the activations. Ask for a job without that key, or accept the risk "

@@ -35,11 +35,15 @@ def open_studies(job: Job, name: str) -> Studies:
     size = functools.cache(functools.partial(_size_for, job, train, test))
     train, test = _by_finding(train, test)
     return Studies(
-        findings=tuple(f"finding-{index}" for index in range(train.labels.shape[1])),
+        findings=findings(train.labels.shape[1]),
         training=functools.partial(_read, size, Split(train.images[dealt], train.labels[dealt])),
         held_out=functools.partial(_read, size, test),
         held_out_count=len(test.labels),
     )
+
+
+def findings(count: int) -> tuple[str, ...]:
+    return tuple(f"finding-{index}" for index in range(count))
 
 
 def sides_of(job: Job, name: str, past: Past) -> Sides:

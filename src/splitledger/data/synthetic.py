@@ -12,7 +12,14 @@ import numpy as np
 from splitledger.config.job import Job
 from splitledger.data import chest
 from splitledger.learning import draws
-from splitledger.learning.studies import SIDE_PIXELS, Batch, Floats, Indices, Studies
+from splitledger.learning.studies import (
+    SIDE_PIXELS,
+    SYNTHETIC_FINDINGS,
+    Batch,
+    Floats,
+    Indices,
+    Studies,
+)
 
 _CHESTS = 48
 _TEXTURE_PIXELS = 512
@@ -43,6 +50,7 @@ class _Site:
     def __init__(self, seed: int, name: str) -> None:
         self._key = (seed, name)
         self.findings = chest.findings()
+        assert len(self.findings) == SYNTHETIC_FINDINGS
         case_mix = draws.uniform((len(self.findings),), "case mix", *self._key)
         usual = np.array([finding.prevalence for finding in self.findings], np.float32)
         self.prevalence: Floats = usual * (0.5 + case_mix)

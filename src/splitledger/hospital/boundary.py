@@ -305,7 +305,7 @@ class Exchange:
             reach("hospital.turned")
             self.said = await self._channel.receive(ActivationGradient)
 
-        if self._striping:
+        if self._striping and self._gradient_bytes:
             activation_gradient = aligned_buffer(self._gradient_bytes)
             # Nothing else may come before the vote, and a `Failure` raises.
             hear = functools.partial(self._channel.receive, Failure)

@@ -41,7 +41,7 @@ class FineTuning:
             if part.name == "trunk" and is_learnt:
                 self._factors = dict.fromkeys(_matrices(part), (_ADAPTER_HASTE, 1 / _ADAPTER_HASTE))
             return
-        trained = len(_matrices(network.bottom) + _matrices(network.trunk))
+        trained = len(_matrices(network.bottom) + _matrices(network.in_rounds[0]))
         gentleness = min(_MOST_CHANGE, _CHANGE_OF_ALL / trained) / _PEAK_RATES[part.name]
         for name in part.trained:
             if name in tuned:
@@ -69,7 +69,7 @@ def _has_default_rate(job: Job, part: Part) -> bool:
 
 
 def _pretrained_in(network: BuiltNetwork, part: Part) -> frozenset[str]:
-    if part in network.parts:
+    if part.name == "trunk" or part is network.bottom:
         return network.pretrained.intersection(part.initial)
     # A secret bottom was built with another key already.
     return loaded_matrices(part.initial, network.bottom.initial)

@@ -8,6 +8,7 @@ import numpy as np
 import torch
 
 from splitledger.config.job import Job
+from splitledger.errors import BadInputError
 from splitledger.learning import draws, hyperparameters, optimisers, privacy, settling, untrained
 from splitledger.learning.augmentation import augmented
 from splitledger.learning.fine_tuning import FineTuning
@@ -73,7 +74,7 @@ class BottomAndHead:
             self.loss = self.task.loss_of_answers(self.loss, job.privacy.label_epsilon)
         self.findings, self.held_out_identities = studies.findings, studies.held_out_identities
         self.cut, self.training_count = self._network.cut, job.studies_of(name)
-        self.has_trunk_statistics = bool(self._network.trunk.momenta)
+        self.has_trunk_statistics = self._network.has_own_statistics
         self.settles = settling.is_done_in(job)
         self._order = SampleOrder(job, name, secret)
         self.held_out_batches = math.ceil(studies.held_out_count / job.batch_size)
@@ -81,6 +82,8 @@ class BottomAndHead:
     def initial_state(self) -> bytes:
         drawn = self._bottom.initial | self._network.head.initial
         state = optimisers.first_state(drawn, self._start)
+        if self._start and self._job.network.one_model:
+            _require_public(self._bottom, decode(state))
         return untrained.with_first_record(state, self._job, self._network, self._start)
 
     def read(self, batch: int) -> Batch:
@@ -147,7 +150,9 @@ class BottomAndHead:
 
     def update(self, state: Tensors, gradients: Tensors, rules: dict[str, Rule]) -> None:
         parts = [self._bottom, self._network.head]
-        optimisers.update(state, gradients, parts, rules, self._network.optimisers)
+        # With one model, the head for which a network may bring an optimiser is at the servers.
+        factories = {} if self._job.network.one_model else self._network.optimisers
+        optimisers.update(state, gradients, parts, rules, factories)
         for part in parts:
             part.blend_statistics(state, gradients)
         untrained.note(state, gradients)
@@ -211,6 +216,15 @@ class BottomAndHead:
         return self._studies.held_out(np.arange(first, min(first + self._job.batch_size, count)))
 
 
+def _require_public(bottom: Part, state: Tensors) -> None:
+    """Refuses starting weights with another bottom than the one model is exported with."""
+    if not all(state[name].equal(weight) for name, weight in bottom.initial.items()):
+        raise BadInputError(
+            "The run that `start` names had another frozen bottom, so its trunk does not fit this "
+            "job's. Keep that run's `seed`, and the layers and the weights of its bottom."
+        )
+
+
 class _Pass:
     def __init__(
         self,
@@ -252,6 +266,8 @@ class _Pass:
         return bytes(to_wire(feature_gradient))
 
     def finish(self, activation_gradient: Buffer) -> bytes:
+        if not self._network.cut.has_gradient:
+            return encode(self._head_gradients | self._record)
         wire = self._network.wire
         received = wire.unpack_gradient(activation_gradient, wire.bitmaps_in(self.activations))
         gradients = self._bottom.gradients(self._bottom.output, received, self._head)

@@ -59,6 +59,22 @@ def trunk_rule(job: Job, facts: RoundFacts, own: Schedule | None = None) -> Rule
     )
 
 
+def joined_head_rule(job: Job, facts: RoundFacts, of_trunk: Rule) -> Rule:
+    """Returns the rule for the head of a job with one model, which rounds train with the trunk."""
+    training = job.training
+    import os
+
+    if os.environ.get("X_HEAD") == "muon":
+        return of_trunk
+    peak = _chosen(
+        training.head_learning_rate,
+        _HEAD_LEARNING_RATES[training.optimiser] * float(os.environ.get("X_HEAD", 1)),
+    )
+    is_sgd, share = training.optimiser == "sgd", of_trunk.share
+    rate = peak * share * (1 if is_sgd else math.sqrt(facts.weight / job.round_steps))
+    return Rule("sgd" if is_sgd else "adam", rate, of_trunk.momentum, share, is_frozen=peak == 0)
+
+
 def hospital_rules(
     job: Job, updates: int, done: float, progress: float, own: Schedule | None = None
 ) -> dict[str, Rule]:
@@ -98,7 +114,7 @@ def hospital_rules(
     }
 
 
-def offset_rule(job: Job, of_head: Rule, updates: int) -> Rule:
+def offset_rule(job: Job, of_head: Rule, updates: float) -> Rule:
     """For the bias of a head's logits, which must reach its own site's mean labels in good time.
 
     Otherwise the trunk learns them for that site, and so shifts the logits of every other site.
@@ -117,6 +133,10 @@ def centring(job: Job) -> float:
 
     The stand-in's is fixed with its weights. Other networks need more: journal/real-networks.md.
     """
+    import os
+
+    if "X_CEN" in os.environ:
+        return float(os.environ["X_CEN"])
     if job.training.optimiser != "muon":
         return 0.0
     return 0.7 / job.epochs if job.network.build == STAND_IN else 0.9

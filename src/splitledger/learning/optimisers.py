@@ -75,7 +75,7 @@ def update(
                     _decay(state[name], (anchors or {}).get(name), rules.get(name, rule))
                     _step(state, name, gradient, rules.get(name, rule), own_number)
         elif own and not rule.is_frozen:
-            step_with(factories[part.name], state, own, rule.share, part.attributes)
+            step_with(factories[part.name], state, own, rule.share, part.attributes, part.name)
 
 
 def skip(state: Tensors) -> None:
@@ -147,12 +147,13 @@ def step_with(
     gradients: Mapping[str, Tensor | None],
     share: float,
     attributes: Mapping[str, Mapping[str, Any]] | None = None,
+    part: PartName = "trunk",
 ) -> None:
     """Makes the user's optimiser afresh, hands it what it kept last time, and takes that back."""
     parameters = {name: nn.Parameter(state[name]) for name in gradients}  # of the same memory
     for name, parameter in parameters.items():
         vars(parameter).update(attributes[name] if attributes else {})
-    optimiser, part = factory(list(parameters.values())), min(parameters).partition(".")[0]
+    optimiser = factory(list(parameters.values()))
     # Beside what it keeps for each weight, it may keep tensors for a group or for all weights.
     shared: dict[str, Any] = {f"{part}:all": optimiser.state}
     for number, group in enumerate(optimiser.param_groups):

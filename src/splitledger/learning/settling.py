@@ -16,7 +16,7 @@ import torch
 from torch import Tensor
 
 from splitledger.config.job import Job
-from splitledger.learning import draws
+from splitledger.learning import draws, pooling, untrained
 from splitledger.learning.measuring import add_batch
 from splitledger.learning.network.building import BuiltNetwork
 from splitledger.learning.network.definition import Loss
@@ -73,6 +73,8 @@ class BatchesForward:
         shapes = network.feature_shape, network.logit_shape, network.label_shape
         most = max(1, _MOST_HELD_BYTES // (4 * job.batch_size * sum(map(math.prod, shapes))))
         self.batches = list(batches[-most:]) if loss or network.head.momenta else []
+        if network.choice.one_model:  # one batch shows which outputs have been trained
+            self.batches = self.batches or list(batches[-1:])
 
     def activations(self, batch: int) -> memoryview:
         scans, labels = self._read(batch)
@@ -91,6 +93,9 @@ class BatchesForward:
             return from_wire(received[batch], shape), skips
 
         self._measure(head, self.batches, inputs)
+        if self._network.choice.one_model and features:
+            taught = pooling.taught_in(from_wire(features[0], shape))
+            self._settlement |= untrained.as_taught(taught, self._network)
         if self._loss and self.batches:
             scored = [
                 Scored(head.infer(self._weights, *inputs(batch)), self._labels[batch])

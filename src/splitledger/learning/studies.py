@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 SIDE_PIXELS = 128
+SYNTHETIC_FINDINGS = 14
 
 Shape = tuple[int, ...]
 Indices = NDArray[np.intp]

@@ -19,7 +19,7 @@ import torch
 from blake3 import blake3
 from msgspec.structs import replace
 
-from splitledger.config.job import Data, Job
+from splitledger.config.job import Job
 from splitledger.config.versions import FIRST
 from splitledger.learning import draws, muon
 from splitledger.learning.hospital import BottomAndHead
@@ -96,8 +96,7 @@ def _train_trunk(job: Job, trunk: Trunk) -> str:
 
 def _train_once(like: Job) -> Iterator[Buffer]:
     """Yields every gradient and state that came out."""
-    data = Data(findings=like.data.findings)
-    job = Job(studies=(_STUDIES,), network=like.network, data=data, versions=like.versions)
+    job = Job(studies=(_STUDIES,), network=like.network, data=like.data, versions=like.versions)
     if job.versions.arithmetic != FIRST.arithmetic:
         job = replace(job, seed=like.seed)  # or every node would build and keep a second network
     built = network_of(job)
@@ -115,7 +114,7 @@ def _train_once(like: Job) -> Iterator[Buffer]:
     facts = RoundFacts(number=1, steps=1, weight=0.7, mean_staleness=3.0, progress=0.5)
     private = hospital.apply(private, private_gradient, facts.progress)
     yield from (activation_gradient, trunk_gradient, private_gradient)
-    if job.versions.arithmetic == FIRST.arithmetic or "trunk" in built.optimisers:
+    if job.versions.arithmetic == FIRST.arithmetic or built.has_own_round_optimiser:
         yield trunk.advance(shared, trunk.add(None, [(facts.weight, trunk_gradient)]), facts)
     else:  # a round of Muon on a large trunk would hold up every node's start
         yield from (shared, *map(_probe_muon, _PROBE_SHAPES))

@@ -10,7 +10,8 @@ pass takes most of the batch's mean out of the features' gradient, which is call
 
 A pass normalises by its own batch, so each bottom and head learn around their own hospital's means.
 No running statistics could suit them all, and any would go stale as the trunk moves on. So rounds
-leave them alone, and `measure` finds one hospital's on the very version that is to score.
+leave them alone, and `measure` finds one hospital's on the very version that is to score. Only a
+job with one model pools them: see `pooling.py`.
 
 Weight decay pulls a matrix that was drawn at random towards zero, so that the draw is forgotten. It
 pulls one that was pretrained, or comes from an earlier run, towards its starting values instead.
@@ -36,13 +37,14 @@ from blake3 import blake3
 from splitledger.config.job import Job
 from splitledger.config.versions import FIRST
 from splitledger.errors import BadInputError
-from splitledger.learning import hyperparameters, optimisers, owners
+from splitledger.learning import hyperparameters, optimisers, owners, pooling
 from splitledger.learning.adding import KEPT, add_up, pack_narrowly, served_of
 from splitledger.learning.chains.routing import giving_up
 from splitledger.learning.fine_tuning import FineTuning
 from splitledger.learning.layout import Allocate, Arrays, header_of, pack, private_memory, views
 from splitledger.learning.measuring import add_batch
 from splitledger.learning.network.building import BuiltNetwork, network_of
+from splitledger.learning.network.one_model import FIXED, TAUGHT
 from splitledger.learning.tensors import (
     Tensors,
     decode,
@@ -153,6 +155,8 @@ class Trunk:
         with self._precision():
             features = self._network.trunk.infer(weights, received).float()
         require_finite("the activations or the trunk's features are", [features])
+        if self._job.network.one_model:
+            features = pooling.marking_untaught(features, weights)
         return bytes(to_wire(features))
 
     def served(self, state: Buffer) -> bytes:
@@ -216,16 +220,21 @@ class Trunk:
     ) -> memoryview:
         """Applies a round to a writable state, and returns that unless its layout must change."""
         rule = hyperparameters.trunk_rule(self._job, facts, self._network.schedule)
-        update = functools.partial(
-            self._update, facts, self._fine_tuning.rules(rule), self._anchors
-        )
+        rules, weight = self._fine_tuning.rules(rule), 0.0
+        if self._job.network.one_model:
+            rules["head"] = hyperparameters.joined_head_rule(self._job, facts, rule)
+            rounds = self._job.total_steps / self._job.round_steps
+            of_offsets = hyperparameters.offset_rule(self._job, rules["head"], rounds)
+            rules |= dict.fromkeys(self._network.offsets, of_offsets)
+            weight = pooling.weight_of(total)
+        update = functools.partial(self._update, facts, weight, rules, self._anchors)
         if self._left_out and not self._left_out.isdisjoint(arrays := views(state)):
             state = pack({name: arrays[name] for name in arrays.keys() - self._left_out}, allocate)
         return owners.update_in_place(state, total, update, self._owners, allocate)
 
     @functools.cached_property
     def _owners(self) -> int | None:
-        if "trunk" in self._network.optimisers:
+        if self._network.has_own_round_optimiser:
             return None
         sizes = [self._network.trunk.initial[name].nbytes for name in self._network.trunk.trained]
         return owners.owners_for(sizes)
@@ -233,19 +242,24 @@ class Trunk:
     def _update(
         self,
         facts: RoundFacts,
+        weight: float,
         rules: dict[str, optimisers.Rule],
         anchors: Tensors,
         tensors: Tensors,
         sums: Tensors,
     ) -> None:
         """Updates one owner's share of the state, in place."""
-        trunk = self._network.trunk
+        network = self._network
+        reported = {name: sums.pop(name) for name in sums.keys() - network.trunk.trained}
+        for name in reported.keys() - self._frozen:
+            pooling.pool(name, tensors[name], reported[name], weight, facts)
         # The old lead is not needed any more, so its room keeps the old weight meanwhile.
         leads = {name: optimisers.kept(tensors, "lead", name).copy_(tensors[name]) for name in sums}
         gradients = {name: total.div_(self._job.round_steps) for name, total in sums.items()}
-        optimisers.update(tensors, gradients, [trunk], rules, self._network.optimisers, anchors)
-        for name in (trunk.momenta.keys() - self._frozen) & tensors.keys():
-            optimisers.kept(tensors, _STALE, name)
+        optimisers.update(tensors, gradients, network.in_rounds, rules, network.optimisers, anchors)
+        if network.has_own_statistics:
+            for name in (network.trunk.momenta.keys() - self._frozen) & tensors.keys():
+                optimisers.kept(tensors, _STALE, name)
         rounds = hyperparameters.rounds_ahead(self._job, facts)
         for name, lead in leads.items():
             torch.sub(tensors[name], lead, out=lead).mul_(rounds)
@@ -280,7 +294,7 @@ def sizes_of(job: Job) -> TrunkSizes:
     frozen_bytes = sum(network.trunk.initial[name].nbytes for name in _left_out_of_versions(job))
     weights_bytes = network.trunk.weights_bytes - frozen_bytes
     is_adam = job.training.optimiser == "adam"
-    copies = _OWN_OPTIMISER_COPIES if "trunk" in network.optimisers else int(is_adam)
+    copies = _OWN_OPTIMISER_COPIES if network.has_own_round_optimiser else int(is_adam)
     pass_bytes = network.held_bytes(job.batch_size)
     return TrunkSizes(pass_bytes, weights_bytes, frozen_bytes, copies * weights_bytes)
 
@@ -289,7 +303,8 @@ def _left_out_of_versions(job: Job) -> frozenset[str]:
     if job.versions.arithmetic == FIRST.arithmetic:
         return frozenset()
     trunk = network_of(job).trunk
-    return frozenset(trunk.initial.keys() - {*trunk.trained, *trunk.momenta})
+    flags = (FIXED, TAUGHT) if job.network.one_model else ()
+    return frozenset(trunk.initial.keys() - {*trunk.trained, *trunk.momenta, *flags})
 
 
 def _key(network: BuiltNetwork, received: torch.Tensor) -> bytes:
@@ -310,13 +325,13 @@ class _Pass:
         pack_gradient: Callable[[Arrays, Allocate], memoryview],
         may_overwrite: bool,
     ) -> None:
-        received = network.wire.unpack(activations).requires_grad_()
+        received = network.wire.unpack(activations).requires_grad_(network.cut.has_gradient)
         spare = giving_up(received if may_overwrite else None)
         forward = network.trunk.train(weights, received, _key(network, received))
         forward.output = forward.output.float()
         # Every activation reaches every feature of its study, so 16 MiB need not be searched.
         require_finite("the activations or the trunk's features are", [forward.output])
-        self._held = [(received, forward, network.wire.bitmaps_in(activations), spare)]
+        self._held = [(received, forward, network.wire.bitmaps_in(activations), spare, weights)]
         self._network, self._centring, self._pack = network, centring, pack_gradient
         self.gradient_norm = 0.0
         self.features = bytes(to_wire(forward.output))
@@ -331,15 +346,20 @@ class _Pass:
 
     @_users_code()
     def _backward(self, feature_gradient: Buffer, allocate: Allocate) -> tuple[memoryview, Buffer]:
-        received, forward, bitmaps, spare = self._held.pop()
-        pulled = from_wire(feature_gradient, self._network.feature_shape)
+        received, forward, bitmaps, spare, weights = self._held.pop()
+        network, reported = self._network, {}
+        pulled = from_wire(feature_gradient, network.feature_shape)
+        if network.choice.one_model:
+            reported = pooling.report(network.trunk, weights, forward.statistics, pulled)
         if self._centring and not is_missing(pulled):
             pulled = pulled.sub(pulled.mean(0), alpha=self._centring)
         with spare:
-            gradients = forward.gradients(forward.output, pulled, activations=received)
-        activation_gradient = gradients.pop("activations")
-        gradients = {name: gradients[name] for name in self._network.trunk.trained}
+            wanted = {"activations": received} if network.cut.has_gradient else {}
+            found = forward.gradients(forward.output, pulled, None, **wanted)
+        gradients = {name: found[name] for name in network.trunk.trained}
         self.gradient_norm = require_finite("the trunk's gradient is", gradients.values())
-        arrays = {name: each.detach().numpy() for name, each in gradients.items()}
+        arrays = {name: each.detach().numpy() for name, each in (gradients | reported).items()}
         table = self._pack(arrays, allocate)
-        return self._network.wire.pack_gradient(activation_gradient, bitmaps), table
+        if not wanted:
+            return memoryview(b""), table
+        return network.wire.pack_gradient(found["activations"], bitmaps), table

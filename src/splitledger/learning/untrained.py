@@ -9,6 +9,9 @@ the flags of its batch, and applying the step sets those that the batch has. So 
 is exact for each snapshot, is rebuilt and replayed with the weights, goes with them into a job that
 has `[start]`, and never leaves the hospital. It is made from the labels as they are protected.
 
+With one model, any hospital's labels train a finding for all. So there the trunk has the flags for
+the findings (`pooling.py`), and a settlement puts those in the place of the hospital's own.
+
 A run with arithmetic 1 has no record, and all its outputs are shown, as they always were.
 """
 
@@ -66,6 +69,18 @@ def of_batch(
         has_grey = any(is_grey(scan, network) and np.ptp(scan) for scan in scans())
         record[_GREY] = torch.tensor([float(has_grey)])
     return record
+
+
+def as_taught(outputs: Tensor, network: BuiltNetwork) -> Tensors:
+    """Returns the record of the findings, given the one model's flag for each of its outputs."""
+    is_one_each = len(outputs) == network.findings
+    return {_FINDINGS: outputs if is_one_each else outputs.amax().repeat(network.findings)}
+
+
+def of_one_model(outputs: Tensor, network: BuiltNetwork) -> Tensors:
+    """Returns a whole record. No hospital says what it has seen, so only colours may be grey."""
+    takes_grey = network.input_shape[0] in (1, 3)
+    return as_taught(outputs, network) | {_GREY: torch.tensor([float(takes_grey)])}
 
 
 def note(state: Tensors, gradients: Tensors) -> None:

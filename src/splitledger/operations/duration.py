@@ -47,7 +47,8 @@ def duration(job: Job, cores: int) -> datetime.timedelta:
     network, weights_bytes = network_of(job), sizes_of(job).weights_bytes
     took, threads = _time_arithmetic(job), min(cores, job.numerics.threads_a_pass)
     payload_bytes = job.batch_size * network.cut.activation_bytes
-    moving_s = _STEP_S + 2 * payload_bytes * _PAYLOAD_BYTE_S + weights_bytes * _GRADIENT_BYTE_S
+    moved_bytes = job.batch_size * network.cut.both_ways_bytes
+    moving_s = _STEP_S + moved_bytes * _PAYLOAD_BYTE_S + weights_bytes * _GRADIENT_BYTE_S
     rounds = math.ceil(job.total_steps / job.round_steps)
     spreading_s = weights_bytes * _VERSION_BYTE_S
     arithmetic_s = took.hospital_s + threads * took.pass_s
@@ -74,7 +75,7 @@ def duration(job: Job, cores: int) -> datetime.timedelta:
 def _batches_forward(job: Job) -> int:
     """Counts the batches that only go forward: to score epochs, and to settle snapshots."""
     snapshots = planned_snapshots(job)
-    measurings = job.epochs if network_of(job).trunk.momenta else 0
+    measurings = job.epochs if network_of(job).has_own_statistics else 0
     return sum(
         job.epochs * math.ceil((job.data.held_out or job.studies_of(name) / 20) / job.batch_size)
         + (snapshots + measurings) * min(MEASURED_BATCHES, job.batches_of(name))
@@ -101,14 +102,14 @@ def _time_arithmetic(job: Job) -> _Arithmetic:
             return trunk_pass.backward(trunk_pass.features)[1]
 
         pass_s, gradient = _timed(through, clock)
-        if "trunk" not in network.optimisers:  # a user's own runs only where a crash is survived
+        if not network.has_own_round_optimiser:  # which runs only where a crash is survived
             total = trunk.add(None, [(1.0, gradient)])
             facts = RoundFacts(1, steps=1, weight=1, mean_staleness=0, progress=0, unfinished=1)
             round_s, _ = _timed(lambda: len(trunk.advance(state, total, facts)), clock)
     sizes = [network.trunk.initial[name].nbytes for name in network.trunk.trained]
     threads = owners_for(sizes) if job.numerics == PORTABLE else 1
     # Going backward takes twice as long as going forward.
-    return _Arithmetic(3 * bottom_s, pass_s, round_s, threads)
+    return _Arithmetic((1 + 2 * network.cut.has_gradient) * bottom_s, pass_s, round_s, threads)
 
 
 def _timed(

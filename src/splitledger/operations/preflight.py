@@ -351,9 +351,10 @@ class _Machine:
             raise BadInputError(
                 "The connection broke during the speed test. Check the VPN and its MTU."
             )
-        step_s = job.batch_studies(name, 0) * network_of(job).cut.activation_bytes / bytes_per_s
-        self._link_s = step_s
-        least = datetime.timedelta(seconds=round(job.steps_of(name) * step_s / 2))
+        cut = network_of(job).cut  # the probe has counted a byte once for going there and back
+        upload_s = job.batch_studies(name, 0) * cut.activation_bytes / bytes_per_s / 2
+        self._link_s = step_s = (1 + cut.has_gradient) * upload_s
+        least = datetime.timedelta(seconds=round(job.steps_of(name) * upload_s))
         return (
             f"{16e-6 * bytes_per_s:,.0f} Mbit/s: one step's data takes {step_s:.2f} s to transfer, "
             f"and all steps take {least} or more"

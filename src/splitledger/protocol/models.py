@@ -38,13 +38,19 @@ class Cut(msgspec.Struct, frozen=True):
     feature_bytes: int
     bitmap_bits: int = 0
     value_bytes: int = 4
+    has_gradient: bool = True  # of the activations, which a job with one model does without
 
     @property
     def bitmap_bytes(self) -> int:
         return 4 * math.ceil(self.bitmap_bits / 32)  # so that the values after it stay aligned
 
     def gradient_bytes(self, studies: int, sent_bytes: int) -> int:
-        return sent_bytes - studies * self.bitmap_bytes
+        return sent_bytes - studies * self.bitmap_bytes if self.has_gradient else 0
+
+    @property
+    def both_ways_bytes(self) -> int:
+        """Returns about the most that one study's activations and their gradient weigh together."""
+        return (1 + self.has_gradient) * self.activation_bytes
 
     def may_weigh(self, studies: int, sent_bytes: int) -> bool:
         spared_bytes = studies * self.activation_bytes - sent_bytes

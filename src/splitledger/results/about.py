@@ -84,7 +84,7 @@ def read_scans(model: str | os.PathLike[str], files: Iterable[str | os.PathLike[
 
 def about_of(path: Path) -> About:
     try:
-        text = _text_in(path)
+        text = text_in(path)
     except ModuleNotFoundError:
         raise
     except Exception as error:  # each library has errors of its own for a damaged file
@@ -106,7 +106,7 @@ def about_of(path: Path) -> About:
     return about
 
 
-def _text_in(path: Path) -> str | bytes:
+def text_in(path: Path) -> str | bytes:
     if path.suffix == WEIGHTS:
         from safetensors import safe_open
 

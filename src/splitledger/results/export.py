@@ -27,7 +27,7 @@ from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN, NetworkChoice
 from splitledger.errors import BadInputError
 from splitledger.learning.network.agreement import DrawsInAnyLayout
-from splitledger.learning.network.building import BuiltNetwork, blamed, build_network, network_of
+from splitledger.learning.network.building import BuiltNetwork, as_cut, blamed, network_of
 from splitledger.learning.network.cutting import InParts
 from splitledger.learning.network.definition import Setting, SplitNetwork
 from splitledger.learning.network.joined import (
@@ -39,6 +39,7 @@ from splitledger.learning.network.joined import (
     tensors_of,
     withholding,
 )
+from splitledger.learning.network.one_model import as_one_model
 from splitledger.learning.network.user_code import folder_of, load_function, sources
 from splitledger.learning.offsets import shifted
 from splitledger.learning.tensors import decode
@@ -76,7 +77,7 @@ def as_weights(model: OwnModel, trunk_part: bytes) -> bytes:
     choice, (trained, offsets) = model.job.network, _trained(model, trunk_part)
     held = tensors_of(nn.ModuleDict(trained.parts))
     if trained.model is not None:
-        common = build_network(choice, model.network.setting)
+        common = as_cut(choice, model.network.setting)
         fill(nn.ModuleDict(common.parts), held)  # which are the model's own
         assert common.model is not None
         held = common.model.state_dict()
@@ -106,21 +107,23 @@ def as_weights(model: OwnModel, trunk_part: bytes) -> bytes:
 
 
 def _untrained(network: BuiltNetwork, secret: bytes | None) -> SplitNetwork:
-    common = build_network(network.choice, network.setting)
+    common = as_cut(network.choice, network.setting)
     if secret is None:
         return common
-    own = build_network(network.choice, Setting(network.setting.findings, (network.seed, secret)))
+    own = as_cut(network.choice, Setting(network.setting.findings, (network.seed, secret)))
     return dataclasses.replace(common, bottom=own.bottom)
 
 
 def _trained(model: OwnModel, trunk_part: bytes) -> tuple[SplitNetwork, Tensor | None]:
     """Returns the network, and the offsets if those must still be added to its logits."""
-    network = _untrained(model.network, None if model.job.privacy.common_start else model.secret)
+    network = _untrained(model.network, None if model.job.has_common_bottom else model.secret)
     # The trunk as it is served, with its lead: that is what the hospital was scored through.
     weights = decode(model.own_part) | decode(Trunk(model.job).served(trunk_part))
     names = (name for part in model.network.parts for name in part.initial)
-    fill(nn.ModuleDict(network.parts), {name: weights[name] for name in names})
-    offsets = weights.get(OFFSETS)
+    as_trained, offsets = network, weights.get(OFFSETS)
+    if model.job.network.one_model:
+        as_trained = as_one_model(network, model.network.findings)
+    fill(nn.ModuleDict(as_trained.parts), {name: weights[name] for name in names})
     if offsets is None or not offsets.any():
         return network, None
     if (bias := _last_bias(network, model.network.made_up_scans(3))) is None:
@@ -163,12 +166,7 @@ def _program(whole: nn.Module, job: Job, network: BuiltNetwork, about: dict[str,
     try:
         with quietly():
             with _lengths_left_open(whole, network.choice):
-                program = torch.export.export(
-                    whole,
-                    (torch.zeros(2, *network.input_shape),),
-                    dynamic_shapes=({0: torch.export.Dim.DYNAMIC},),
-                )
-            program.example_inputs = None  # which would be pickled
+                program = traced(whole, network.input_shape)
             torch.export.save(program, file, extra_files={"about.json": json.dumps(about)})
             loaded = torch.export.load(io.BytesIO(file.getvalue())).module()
             every_size = range(1, job.batch_size + 1) if _assumes_a_size(program) else ()
@@ -181,6 +179,14 @@ def _program(whole: nn.Module, job: Job, network: BuiltNetwork, about: dict[str,
             "values nor depend on the batch's size."
         ) from error
     return file.getvalue()
+
+
+def traced(whole: nn.Module, input_shape: tuple[int, ...]) -> torch.export.ExportedProgram:
+    """Returns the model as a program for batches of any size."""
+    any_size = ({0: torch.export.Dim.DYNAMIC},)
+    program = torch.export.export(whole, (torch.zeros(2, *input_shape),), dynamic_shapes=any_size)
+    program.example_inputs = None  # which would be pickled
+    return program
 
 
 def cause_of(error: Exception) -> str:

@@ -1,10 +1,13 @@
 """An exported model, which `predict` and `evaluate` use on one machine and without its run."""
 
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import torch
 
+from splitledger.config.names import plain
+from splitledger.data import cells
 from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.learning.network.joined import TASK
 from splitledger.learning.studies import Floats, Shape
@@ -68,7 +71,7 @@ class ExportedModel:
         self.untrained = Untrained(b"", self.network, about.findings, about.untrained)
         self.untrained.takes_grey = about.takes_grey
         try:
-            self._logits_of = _without_task(torch.export.load(path).module())
+            self.without_task = _without_task(torch.export.load(path).module())
         except Exception as error:  # PyTorch has no error of its own for this
             if is_passing(error):
                 raise
@@ -77,15 +80,29 @@ class ExportedModel:
                 "the model again with this PyTorch."
             ) from None
 
-    def score(self, scans: Floats) -> Floats:
+    def probabilities_in(self, given: Sequence[str], option: str) -> dict[str, float]:
+        """Reads options such as `0.3`, which is for every finding, and `effusion=0.2`."""
+        found: dict[str, float] = {}
+        for words in sorted(given, key=lambda words: "=" in words):
+            name, _, number = words.rpartition("=")
+            findings = [each for each in self.findings if not name or plain(each) == plain(name)]
+            if not findings or (value := cells.number(number)) is None or not 0 <= value <= 1:
+                raise BadInputError(
+                    f"`{option}` cannot be {words!r}. Give a probability from 0 to 1, or one of "
+                    f"the model's findings with its own, as in `{self.findings[0]}=0.3`."
+                )
+            found |= dict.fromkeys(findings, value)
+        return found
+
+    def score(self, scans: Floats, as_logits: bool = False) -> Floats:
         with torch.no_grad():
-            logits = self._logits_of(torch.tensor(scans).contiguous())
+            logits = self.without_task(torch.tensor(scans).contiguous())
         if not (predictions := self.network.task.predict(logits.double())).isfinite().all():
             raise FatalError(
                 f"{self.path} gives NaN or infinity. Check that the scans are scaled as in "
                 "training."
             )
-        found: Floats = predictions.numpy()
+        found: Floats = (logits if as_logits else predictions).numpy()
         return found
 
 

@@ -134,9 +134,9 @@ async def open_model(
         else:
             chosen = choose(snapshots, number)
         if terms:
-            _require_usable(terms, job)
+            require_usable(terms, job)
         part = _own_part(folder, config, secret, chosen)
-        if network.trunk.momenta and config.name not in chosen.snapshot.statistics:
+        if network.has_own_statistics and config.name not in chosen.snapshot.statistics:
             raise BadInputError(
                 f"Snapshot {chosen.number} has no running statistics for {config.name}, which had "
                 "trained nothing yet or could not measure them. Choose another with `--snapshot`."
@@ -163,7 +163,7 @@ def _window_of_training(config: NodeConfig) -> Window:
     return trained
 
 
-def _require_usable(logged: Begin, job: Job) -> None:
+def require_usable(logged: Begin, job: Job) -> None:
     """Refuses other terms than the run's, but lets another PyTorch use the stored weights.
 
     With the same PyTorch, other numerics mean that something else has changed, such as a library

@@ -4,9 +4,12 @@ A kit has one node's file, and reaches the trunk through the servers. A folder w
 run's, or kits copied over each other: there the user names a hospital, and the disks are at hand.
 """
 
+import contextlib
+from collections.abc import Iterator
 from pathlib import Path
 
 from splitledger.audit.findings import Findings
+from splitledger.audit.log import Log
 from splitledger.audit.sources.servers import TrunkServers
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.names import in_order
@@ -57,13 +60,11 @@ def has_stopped(folder: RunFolder) -> bool:
         return True
 
 
-def fetch_trunk_part(
-    operator: NodeConfig, number: int | None, hospital: str | None
-) -> tuple[Chosen, bytes]:
-    """The trunk's part of a snapshot, which only an operator may ask for.
-
-    Beside it are the running statistics of the hospital that it is for, and no other's.
-    """
+@contextlib.contextmanager
+def snapshot_at_servers(
+    operator: NodeConfig, number: int | None
+) -> Iterator[tuple[TrunkServers, Log, Chosen]]:
+    """Reads the log from the servers, and chooses a snapshot whose parts they can be asked for."""
     with TrunkServers(operator) as servers:
         chosen = choose((log := servers.read_log(Findings())).state.snapshots, number)
         if number is None and (why := servers.why_stale(log)):
@@ -71,6 +72,17 @@ def fetch_trunk_part(
                 f"The run may have a later or better snapshot, because {why}. Start those "
                 f"servers, or ask for this one with `--snapshot {chosen.number}`."
             )
+        yield servers, log, chosen
+
+
+def fetch_trunk_part(
+    operator: NodeConfig, number: int | None, hospital: str | None
+) -> tuple[Chosen, bytes]:
+    """The trunk's part of a snapshot, which only an operator may ask for.
+
+    Beside it are the running statistics of the hospital that it is for, and no other's.
+    """
+    with snapshot_at_servers(operator, number) as (servers, _, chosen):
         if hospital and hospital not in chosen.snapshot.parts:
             raise BadInputError(
                 f"Snapshot {chosen.number} does not include {hospital}. Check `--hospital`, or "

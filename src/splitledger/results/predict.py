@@ -59,9 +59,10 @@ def in_dataset(function: str, model: Model) -> NewScans:
 
 
 async def predict(
-    model: Model, scans: NewScans, in_parallel: bool
+    model: Model, scans: NewScans, in_parallel: bool, as_logits: bool = False
 ) -> AsyncIterator[tuple[str, Floats | str]]:
     """Yields each scan's name with its predictions, or with its problem and the fix."""
+    assert not as_logits or isinstance(model, ExportedModel)
 
     def checked(scan: Floats | str) -> Floats | str:
         if isinstance(scan, str) or model.untrained.takes_grey:
@@ -70,7 +71,7 @@ async def predict(
 
     async def score(scans: Floats) -> Floats:
         if isinstance(model, ExportedModel):
-            return model.score(scans)
+            return model.score(scans, as_logits)
         return await _through_the_trunk(model, scans)
 
     size = model.batch_size if isinstance(model, ExportedModel) else model.job.batch_size

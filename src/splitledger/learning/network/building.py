@@ -29,6 +29,7 @@ from splitledger.learning.chains.routing import reroute_layers
 from splitledger.learning.network.cutting import CutError, cut
 from splitledger.learning.network.definition import Setting, SplitNetwork
 from splitledger.learning.network.joined import layers_of, start_in_training
+from splitledger.learning.network.one_model import OF_THE_HEAD, as_one_model
 from splitledger.learning.network.own_files import watched, with_files
 from splitledger.learning.network.parts import Part, Skips
 from splitledger.learning.network.pretrained import load_weights, loaded_matrices
@@ -36,7 +37,7 @@ from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.network.user_code import file_digest, folder_of, load_function
 from splitledger.learning.network.zeros import why_zeros_matter
 from splitledger.learning.products import reroute_products
-from splitledger.learning.studies import Floats
+from splitledger.learning.studies import SYNTHETIC_FINDINGS, Floats
 from splitledger.learning.tasks.findings import Findings
 from splitledger.learning.tasks.task import Task
 from splitledger.learning.tensors import from_wire, to_wire
@@ -49,7 +50,15 @@ _TRIAL_STUDIES = 2  # BatchNorm may need more than one
 def build_network(
     choice: NetworkChoice, setting: Setting, chance: KeyedDraws | None = None
 ) -> SplitNetwork:
-    """The result has a bottom, a trunk and a head, however the function gave them."""
+    """Returns the network with the bottom, the trunk and the head that the parties run."""
+    network = as_cut(choice, setting, chance)
+    return as_one_model(network, setting.findings) if choice.one_model else network
+
+
+def as_cut(
+    choice: NetworkChoice, setting: Setting, chance: KeyedDraws | None = None
+) -> SplitNetwork:
+    """Returns the network with its own bottom, trunk and head, however the function gave them."""
     network = as_defined(choice, setting, chance)
     if network.model is None:
         if choice.cut_after or choice.weights:
@@ -145,10 +154,12 @@ class BuiltNetwork:
         self.task, self.optimisers = network.task, network.optimisers
         self.loss = self.task.using(network.loss) if network.loss else self.task.loss
         self.augment, self.schedule = network.augment, network.schedule
-        self.bottom = Part("bottom", network.parts["bottom"], uses_chains)
+        self.bottom = Part("bottom", network.parts["bottom"], uses_chains, choice.one_model)
         self.trunk = Part("trunk", network.parts["trunk"], uses_chains)
         self.head = Part("head", network.parts["head"], uses_chains)
         self.parts = (self.bottom, self.trunk, self.head)
+        # Whether each hospital has running statistics of its own for the trunk.
+        self.has_own_statistics = bool(self.trunk.momenta) and not choice.one_model
 
         scans = self.made_up_scans(_TRIAL_STUDIES)
         activations, in_bottom = self._try(self.bottom, scans, "`input_shape`")
@@ -156,9 +167,13 @@ class BuiltNetwork:
         logits, in_head = self._try(self.head, as_received(features), "the trunk's output")
         if choice.build != STAND_IN:  # whose nodes should start quickly
             self._require_a_gradient(scans)
+        if choice.one_model and not self.trunk.trained:
+            problem = "`network.one_model` freezes the bottom, and no other weight is trained."
+            raise fault(choice, f"{problem} Unfreeze a layer of the trunk or the head.")
         self.logit_shape = tuple(logits.shape[1:])
-        biases = (name for name in self.head.trained if name.endswith(".bias"))
-        self.offsets = [n for n in biases if self.head.initial[n].shape == self.logit_shape]
+        head = self.in_rounds[-1] if choice.one_model else self.head
+        biases = (name for name in head.trained if name.endswith(".bias"))
+        self.offsets = [n for n in biases if head.initial[n].shape == self.logit_shape]
         # Not the setting's, if that is made up and the head is of a fixed size.
         self.findings = findings if self.fits(findings) else self.logit_shape[0]
         self.label_shape = self.task.label_shape(self.findings, self.input_shape)
@@ -166,7 +181,8 @@ class BuiltNetwork:
         self.feature_shape = tuple(features.shape[1:])
         self.cut_format = self._choose_format()
         self.wire = wire_of(self.cut_format, self.activation_shape)
-        self.cut = replace(self.wire.cut, feature_bytes=4 * math.prod(self.feature_shape))
+        feature_bytes, has_gradient = 4 * math.prod(self.feature_shape), not choice.one_model
+        self.cut = replace(self.wire.cut, feature_bytes=feature_bytes, has_gradient=has_gradient)
         # Beside what autograd keeps, a layer's backward pass holds a gradient in and one out.
         self._inner_bytes = math.ceil((sum(kept) + 2 * max(kept, default=0)) / _TRIAL_STUDIES)
         # What a hospital holds of one study during a step, with the activations' gradient.
@@ -176,6 +192,20 @@ class BuiltNetwork:
 
     def fits(self, findings: int) -> bool:
         return self.logit_shape == self.task.logit_shape(findings, self.input_shape)
+
+    @functools.cached_property
+    def in_rounds(self) -> list[Part]:
+        """What rounds train: the trunk, and after it the network's own head if that has joined it."""
+        if not self.choice.one_model:
+            return [self.trunk]
+        head = [name for name in self.trunk.trained if name.startswith(OF_THE_HEAD)]
+        rest = [name for name in self.trunk.trained if name not in head]
+        return [self.trunk.training_only(rest, "trunk"), self.trunk.training_only(head, "head")]
+
+    @property
+    def has_own_round_optimiser(self) -> bool:
+        """Whether a round runs an optimiser that the network has brought."""
+        return any(part.name in self.optimisers for part in self.in_rounds)
 
     @functools.cached_property
     def pretrained(self) -> frozenset[str]:
@@ -195,9 +225,11 @@ class BuiltNetwork:
         return studies * study_bytes + self.trunk.weights_bytes + 2 * trained_bytes
 
     def bottom_of(self, job: Job, secret: bytes) -> Part:
-        return self.bottom if job.privacy.common_start else self.secret_bottom(secret)
+        return self.bottom if job.has_common_bottom else self.secret_bottom(secret)
 
     def secret_bottom(self, secret: bytes) -> Part:
+        if self.choice.one_model:
+            return self.bottom
         network = build_network(self.choice, Setting(self.setting.findings, (self.seed, secret)))
         bottom = Part("bottom", network.parts["bottom"], self.uses_chains)
         bottom.trained, bottom.is_random = self.bottom.trained, self.bottom.is_random
@@ -306,7 +338,8 @@ def network_of(job: Job, findings: int | None = None) -> BuiltNetwork:
     findings = findings or len(job.data.findings)
     choice = msgspec.msgpack.encode(job.network)
     uses_chains = job.versions.arithmetic != FIRST.arithmetic
-    network = _built(choice, job.seed, findings or _MADE_UP_FINDINGS, uses_chains)
+    assumed = _findings_of_one_model(job, findings) if job.network.one_model else _MADE_UP_FINDINGS
+    network = _built(choice, job.seed, findings or assumed, uses_chains)
     if not findings and not (isinstance(network.task, Findings) and len(network.input_shape) == 3):
         raise fault(
             job.network,
@@ -322,6 +355,18 @@ def network_of(job: Job, findings: int | None = None) -> BuiltNetwork:
             f"needs {wanted}. Give its last layer `setting.findings` outputs.",
         )
     return network
+
+
+def _findings_of_one_model(job: Job, in_the_studies: int) -> int:
+    """Returns the number of findings as the servers know it, which have the head but no studies."""
+    if not job.data.npz:
+        return len(job.data.findings) or SYNTHETIC_FINDINGS
+    if in_the_studies not in (0, job.data.npz_findings):
+        raise BadInputError(
+            f"{job.data.npz}: with `network.one_model`, the trunk servers must know how many "
+            f"findings `data.npz` has. Write `npz_findings = {in_the_studies}` under `[data]`."
+        )
+    return job.data.npz_findings
 
 
 def listing_files(job: Job) -> Job:

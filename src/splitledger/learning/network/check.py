@@ -22,6 +22,7 @@ from splitledger.learning import draws, optimisers
 from splitledger.learning.network.agreement import check_agreement, require_agreement
 from splitledger.learning.network.building import (
     BuiltNetwork,
+    as_cut,
     as_defined,
     as_received,
     blamed,
@@ -70,13 +71,14 @@ def check_network(job: Job, findings: int | None = None, node: str = "") -> None
     for part in network.parts:
         _check_short_batch(network, part, inputs[torch.arange(fewest) % len(inputs)])
         inputs = _check_pure(network, part, inputs)
+    for part in network.in_rounds if job.network.one_model else network.parts:
         _check_optimiser(network, part)
     if job.network.cut_after:
         with blamed(job.network, "the model fails on a batch", "Fix its `forward`."):
-            check_agreement(build_network(job.network, network.setting), (fewest, job.batch_size))
+            check_agreement(as_cut(job.network, network.setting), (fewest, job.batch_size))
     _check_scores_one_study(network)
     _check_keeps_nothing(network)
-    if not job.privacy.common_start:
+    if not job.has_common_bottom:
         require_no_shared_draw(network, secret_bottom)
     if node != TRUNK:  # a server should start quickly, and every hospital will try this
         _check_every_size(network, fewest, job.batch_size)
@@ -99,7 +101,7 @@ def check_last_batch(network: BuiltNetwork, hospital: str, studies: int) -> None
             skips = network.made_up_skips(part, studies)
             values = as_received(part.train(part.initial, values, skips=skips).output)
         if network.choice.cut_after:
-            whole = build_network(network.choice, network.setting)
+            whole = as_cut(network.choice, network.setting)
             require_agreement(whole, studies, training=True)
             if studies == 1:  # the one size that `check_network` may have left out
                 require_same_calls(whole, network.choice.cut_after, [1], training=True)
@@ -234,7 +236,7 @@ def _check_optimiser(network: BuiltNetwork, part: Part) -> None:
     with blamed(network.choice, f"the {part.name}'s optimiser cannot be saved with a step", fix):
         afresh = _left_in(last[0])
         plain = build_network(network.choice, network.setting)
-        own = dict(plain.parts[part.name].named_parameters(part.name))
+        own = dict(nn.ModuleDict(plain.parts).named_parameters())
         weights = {name: own[name] for name in part.trained}
         if -1 in chain(*(groups := _groups(factory([*weights.values()]), weights))):
             raise ValueError("it has other weights than it was given")

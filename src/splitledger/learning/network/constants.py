@@ -23,11 +23,18 @@ from splitledger.learning.network.building import as_defined, as_received, build
 from splitledger.learning.network.definition import Setting
 from splitledger.learning.network.parts import Part
 from splitledger.learning.network.user_code import code_digest, own_modules
+from splitledger.learning.tensors import encode
 from splitledger.protocol.steps import digest
 
 
 def require_same_constants(job: Job, earlier: Job, job_file: Path) -> None:
     """It builds this job's code with each of the earlier job's settings in turn."""
+    if job.network.one_model != earlier.network.one_model:
+        raise BadInputError(
+            f"{job_file}: `network.one_model` differs from that of `start.run`, so the head's "
+            "weights would have to pass between the hospitals and the servers. Set the key as it "
+            "was in that run."
+        )
     others = {
         "seed": replace(job, seed=earlier.seed),
         "privacy.common_start": replace(
@@ -35,17 +42,18 @@ def require_same_constants(job: Job, earlier: Job, job_file: Path) -> None:
         ),
     }
     keys = [key for key, other in others.items() if other != job and _differ(job, other)]
-    if _weights_of(job) != _weights_of(earlier) and _has_buffers(job):
+    if _weights_of(job) != _weights_of(earlier) and (job.network.one_model or _has_buffers(job)):
         keys.append("network.weights")
+    kind = "its frozen bottom" if job.network.one_model else "buffers"
     if keys:
         raise BadInputError(
             f"{job_file}: `{keys[0]}` differs from that of `start.run`. The network has constants, "
-            "such as buffers, that follow that key and are in no snapshot, so the earlier weights "
+            f"such as {kind}, that follow that key and are in no snapshot, so the earlier weights "
             "would not fit them. Set the key as it was in that run."
         )
     if _draws_anew(job, earlier):
         raise BadInputError(
-            f"{job_file}: `network` draws other constants, such as buffers, than it did in "
+            f"{job_file}: `network` draws other constants, such as {kind}, than it did in "
             "`start.run`. They are in no snapshot, so the earlier weights would not fit them. Let "
             "the code and its options draw what they did in that run, and anything new after that."
         )
@@ -84,7 +92,9 @@ def _constants(job: Job, findings: int, seed: int) -> set[tuple[tuple[int, ...],
     found = set()
     norms = (layer for layer in whole.modules() if isinstance(layer, _NormBase))
     saved = {id(each) for layer in norms for each in (layer.running_mean, layer.running_var)}
-    for each in tree_leaves([vars(layer) for layer in whole.modules()]):
+    # The one model is exported with the bottom of the build, and not with a snapshot's.
+    bottom = network.parts["bottom"].state_dict() if job.network.one_model else {}
+    for each in tree_leaves([bottom, *(vars(layer) for layer in whole.modules())]):
         if id(each) in saved:  # running statistics are in the snapshot
             continue
         if isinstance(each, Tensor) and not (isinstance(each, nn.Parameter) or each.requires_grad):
@@ -112,6 +122,9 @@ def _has_buffers(job: Job) -> bool:
 def _differ(job: Job, other: Job) -> bool:
     """Whether the same weights give other outputs. A constant may lie anywhere, as in a list."""
     network, inputs = network_of(job), network_of(job).made_up_scans(2)
+    bottoms = (encode(network_of(each).bottom.initial) for each in (job, other))
+    if job.network.one_model and len(set(bottoms)) > 1:
+        return True
     for part, its_twin, common in zip(_parts(job), _parts(other), network.parts, strict=True):
         weights = {name: stirred(name, each) for name, each in part.initial.items()}
         skips = network.made_up_skips(common, len(inputs))

@@ -49,8 +49,11 @@ _this_pass = threading.local()
 class Part:
     """A bottom, trunk or head. Takes the module over. Any number of threads may share it."""
 
-    def __init__(self, name: PartName, module: nn.Module, uses_chains: bool = False) -> None:
-        self.name, self.uses_chains = name, uses_chains
+    def __init__(
+        self, name: PartName, module: nn.Module, uses_chains: bool = False, is_fixed: bool = False
+    ) -> None:
+        """A part that `is_fixed` runs in `eval` mode even in a step."""
+        self.name, self.uses_chains, self._is_fixed = name, uses_chains, is_fixed
         parameters = dict(module.named_parameters(name))
         self.trained = [each for each, weight in parameters.items() if weight.requires_grad]
         # Such as `_no_weight_decay`, by which a user's optimiser may sort the weights.
@@ -64,6 +67,8 @@ class Part:
         self.momenta = _take_over_statistics(name, module)
         buffers = dict(module.named_buffers(name))
         weights = parameters | {each: buffers[each] for each in self.momenta}
+        if is_fixed:
+            self.momenta = {}
         self.initial = {each: weight.detach() for each, weight in weights.items()}
         self.weights_bytes = sum(weight.nbytes for weight in self.initial.values())
         self.has_skips = isinstance(module, Piece) and module.has_skips
@@ -91,7 +96,7 @@ class Part:
         taken = [skip.detach().requires_grad_(skip.requires_grad) for skip in skips]
         _this_pass.calls = calls = collections.Counter[str]()
         with self._chance(key):
-            outputs = self._call(weights | trained | statistics, inputs, taken, training=True)
+            outputs = self._call(weights | trained | statistics, inputs, taken, not self._is_fixed)
         again = {
             f"{layer}.{_CALLS}": torch.tensor([float(n)]) for layer, n in calls.items() if n > 1
         }
@@ -112,6 +117,12 @@ class Part:
             return ()
         with torch.no_grad(), self._chance(()):
             return self._call(weights, inputs, (), training=False)[1:]
+
+    def training_only(self, trained: list[str], name: PartName) -> "Part":
+        """Returns a view of some of its weights, for the optimiser of the part of that `name`."""
+        view = copy.copy(self)
+        view.trained, view.name = trained, name
+        return view
 
     def blend_statistics(self, state: Tensors, measured: Tensors) -> None:
         """Moves the running statistics as the pass that has `measured` would have in PyTorch."""

@@ -12,10 +12,9 @@ import numpy as np
 import torch
 from msgspec.structs import replace
 
-from splitledger.config.names import plain
 from splitledger.config.scans import Scans
 from splitledger.config.versions import NEWEST
-from splitledger.data import cells, sources, split
+from splitledger.data import sources, split
 from splitledger.data.cache import Known
 from splitledger.data.decoders import decoded
 from splitledger.data.own_studies import identities_of, known_of, some_of
@@ -65,20 +64,9 @@ class Tested:
 
 
 def thresholds_in(given: Sequence[str], model: ExportedModel) -> dict[str, float]:
-    """Reads options such as `0.3`, which is for every finding, and `effusion=0.2`."""
     if given and model.network.task.label_kind != "yes or no":
         raise BadInputError(f"{model.path} gives no probability for a study. Omit `--threshold`.")
-    found: dict[str, float] = {}
-    for words in sorted(given, key=lambda words: "=" in words):
-        name, _, number = words.rpartition("=")
-        findings = [each for each in model.findings if not name or plain(each) == plain(name)]
-        if not findings or (threshold := cells.number(number)) is None or not 0 <= threshold <= 1:
-            raise BadInputError(
-                f"`--threshold` cannot be {words!r}. Give a probability from 0 to 1, or one of the "
-                f"model's findings with its own, as in `{model.findings[0]}=0.3`."
-            )
-        found |= dict.fromkeys(findings, threshold)
-    return found
+    return model.probabilities_in(given, "--threshold")
 
 
 def evaluate(

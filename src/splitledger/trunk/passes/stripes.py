@@ -166,9 +166,12 @@ class _Striped(Whole):
                 lane.pace(-(-self.wish.pace_bytes_s // self._count))
                 await lane.send(Stripe(self._ask.ticket, index), stripe)
 
+        if not gradient:
+            return await super().send(said, gradient)
         if self.wish.lanes is None:
             raise DeclinedError("forbidden")
         lanes = self.wish.lanes
         await self._channel.send(said)
         await every(map(send, range(self._count), striped(gradient, self._count)))
         self.sent_bytes = len(gradient)
+        return None

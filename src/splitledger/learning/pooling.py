@@ -1,0 +1,73 @@
+"""Pools, in the rounds of a job with `network.one_model`, what no optimiser learns.
+
+One model needs one set of running statistics. While a pass normalises by its own batch, the trunk
+never sees how the hospitals' scanners differ, and then fails when it is given pooled statistics. So
+rounds pool the batches' statistics only in the first part of a job. Then they *fix* them, and from
+there on every pass computes the very function that will be exported.
+
+The trunk also keeps a flag for each output, which says that some hospital's label has trained it.
+
+A pass reports both beside its gradient, under the names of the weights that they are for. So they
+are stored, added up and replayed with it. journal/one-model.md has the measurements. Changing a
+number here changes what a log replays to.
+"""
+
+import os
+
+import torch
+from torch import Tensor
+
+from splitledger.learning.adding import MISSING
+from splitledger.learning.layout import views
+from splitledger.learning.network.one_model import FIXED, TAUGHT
+from splitledger.learning.network.parts import Part
+from splitledger.learning.tensors import Tensors, is_missing, require_finite
+from splitledger.protocol.models import Buffer, RoundFacts
+
+_FIXED_FROM = float(os.environ.get("X_FIX", 0.5))  # the job's progress
+_STEP_SHARE = 0.05  # of the running statistics, which each step replaces
+_MOST_DEVIATIONS = 10  # by which one batch counts as differing, so that no one scan spoils the pool
+_LEAST_VARIANCE = 1e-5
+
+
+def report(trunk: Part, weights: Tensors, measured: Tensors, logit_gradient: Tensor) -> Tensors:
+    """Returns what a pass adds to its round, given the statistics that it has `measured`."""
+    has_label = logit_gradient.movedim(1, 0).flatten(1).any(1)
+    # The sum of these ones is the weight of the round's steps.
+    found = {TAUGHT: has_label.float(), FIXED: torch.ones(1)}
+    for layer in dict.fromkeys(name.rpartition(".")[0] for name in trunk.momenta):
+        mean, variance = f"{layer}.running_mean", f"{layer}.running_var"
+        most = _MOST_DEVIATIONS**2 * (weights[variance] + _LEAST_VARIANCE)
+        shift = measured[mean] - weights[mean]
+        # Measured from the pool's mean, the variance includes that between hospitals.
+        spread = measured[variance] + shift.square()
+        share = most / spread.maximum(most)
+        found |= {mean: weights[mean] + share * shift, variance: share * spread}
+    require_finite("the trunk's statistics are", found.values())
+    return found
+
+
+def weight_of(total: Buffer) -> float:
+    """Returns the sum of the weights with which a round's steps were added up."""
+    return float(views(total)[FIXED][0])
+
+
+def pool(name: str, kept: Tensor, total: Tensor, weight: float, facts: RoundFacts) -> None:
+    """Changes one of a state's tensors in place, given the sum of what passes reported for it."""
+    if name == TAUGHT:
+        kept.masked_fill_(total > 0, 1)
+    elif name == FIXED:
+        kept.clamp_(min=float(facts.progress >= _FIXED_FROM))
+    elif weight:
+        kept.lerp_(total / weight, min(1, _STEP_SHARE * weight))
+
+
+def marking_untaught(logits: Tensor, weights: Tensors) -> Tensor:
+    """Blanks the outputs that no label has trained. A hospital learns of them in no other way."""
+    is_taught = weights[TAUGHT].view(-1, *[1] * (logits.dim() - 2)) > 0
+    return (logits + 0.0).where(is_taught, MISSING)
+
+
+def taught_in(logits: Tensor) -> Tensor:
+    """Returns the flags with which `marking_untaught` has made these logits."""
+    return torch.tensor([float(not is_missing(each)) for each in logits.unbind(1)])

@@ -1,0 +1,56 @@
+"""The one model of a run with `network.one_model`: the public bottom, and a snapshot's trunk.
+
+The bottom follows from the job, and the offsets are zero, so no hospital's state is read.
+"""
+
+from pathlib import Path
+
+from splitledger.audit.log import read_facts
+from splitledger.audit.snapshots import load_part
+from splitledger.config.folder import RunFolder
+from splitledger.config.node import OPERATOR, NodeConfig, role_of
+from splitledger.data import medmnist
+from splitledger.data.opening import findings_of
+from splitledger.learning import untrained
+from splitledger.learning.network.approval import require_code_in
+from splitledger.learning.network.building import network_of
+from splitledger.learning.network.one_model import TAUGHT
+from splitledger.learning.tensors import decode_unaligned, encode
+from splitledger.protocol.entries import TRUNK
+from splitledger.results.model import OwnModel, require_usable
+from splitledger.results.places import has_several_nodes, snapshot_at_servers
+from splitledger.results.trunks import Chosen, choose
+
+
+def operator_of_one_model(place: Path) -> NodeConfig | None:
+    """Returns the operator, if this is a run's or an operator's folder and its job has one model."""
+    folder = RunFolder(place)
+    has_operator = has_several_nodes(folder) and folder.node_file(OPERATOR).exists()
+    node = folder.node(OPERATOR) if has_operator else folder.lone_node()
+    is_operator = node and role_of(node.name) == "operator"
+    return node if node and is_operator and node.own_job().network.one_model else None
+
+
+def open_one_model(
+    folder: RunFolder, operator: NodeConfig, number: int | None
+) -> tuple[OwnModel, bytes, Chosen]:
+    """Returns the model, the trunk's part, and the snapshot that `choose` has taken."""
+    job = require_code_in(folder, operator.own_job())
+    if has_several_nodes(folder):
+        chosen = choose((log := read_facts(folder)).state.snapshots, number)
+        part = load_part(folder, log, chosen.number, TRUNK)
+    else:
+        with snapshot_at_servers(operator, number) as (servers, log, chosen):
+            assert chosen.snapshot.trunk_blob is not None
+            part = servers.fetch(chosen.snapshot.trunk_blob)
+    assert log.state.terms, "a run with a snapshot has begun"
+    require_usable(log.state.terms, job)  # which shows that this machine builds the same bottom
+    if job.data.npz:  # which only the hospitals have
+        findings = medmnist.findings(job.data.npz_findings)
+    else:
+        findings = findings_of(job, job.hospitals[0])
+    network = network_of(job, len(findings))
+    record = untrained.of_one_model(decode_unaligned(part)[TAUGHT], network)
+    public = encode(network.bottom.initial | network.head.initial | record)
+    origin = {"run": operator.run, "snapshot": chosen.number}
+    return OwnModel(job, b"", findings, network, public, origin), part, chosen
