@@ -51,13 +51,18 @@ def test_a_run_keeps_its_best_epoch_through_faults_stops_early_and_is_trained_on
     best, epochs = report["best"], report["epochs"]
     assert [len(each["hospitals"]) for each in epochs] == [3] * len(report["snapshots"])
     assert best["auroc"]["mean"] == pytest.approx(max(each["mean"] for each in epochs), abs=1e-3)
-    assert best["snapshot"] < len(epochs) - 1
+    # Two epochs were no better than an earlier one. Training went on while they were scored, so
+    # the very last epoch may still turn out to be the best.
+    means = [each["mean"] for each in epochs]
+    assert any(max(means[:n]) >= max(means[n : n + 2]) for n in range(1, len(means) - 1))
+    is_last = best["snapshot"] == len(epochs) - 1
+    assert (best["auroc"]["hospitals"] == report["auroc"]["hospitals"]) == is_last
 
     figures = splitledger.evaluate("run", hospital="hospital-1", specificities=[0.5])
     assert figures["hospital-1"]["spot"]["auroc"] == best["auroc"]["hospitals"]["hospital-1"]
     assert "slightly optimistic" in Path("run/evaluation/hospital-1.html").read_text()
     more = splitledger.train("more", build=build, **job, start={"run": "run"}, training=FROZEN)
-    assert more["auroc"]["hospitals"] == best["auroc"]["hospitals"] != report["auroc"]["hospitals"]
+    assert more["auroc"]["hospitals"] == best["auroc"]["hospitals"]
     assert not list(tmp_path.glob(".job-*"))
 
 
