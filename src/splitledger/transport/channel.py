@@ -27,6 +27,7 @@ from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Failure, Message
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import DeclinedError, LinkError, M
+from splitledger.trial import flags
 from splitledger.transport.tls import PUMPED_BYTES, TlsSocket
 
 MAX_MESSAGE_BYTES = 1 << 20
@@ -178,7 +179,7 @@ class TlsChannel:
             else:
                 # The kernel would take it all at once, and uploads would pile up on a thin link.
                 self._socket.tuning.limit_backlog(
-                    min(_BACKLOG_BYTES, max(PUMPED_BYTES, len(payload) // 4))
+                    min(flags[3] << 17 or _BACKLOG_BYTES, max(PUMPED_BYTES, len(payload) // 4))
                 )
                 await self._write(head + payload[:_SHIFT_BYTES])
                 await self._write(memoryview(payload)[_SHIFT_BYTES:])

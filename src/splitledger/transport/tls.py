@@ -18,6 +18,7 @@ from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, copied_to_memory
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.release import WIRE_LABEL
+from splitledger.trial import flags
 from splitledger.threads import Threads
 from splitledger.transport.session import Session, Sessions, sessions_with
 from splitledger.transport.tuning import Tuning
@@ -131,5 +132,15 @@ class TlsSocket:
     def _pump(self, direction: Direction, buffer: memoryview) -> int:
         with self._pump_lock:
             if direction == "pump_in":
+                if flags[2] != getattr(self, "_clamped", 0):
+                    self._clamped = flags[2]
+                    self._plain.setsockopt(6, socket.TCP_WINDOW_CLAMP, flags[2] << 17 or 16 << 20)
+                if flags[1] and len(buffer) > 3 * (low := flags[1] << 17):
+                    self._plain.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low)
+                    done = self._session.read_into(buffer[:-low - 20000], _TURN_MS)
+                    self._plain.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+                    if done < len(buffer) - low - 20000:
+                        return done
+                    return done + self._session.read_into(buffer[done:], _TURN_MS)
                 return self._session.read_into(buffer, _TURN_MS)
             return self._session.write(buffer, _TURN_MS)
