@@ -4,7 +4,7 @@ from pathlib import Path
 import psutil
 from benchmarks import meter
 home = Path("build/trial").absolute(); shutil.rmtree(home, True); (home / "pr").mkdir(parents=True)
-(home / "job.toml").write_text(Path("examples/alliance.toml").read_text().split("[[event")[0])
+(home / "job.toml").write_text("studies = [" + "90000," * 7 + "]\ntrunk_servers = 3\ntrunk_memory_mib = 512\nin_flight = 4\n[training]\nround_steps = 24")
 (home / "flags").write_bytes(bytes(16)); flags = mmap.mmap(os.open(home / "flags", os.O_RDWR), 0)
 env = os.environ | {"FLAGS": str(home / "flags"), "PYTHONPATH": os.path.abspath("benchmarks/probe"), "BENCHMARK_PROBE": str(home / "pr")}
 run = subprocess.Popen([sys.executable, "-P", "-m", "splitledger", "run", home / "job.toml", "--dir", home / "run"], env=env, stdout=subprocess.DEVNULL)
@@ -34,12 +34,9 @@ def take(name, f=(), pol=(0, ""), s=4):
     flags[:] = bytes(f).ljust(16, b"\0"); policy(*pol); time.sleep(1)
     a = flat(); time.sleep(s); b = flat(); b.subtract(a); sums[name].update(b); rates[name].append(round(b["steps"] / b["s"]))
 try:
-    while saved() < 1500: time.sleep(1); assert run.poll() is None
-    take("warm", (2,))
-    for _ in range(2):
-        take("base"); take("c3", (1,)); take("c4", (2,)); take("lowat", (0, 4)); take("small", (0, 0, 4, 2))
-        take("bigbacklog", (0, 8, 0, 32)); take("batchpumps", (), (os.SCHED_BATCH, "pumps")); take("batchall", (), (os.SCHED_BATCH, "")); take("idlepasses", (), (os.SCHED_IDLE, "passes"))
-    take("base"); collapse(["/memfd:shared"]); take("hugeshared", s=6); collapse(["", "[heap]"]); take("hugeall", s=6)
+    while saved() < 200: time.sleep(1); assert run.poll() is None
+    for _ in range(12):
+        take("base", s=3); take("bell", (0,0,0,0,1), s=3); take("doze", (1,0,0,0,0,3), s=3); take("keepalive", (0,0,0,0,0,0,1), s=3); take("batchall", (), (os.SCHED_BATCH, ""), s=3)
 finally:
     for p in list(meter.family([run.pid])):
         try: p.kill()

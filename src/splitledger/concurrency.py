@@ -8,6 +8,7 @@ import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from typing import Any, TypeVar
 
+from splitledger.trial import flags
 T = TypeVar("T")
 U = TypeVar("U")
 
@@ -33,6 +34,8 @@ class _SparingSelector(selectors.DefaultSelector):
     def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
         if timeout == 0 and _boot_time_s() < self._looked_s + self._APART_S:
             return []
+        if flags[5] and timeout != 0:
+            time.sleep(max(0, self._looked_s + flags[5] / 1000 - _boot_time_s()))
         ready = super().select(timeout)
         self._looked_s = _boot_time_s() if ready else 0.0
         return ready

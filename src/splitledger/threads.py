@@ -10,12 +10,14 @@ import asyncio
 import atexit
 import collections
 import contextlib
+import os
 import queue
 import threading
 import weakref
 from collections.abc import Callable
 from typing import Any, TypeVar, TypeVarTuple
 
+from splitledger.trial import flags
 R = TypeVar("R")
 Args = TypeVarTuple("Args")
 
@@ -25,11 +27,13 @@ _Outcome = tuple[asyncio.Future[Any], Any, BaseException | None]
 
 
 class _Work:
-    __slots__ = ("call", "future", "has_ended")
+    __slots__ = ("call", "future", "has_ended", "returns")
 
     def __init__(self, function: Callable[..., Any], args: tuple[Any, ...]) -> None:
         self.call = [(function, args)]  # whoever pops it decides whether it is made
-        self.future = asyncio.get_running_loop().create_future()
+        loop = asyncio.get_running_loop()
+        self.returns = _returns.get(loop) or _returns.setdefault(loop, _Returns(loop))
+        self.future = loop.create_future()
         self.has_ended = False
 
     def do(self) -> _Outcome:
@@ -41,9 +45,28 @@ class _Work:
             return self.future, None, error
 
 
-def _settle(outcome: list[_Outcome]) -> None:
-    """Empties the list, so that the thread, which may not have run since, keeps nothing alive."""
-    future, result, error = outcome.pop()
+class _Returns:
+    """Brings outcomes back to one event loop, for a third of the work of `call_soon_threadsafe`."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.outcomes = collections.deque[_Outcome]()
+        self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
+        weakref.finalize(self, os.close, self._bell).atexit = False  # as work may still end then
+        loop.add_reader(self._bell, self._take)
+
+    def ring(self) -> None:
+        os.eventfd_write(self._bell, 1)
+
+    def _take(self) -> None:
+        os.eventfd_read(self._bell)
+        while self.outcomes:
+            _settle(*self.outcomes.popleft())
+
+
+_returns = weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _Returns]()
+
+
+def _settle(future: asyncio.Future[Any], result: object, error: BaseException | None) -> None:
     if future.cancelled():
         return
     if error is None:
@@ -98,13 +121,16 @@ class _Crew:
     def _serve(self, inbox: _Inbox) -> None:
         self._prepare()
         while work := inbox.get():
-            outcome, loop = [work.do()], work.future.get_loop()
+            outcome, returns, loop = [work.do()], work.returns, work.future.get_loop()
             work.has_ended = True
             del work
             self._offer(inbox)  # first, so that it also gets the work that follows from this
-            with contextlib.suppress(RuntimeError):  # the loop is closed, so nobody waits
-                loop.call_soon_threadsafe(_settle, outcome)
-            del outcome, loop
+            if not flags[4]:
+                with contextlib.suppress(RuntimeError):
+                    loop.call_soon_threadsafe(_settle, *outcome.pop())
+                continue
+            returns.outcomes.append(outcome.pop())  # so that this thread keeps nothing alive
+            returns.ring()
 
     def _offer(self, inbox: _Inbox) -> None:
         with self._lock:

@@ -281,7 +281,7 @@ class TlsChannel:
             self._spoke_s = self._loop.time()
             if not self._mid_send and not (self._is_conversing and self._is_deaf()):
                 self._send_keepalive()
-        self._keepalive_timer = self._loop.call_at(self._spoke_s + KEEPALIVE_S, self._keepalive)
+        self._keepalive_timer = self._loop.call_at(self._spoke_s + KEEPALIVE_S * (1 + flags[6]), self._keepalive)
 
     def _send_keepalive(self) -> None:
         with contextlib.suppress(OSError):
