@@ -84,9 +84,46 @@ A lease can run out if a server suddenly gets four times slower. One did, on a m
 
 The reasons for the last three come from reading the code, and not from a trace. One thread a pass does not fit: the run took 110 of the 128 GiB with two.
 
-**ViT-B/16 is not measured.** Its job of 4,800 steps is refused on a disk of 78 GiB, as three servers may need 238 GiB. Three quarters of that
+## ViT-B/16
+
+The first attempt gave no result. Its job of 4,800 steps is refused on a disk of 78 GiB, as three servers may need 238 GiB. Three quarters of that
 is for the gradients that could pile up behind a stalled round. With that refusal taken out, the run used 27 cores on average, with its start. But we had allowed
 it only 15 minutes, and it was ended before it printed its figures. The passes alone ran out of time too. DDP made 14.6 studies a second, in one timed step.
+
+The second attempt, with 62ff93f, looked for a job that `run` accepts on 77.7 GiB. A shorter job has smaller rounds, so fewer gradients can pile up. All of these have mirrors.
+
+| servers, hospitals | steps | GiB needed | |
+|---|---|---|---|
+| 3, 8 | 200 | 114 | by `DiskNeeds`, for the servers alone |
+| 3, 8 | 41 | 75 | likewise; too short to time, as 32 steps are open at once |
+| 2, 4 | 790 | 78.0 | refused by `run` |
+| 2, 3 | 590 | | accepted |
+
+So **no job with three servers that is long enough to time fits this disk**, and we timed the last row. It ran once on 32 cores of a virtual Zen 3 with 128 GiB, and was neither verified nor replayed:
+
+```sh
+python -m benchmarks.networks vit-b16 --steps 590 --hospitals 3 --servers 2 --warm-rounds 4 --measure cluster
+python -m benchmarks.networks vit-b16 --measure passes --seconds 50
+```
+
+We stopped it after 518 steady seconds, and not ten minutes. They had 124 steps in 29 rounds. The job got 4 threads a pass, 11 in flight, rounds of at least 4 steps and 42,896 MiB.
+
+| | |
+|---|---|
+| studies a second: in rounds, and the passes alone afterwards | 7.61, 11.81 |
+| cores: passes, servers' other work, rounds, hospitals, ledger and launcher, idle | 22.4, 1.3, 3.1, 0.2, 0.7, 4.0 |
+| CPU s a pass: in the run with 4 threads, and alone with 2 | 94.1, 79.7 |
+| CPU s a step of the servers' other work, with the rounds | 18.6 |
+| staleness: median, most | 13, 19 |
+| a round, from its last step to its entry: median, most | 7.5 s, 13.0 s |
+| elections, refused steps, the longest gap between saved steps, one server's slowest answer | 0, 0, 33 s, 0.31 s |
+| PSS: all, the largest server, the largest hospital | 72, 34 and 1.3 GiB |
+| disk: at the end, and at its peak; it was still growing | 29 GiB, 32 GiB |
+| the first step | after 107 s |
+
+**That is 64% of the passes alone, so the 85% is missed.** On this full machine, so are the 4 s for a round and, going by the slowest answer, the 0.25 s for a stall.
+The passes had 22.4 cores, where alone they use 29.4, and each cost 18% more, probably for its four threads. The rounds took a tenth of the machine, as so short a job has one every four steps.
+A job of 4,800 steps has one every 24, but needs a larger disk than we had. We did not trace why four cores were idle.
 
 ## The start
 
