@@ -48,6 +48,10 @@ the noise, and the target is 1,500. With 400 hospitals and 64 servers at 300 ste
 [A later comparison](../docs/reference/measurements.md#compared-with-release-02-on-one-machine) on the Zen 3 gave only 1.30 times. The new code was as fast as before,
 although it had gained rooms, stragglers and the one ledger. But 90df1a5 made 112 steps a second, and not 103. We did not replay those runs.
 
+The network of other shapes, `benchmarks/shapes/other.py`, made 149, 139 and 151 steps a second on 62ff93f3. In turn with it, 90df1a5 made 99, 101 and 117.
+That is 1.48 times by the medians, but the host was busy during the first two old runs. The quiet pair gives 1.29 times, as for the stand-in. All six runs
+passed `verify`, and we replayed the last. The script is in 03955317. [On separate machines](whole-job-apart.md), half as many servers cost 19% of the speed, where we wanted 5%.
+
 **Our floor was wrong by half.** We had measured it on a few cores of an idle machine. With all 32 virtual cores busy, the same arithmetic takes 1.6 times as
 long, probably because they are 16 cores with two threads each. TCP takes 3.5 times as long. These are CPU ms a step on the Zen 3, as medians of three.
 The floors are from `python -m benchmarks.floors`.
