@@ -8,10 +8,10 @@ from splitledger.protocol.disk_needs import DiskNeeds
 W=85_056_000*4
 def need(steps,h):
     z=[1+8*(n/(h-1))**1.7 for n in range(h)]
-    j=Job(studies=tuple(32*max(1,round(steps*s/sum(z))) for s in z),disks=Disks(mirror=True))
+    j=Job(studies=tuple(32*max(1,round(steps*s/sum(z))) for s in z),trunk_servers=2,disks=Disks(mirror=True))
     j=j.with_chosen(Chosen(in_flight=max(4,math.ceil(16*9/sum(z)))))
     d=DiskNeeds(j,j.total_steps,W,3*W,0)
-    return (d.needed_bytes(2/3,True)+2*d.taken_bytes(2/3,True))/2**30+1.2
+    return (d.needed_bytes(1,True)+d.taken_bytes(1,True))/2**30+1.2
 free=float(os.environ.get("DRY") or shutil.disk_usage(".").free/2**30)
 fit=[(s,h) for s in (4800,*range(4590,500,-200)) for h in (8,6,4) if need(s,h)<free]
 tries=fit[:1]+([(590,3)] if need(590,3)<free else [])+[(72,8)]
@@ -35,7 +35,7 @@ def enough(self,looks):
 N._Costs.is_enough=enough
 for s,h in tries:
     home=Path(f"build/v{s}-{h}").absolute()
-    sys.argv=["n","vit-b16","--steps",str(s),"--hospitals",str(h),"--warm-rounds","4","--measure","cluster","--dir",str(home)]
+    sys.argv=["n","vit-b16","--steps",str(s),"--hospitals",str(h),"--servers","2","--warm-rounds","4","--measure","cluster","--dir",str(home)]
     try: N.main(); break
     except SystemExit as e:
         print(str(e)[-300:],flush=True)
