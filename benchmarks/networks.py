@@ -168,6 +168,7 @@ class _Costs:
                     spent[key] = getattr(process.cpu_times(), mode)
         machine = psutil.cpu_times()
         spent["", "idle", ""] = machine.idle + machine.iowait
+        spent["", "taken by the host", ""] = machine.steal
         spent["", "this benchmark", ""] = time.process_time()
         return spent
 

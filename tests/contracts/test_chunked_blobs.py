@@ -7,9 +7,9 @@ from unittest import mock
 
 from splitledger.buffers import Recycler
 from splitledger.concurrency import stop
-from splitledger.protocol.chunks import CHUNK_BYTES
+from splitledger.protocol.chunks import CHUNK_BYTES, chunks_bytes
 from splitledger.protocol.steps import Blob, digest
-from splitledger.storage.blobs import blob_folder, blob_path, chunks_bytes
+from splitledger.storage.blobs import blob_folder, blob_path
 from tests.contracts.benches import RealBench, on_real
 
 DATA = os.urandom(1001) * (2 * CHUNK_BYTES // 1000)

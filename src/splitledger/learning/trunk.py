@@ -56,6 +56,8 @@ from splitledger.learning.tensors import (
     require_finite,
     to_wire,
 )
+from splitledger.protocol.budget import SMALL_BYTES
+from splitledger.protocol.chunks import chunks_bytes
 from splitledger.protocol.models import (
     Buffer,
     Gradients,
@@ -299,7 +301,8 @@ def sizes_of(job: Job) -> TrunkSizes:
     is_adam = job.training.optimiser == "adam"
     copies = _OWN_OPTIMISER_COPIES if network.has_own_round_optimiser else int(is_adam)
     pass_bytes = network.held_bytes(job.batch_size)
-    return TrunkSizes(pass_bytes, weights_bytes, frozen_bytes, copies * weights_bytes)
+    moving = chunks_bytes(weights_bytes, job.trunk_servers) if weights_bytes > SMALL_BYTES else 0
+    return TrunkSizes(pass_bytes, weights_bytes, frozen_bytes, copies * weights_bytes, moving)
 
 
 def _left_out_of_versions(job: Job) -> frozenset[str]:

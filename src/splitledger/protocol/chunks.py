@@ -9,6 +9,12 @@ from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import Channel
 
 CHUNK_BYTES = 4 << 20
+SPARE_CHUNKS = 8  # that a server may hold, beyond one for each server
+
+
+def chunks_bytes(largest_blob_bytes: int, servers: int) -> int:
+    """Returns the most memory that a server's replicas hold on their way to and from its disk."""
+    return (SPARE_CHUNKS + servers) * min(CHUNK_BYTES, largest_blob_bytes)
 
 
 def chunks_of(size_bytes: int) -> list[slice]:

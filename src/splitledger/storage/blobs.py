@@ -37,13 +37,8 @@ from splitledger.threads import Threads
 
 log = logging.getLogger(__name__)
 
-_THREADS = _SPARE_CHUNKS = 8
+_THREADS = 8
 _CHUNKS_KEPT = 32  # any more are freed after use
-
-
-def chunks_bytes(largest_blob_bytes: int, servers: int) -> int:
-    """Returns the most memory that a server's replicas hold on their way to and from its disk."""
-    return (_SPARE_CHUNKS + servers) * min(chunks.CHUNK_BYTES, largest_blob_bytes)
 
 
 def blob_folder(state: Path) -> Path:
@@ -117,7 +112,7 @@ class _Turns:
 
     def __init__(self) -> None:
         self._held: collections.Counter[str] = collections.Counter()
-        self._spare, self._ended = _SPARE_CHUNKS, Signal()
+        self._spare, self._ended = chunks.SPARE_CHUNKS, Signal()
 
     async def begin(self, peer: str) -> None:
         await self._ended.until(lambda: self._spare or not self._held[peer])
@@ -127,7 +122,7 @@ class _Turns:
     def end(self, peer: str) -> None:
         self._held[peer] -= 1
         self._spare += self._held[peer] > 0
-        assert 0 <= self._spare <= _SPARE_CHUNKS
+        assert 0 <= self._spare <= chunks.SPARE_CHUNKS
         self._ended.notify()
 
 

@@ -85,7 +85,8 @@ def beside_a_pass(weights_bytes: int) -> int:
 
 def beside_the_rounds(sizes: TrunkSizes) -> int:
     """What a server takes for rounds, apart from its copies of the weights that they change."""
-    return _ROUNDS_FORK_BYTES + _FROZEN_COPIES * sizes.frozen_bytes + sizes.optimiser_bytes
+    frozen_bytes = _FROZEN_COPIES * sizes.frozen_bytes
+    return _ROUNDS_FORK_BYTES + frozen_bytes + sizes.optimiser_bytes + sizes.chunks_bytes
 
 
 class ForkedTrunk:

@@ -26,6 +26,7 @@ from splitledger.protocol.messages import Done, FetchVersion, Version
 from splitledger.protocol.models import Buffer, TrunkModel
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network, Workers
 from splitledger.protocol.steps import Blob, digest
+from splitledger.trunk import shared_memory
 from splitledger.trunk.aggregation.states import AwayError, Fetch, States
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.membership.peers import Peers
@@ -98,6 +99,11 @@ class Versions:
         self._pass_on(said, weights)
         self._hold(said.version, _Offer(weights, of_weights))
 
+    async def _receive(self, channel: Channel) -> Buffer:
+        """Receives a version. A large one goes straight to the memory that passes will read."""
+        allocate = shared_memory.allocate if self.weights_bytes > SMALL_BYTES else aligned_buffer
+        return await receive_chunks(channel, allocate(self.weights_bytes))
+
     async def _take(self, version: int, weights: Buffer) -> None:
         def examine() -> _Offer:
             return _Offer(self._model.shared(weights), digest(weights))
@@ -121,7 +127,7 @@ class Versions:
         if isinstance(message, FetchVersion):
             await send_chunks(channel, Version(self.newest.version), self.newest.weights)
         else:
-            weights = await receive_chunks(channel, aligned_buffer(self.weights_bytes))
+            weights = await self._receive(channel)
             self._pass_on(message, weights)  # unchecked, as every server checks them for itself
             await self._take(message.version, weights)
             await channel.send(Done())
@@ -202,7 +208,7 @@ class Versions:
                     async with self._network.dial(source) as channel:
                         await channel.send(FetchVersion())
                         said = await channel.receive(Version)
-                        weights = await receive_chunks(channel, aligned_buffer(self.weights_bytes))
+                        weights = await self._receive(channel)
                     await self._take(said.version, weights)
                     await self._log.until(lambda: self._state.version >= said.version)
                     self._offered.notify()
