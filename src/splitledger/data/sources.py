@@ -34,7 +34,7 @@ from splitledger.protocol.steps import digest
 log = logging.getLogger(__name__)
 
 _IN_THE_CACHE = np.empty(0, np.float32)  # the labels of a study that has a mask
-_WAY_OF_READING = {1: 6, 2: 7}  # by the arithmetic, so that no run takes another's from the cache
+_WAY_OF_READING = {1: 6, 2: 7, 3: 8}  # by the arithmetic, so that no run takes another's scans
 _ITEMS_READ_TWICE = 8
 _FEW_FILES = 10  # if more are missing and none is there, the folder is at fault
 # Several steps may read at once if the cache is gone, and a `Dataset` may share a file's position.
