@@ -76,6 +76,7 @@ def hospital(
     # These are for `serve`, which knows how a job stands, and shows it that the hospital is there.
     ended: Annotated[bool, typer.Option("--ended", hidden=True)] = False,
     unfinished: Annotated[bool, typer.Option("--unfinished", hidden=True)] = False,
+    rebuilds: Annotated[bool, typer.Option("--rebuilds", hidden=True)] = False,
     served: Annotated[int | None, typer.Option("--served", hidden=True)] = None,
 ) -> None:
     """Run a hospital, until it has trained on all its studies and stored its final snapshot."""
@@ -91,7 +92,7 @@ def hospital(
             from splitledger.hospital.process import run_hospital
 
         with asyncio.Runner(loop_factory=SparingLoop) as runner:
-            runner.run(run_hospital(config, metrics_file, ended, served))
+            runner.run(run_hospital(config, metrics_file, ended, served, rebuilds))
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -212,9 +212,26 @@ class Hospital:
         await race(self._train_or_report(), self._history.keep_writing(), self._mirror.run())
         await self._mirror.finish()
         await self._mirror.waive_the_rest(self._join_again)
+        self._require_every_part("This hospital has finished, but")
+
+    async def rebuild(self) -> None:
+        """Follows the log of a job that has stopped unfinished to its end, and does not join."""
+
+        async def catch_up() -> None:
+            await self._mend_parts()
+            async with self._rebuilder:
+                await race(self._follow(), self._changed.until(lambda: self._is_caught_up))
+            await self._checkpoint()
+
+        await self._resume()
+        await race(catch_up(), self._history.keep_writing(), self._mirror.run())
+        await self._mirror.finish()
+        self._require_every_part("This hospital")
+
+    def _require_every_part(self, who: str) -> None:
         if lost := self._mirror.lost_parts:
             raise LostPartError(
-                f"This hospital has finished, but has lost its part of these snapshots: "
+                f"{who} has lost its part of these snapshots: "
                 f"{', '.join(map(str, lost))}. The history from which they could be made again is "
                 "pruned. Restore a copy of its mirror that has them, or their files in the folder "
                 "`snapshots` of its state folder, and start the hospital again."
@@ -236,7 +253,7 @@ class Hospital:
             await self._report_ahead(patience_s=self._job.usual_lease_s)
             raise
 
-    async def _train(self) -> None:
+    async def _mend_parts(self) -> None:
         if self._history.is_behind and not self.state.scored:
             await self._report_ahead()
         self._parts.lost = lost = []
@@ -244,6 +261,9 @@ class Hospital:
             if not await self._mend_part(snapshot):
                 lost.append(snapshot)  # at once, as mending a later part may ask for this one
         self._mirror.lost_parts = lost
+
+    async def _train(self) -> None:
+        await self._mend_parts()
         self._scorer.notice_lost_scores()
         if self.state.scored:
             return
@@ -257,7 +277,7 @@ class Hospital:
             for _, task in self._open.values():
                 task.cancel()
         await self._checkpoint()
-        for snapshot in sorted(self.state.parts.keys() - lost):  # any may have rotted since
+        for snapshot in sorted(self.state.parts.keys() - self._parts.lost):  # any may have rotted
             if not await self._parts.restore(snapshot):
                 raise StartAgainError(f"its part of snapshot {snapshot} is damaged")
 

@@ -68,13 +68,15 @@ async def run_hospital(
     metrics_file: Path | None = None,
     has_ended: bool = False,
     turn: int | None = None,
+    only_rebuilds: bool = False,
 ) -> None:
     """Once its job `has_ended`, it has only to keep its model, for which it may need no study.
 
-    `turn` is that of the `serve` which has started it, among the hospital's copies.
+    `turn` is that of the `serve` which has started it, among the hospital's copies. It
+    `only_rebuilds` its snapshots of a job that has stopped without a final one.
     """
     try:
-        await _take_part(config, metrics_file, has_ended, turn)
+        await _take_part(config, metrics_file, has_ended, turn, only_rebuilds)
     except (BadInputError, OtherStudiesError, OtherTermsError) as error:
         if is_passing(error) or not (config.mirror or has_ended):
             raise
@@ -92,6 +94,7 @@ async def _take_part(
     metrics_file: Path | None,
     has_ended: bool,
     turn: int | None,
+    only_rebuilds: bool,
 ) -> None:
     job = config.own_job()
     policy = config.policy or Policy()
@@ -202,7 +205,8 @@ async def _take_part(
                 hospital.state.fingerprint = fingerprint.digest
                 hospital.state.window = divided.window
                 hospital.state.score_on(divided.scored)
-            work = [hospital.run(), keep_up(network, waits, hospital.boundary.revoked)]
+            own_work = hospital.rebuild() if only_rebuilds else hospital.run()
+            work = [own_work, keep_up(network, waits, hospital.boundary.revoked)]
             if fingerprint:
                 work.append(fingerprint.keep_noting(saved, job.batches_of(config.name)))
             if metrics_file:
@@ -219,7 +223,7 @@ async def _take_part(
                 )
                 work.append(gauges.keep_writing())
             await race(*work)
-            if fingerprint and fingerprint.changes:
+            if fingerprint and fingerprint.changes and not only_rebuilds:
                 fingerprint.accept(saved)  # one that has finished does not join again
             if not sides.read(sides.own_path(credentials.folder)):
                 note_sides()  # it was lost, and one that has finished does not join again
