@@ -77,6 +77,13 @@ class Credentials:
     @property
     def job(self) -> str:
         """The run ID of the job that they are for. It is empty for the job that was provisioned."""
+        # A later job's folder that has lost its `job.json` must not pass for the first job's.
+        if not (self._of_job.job or self.core_authority.exists()):
+            raise BadInputError(
+                f"{self.folder} has neither {self.core_authority.name} nor job.json. Restore that "
+                "folder. If it is a later job's, start `splitledger serve` again, or run "
+                "`splitledger jobs`, to recreate it."
+            )
         return self._of_job.job
 
     @property

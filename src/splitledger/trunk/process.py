@@ -152,8 +152,10 @@ async def _keep_sharing(server: TrunkServer, model: ForkedTrunk, share: Share) -
         await asyncio.sleep(LOOK_S)
 
 
-def _window(config: NodeConfig, job: Job, ledger: EtcdLedger, share: Share | None) -> Window:
-    label, is_old = Credentials(Path(config.credentials)).job, job.versions.rules == 1
+def _window(
+    config: NodeConfig, job: Job, label: str, ledger: EtcdLedger, share: Share | None
+) -> Window:
+    is_old = job.versions.rules == 1
     if not share:
         return Window(ledger, config.run, label, [FIRST_TURN], is_of_an_old_run=is_old)
 
@@ -164,11 +166,11 @@ def _window(config: NodeConfig, job: Job, ledger: EtcdLedger, share: Share | Non
     return Window(ledger, config.run, label, share.turns, share.last_turn, open_through, is_old)
 
 
-def _require_whole_ledger(config: NodeConfig, generation: Generation) -> None:
+def _require_whole_ledger(config: NodeConfig, label: str, generation: Generation) -> None:
     """Without `serve`, a server takes positions in the ledger for those of its log."""
     mark = BookmarkFile(RunFolder(Path(config.job).parent).queue).read()
     is_past = bool(mark.chain) and mark.open.get(config.run) != 0
-    if is_past or generation.cuts or Credentials(Path(config.credentials)).job:
+    if is_past or generation.cuts or label:
         raise BadInputError(
             "This job has shared the ledger with the queue of jobs, so `splitledger trunk` cannot "
             "run it. Use `splitledger start KIT` or `splitledger serve KIT`."
@@ -195,14 +197,15 @@ async def _live(
     rounds, gauge = ThreadWorkers(_ROUNDS_THREADS, "rounds"), Gauge(state)
     log.info("starting in run %s, on %s", config.run, config.listen)
 
-    owner = server_of(config.run)
+    # Read only here. The server may start over on an emptied disk, and must remain the same job's.
+    owner, label = server_of(config.run), credentials.job
 
     async def serve_a_generation(network: TlsNetwork, waits: Waits) -> None:
         revocations = network.trust.revocations
         generation = share.generation if share else revocations.generation
         tls = revocations.guard(credentials.client_context())
         if not share:
-            _require_whole_ledger(config, generation)
+            _require_whole_ledger(config, label, generation)
         async with contextlib.AsyncExitStack() as stack:
             records = await stack.enter_async_context(own_records(state, owner, waits))
             ledger = EtcdLedger(members, tls, share.ledger if share else generation.number, names)
@@ -211,7 +214,7 @@ async def _live(
             blobs, parts = BlobStore(files), PartFiles(state, waits)
             ports = ServerPorts(
                 network,
-                _window(config, job, ledger, share),
+                _window(config, job, label, ledger, share),
                 records,
                 blobs,
                 parts,
