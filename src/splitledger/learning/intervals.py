@@ -4,7 +4,8 @@ A patient's studies resemble each other, so they tell less than as many stranger
 resample therefore draws whole patients. For most figures the interval is the middle 95% of the
 resamples. For a share near 1 that is too narrow, and has no width at all if every study is right.
 So a share gets Wilson's interval, for as many independent trials as would vary as much as the
-resamples do (Korn and Graubard), widened where patients are few.
+resamples do (Korn and Graubard). Every interval is widened where the figure rests on few patients,
+and each figure has its own: a predictive value rests only on those who were called.
 
 The middle 95% also fails for a figure that is biased or skewed in small samples, as the resamples
 repeat that fault. If the task names a scale on which the figure is symmetric, only the resamples'
@@ -12,13 +13,16 @@ spread is used. journal/evaluating.md has the coverage of each method.
 """
 
 import collections
+import functools
 import math
-from collections.abc import Callable, Iterator, Mapping
+import statistics
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 import numpy as np
 
 from splitledger.learning.studies import Indices
+from splitledger.learning.tasks.showing import Figure
 from splitledger.learning.tasks.task import Task
 from splitledger.protocol.models import Measure
 
@@ -50,10 +54,8 @@ def estimate(
     key, (_, groups) = task.metric.lower(), np.unique(groups, return_inverse=True)
     drawn = collections.defaultdict[tuple[str, str], list[float]](list)
     for rows in _resamples(groups, resamples):
-        for finding, measure in measuring(rows).items():
-            for name, value in {key: measure.value, **measure.others}.items():
-                if value is not None and math.isfinite(value):
-                    drawn[finding, name].append(value)
+        for place, value in _measured(key, measuring(rows)).items():
+            drawn[place].append(value)
 
     def with_interval(finding: str, name: str, value: float | None) -> Estimate:
         if value is None or not math.isfinite(value):
@@ -61,7 +63,7 @@ def estimate(
         if len(values := drawn[finding, name]) < _LEAST_MEASURABLE * resamples:
             return Estimate(value)
         figure = task.explain(name)
-        fewest = min(patients[finding].values(), default=groups.max() + 1)
+        fewest = patients.behind(finding, name, figure)
         if figure.is_share:
             return Estimate(value, *_wilson(value, float(np.var(values)), fewest))
         if figure.scale == "linear":
@@ -72,14 +74,24 @@ def estimate(
                 return Estimate(value)
             factor = math.exp(_students_t(fewest) * np.log(values).std())
             return Estimate(value, value / factor, value * factor)
-        return Estimate(value, *np.percentile(values, [2.5, 97.5]).tolist())
+        tail = 2.5 if figure.in_full else _tail_percent(fewest)  # a threshold is not a mean
+        return Estimate(value, *np.percentile(values, [tail, 100 - tail]).tolist())
 
-    patients, results = _patients(measuring, groups), {}
+    patients, results = _Patients(key, measuring, groups), {}
     for finding, measure in measuring(np.arange(len(groups))).items():
         values = {key: measure.value, **measure.others}
         figures = {name: with_interval(finding, name, value) for name, value in values.items()}
-        results[finding] = Result(figures, measure.counts, patients[finding])
+        results[finding] = Result(figures, measure.counts, patients.by_kind(finding))
     return results
+
+
+def method_of(figure: Figure) -> str:
+    """Says how `estimate` makes this figure's interval."""
+    if figure.is_share:
+        return "Wilson's interval, with the effective sample size that the resamples give"
+    if figure.scale:
+        return f"Student's t with the resamples' standard deviation, on a {figure.scale} scale"
+    return "Percentiles of the resamples" + ("" if figure.in_full else ", widened for few patients")
 
 
 def _resamples(groups: Indices, count: int) -> Iterator[Indices]:
@@ -89,13 +101,55 @@ def _resamples(groups: Indices, count: int) -> Iterator[Indices]:
         yield np.repeat(np.arange(len(groups)), times[groups])
 
 
-def _patients(measuring: Measuring, groups: Indices) -> dict[str, dict[str, int]]:
-    found = collections.defaultdict[str, dict[str, int]](dict)
-    for rows in np.split(np.argsort(groups), np.bincount(groups).cumsum()[:-1]):
-        for finding, measure in measuring(rows).items():
-            for kind, count in measure.counts.items():
-                found[finding][kind] = found[finding].get(kind, 0) + (count > 0)
-    return found
+def _measured(key: str, measures: Mapping[str, Measure]) -> dict[tuple[str, str], float]:
+    """Returns the figures that have a value, by finding and name."""
+    return {
+        (finding, name): value
+        for finding, measure in measures.items()
+        for name, value in {key: measure.value, **measure.others}.items()
+        if value is not None and math.isfinite(value)
+    }
+
+
+class _Patients:
+    """Finds out whom each count and figure rests on, by measuring every patient alone."""
+
+    def __init__(self, key: str, measuring: Measuring, groups: Indices) -> None:
+        self._key, self._measuring, self._groups = key, measuring, groups
+        self._nobody = functools.partial(np.zeros, groups.max() + 1, bool)
+        self._counted = collections.defaultdict[str, dict[str, np.ndarray]](
+            lambda: collections.defaultdict(self._nobody)
+        )
+        self._measurable = collections.defaultdict[tuple[str, str], np.ndarray](self._nobody)
+        each_patient = np.split(np.argsort(groups), np.bincount(groups).cumsum()[:-1])
+        for patient, measures in enumerate(map(measuring, each_patient)):
+            for finding, measure in measures.items():
+                for kind, count in measure.counts.items():
+                    self._counted[finding][kind][patient] = count > 0
+            for place in _measured(key, measures):
+                self._measurable[place][patient] = True
+
+    def by_kind(self, finding: str) -> dict[str, int]:
+        return {kind: int(has.sum()) for kind, has in self._counted[finding].items()}
+
+    def behind(self, finding: str, name: str, figure: Figure) -> int:
+        """Counts the patients of a figure's denominator, or of the smallest group it compares."""
+        if figure.among == "all":
+            return self._counted_for([finding])
+        own = self._measurable[finding, name]
+        if own.all() or (own.any() and (finding, name) not in self._measured_without(own)):
+            return int(own.sum())
+        compared = [*self.by_kind(finding).values()]
+        if figure.among == "classes":
+            compared.append(self._counted_for(self._counted.keys() - {finding}))
+        return min(compared, default=len(own))
+
+    def _measured_without(self, patients: np.ndarray) -> dict[tuple[str, str], float]:
+        return _measured(self._key, self._measuring(np.flatnonzero(~patients[self._groups])))
+
+    def _counted_for(self, findings: Iterable[str]) -> int:
+        kinds = (has for finding in findings for has in self._counted[finding].values())
+        return int(functools.reduce(np.logical_or, kinds, self._nobody()).sum())
 
 
 def _wilson(share: float, variance: float, fewest_patients: int) -> tuple[float, float]:
@@ -108,6 +162,12 @@ def _wilson(share: float, variance: float, fewest_patients: int) -> tuple[float,
     middle, half = share + pull / 2, math.sqrt(pull * max(0, spread) + pull**2 / 4)
     low, high = (middle - half) / (1 + pull), (middle + half) / (1 + pull)
     return max(0, min(low, share)), min(1, max(high, share))  # which rounding could undo
+
+
+def _tail_percent(patients: int) -> float:
+    """Resamples of few patients vary too little, so less is cut off at each end (Hesterberg)."""
+    widened = _students_t(patients) * math.sqrt(patients / max(1, patients - 1))
+    return 100 * statistics.NormalDist().cdf(-max(_Z, widened))
 
 
 def _students_t(patients: int) -> float:

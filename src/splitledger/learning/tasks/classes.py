@@ -114,7 +114,9 @@ class Classes(Task):
         return ranking.added_to(measures, predictions, labels, findings, specificities)
 
     def explain(self, figure: str) -> Figure:
-        return ranking.explain(figure) or super().explain(figure)
+        if ranked := ranking.explain(figure):
+            return ranked._replace(among=ranked.among or "classes")
+        return super().explain(figure)
 
     def plots(
         self, predictions: Floats, labels: Floats, findings: Sequence[str]

@@ -30,7 +30,9 @@ _GLOSSARY = {
         "prevalence, so a rare finding has a low value even with a good model.",
         is_share=True,
     ),
-    "prevalence": Figure("Prevalence", "The share of the studies that have the finding.", True),
+    "prevalence": Figure(
+        "Prevalence", "The share of the studies that have the finding.", is_share=True, among="all"
+    ),
     "observed_to_expected": Figure(
         "Observed to expected",
         "The studies that have the finding, divided by the sum of the probabilities. Above 1, the "

@@ -100,6 +100,21 @@ class Segmentation(Task):
 
         return {finding: measure(number) for number, finding in enumerate(findings) if number}
 
+    def figures(
+        self,
+        predictions: Floats,
+        labels: Floats,
+        findings: Sequence[str],
+        specificities: Sequence[float],
+    ) -> dict[str, Measure]:
+        """False alarms are counted even if no study has the structure."""
+        measures = self.measure(predictions, labels, findings)
+        for number, finding in enumerate(findings):
+            if finding in measures and len(labels) and not labels[:, number].any():
+                alarms = float((predictions[:, number, 0] > 0).mean())
+                measures[finding].others.update(iou=None, false_alarms=alarms)
+        return measures
+
     def plots(
         self, predictions: Floats, labels: Floats, findings: Sequence[str]
     ) -> dict[str, list[Plot]]:

@@ -17,6 +17,8 @@ class Figure(NamedTuple):
     # On which its estimates vary as a bell curve does, if it is known. See `learning/intervals.py`.
     scale: Literal["linear", "log"] | None = None
     in_full: bool = False  # it is never rounded, as a threshold would then be another
+    # It is a share of all labelled studies, or compares one class with all the other classes.
+    among: Literal["all", "classes"] | None = None
 
 
 class Plot(NamedTuple):

@@ -12,7 +12,7 @@ import matplotlib
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
-from splitledger.learning.intervals import RESAMPLES, Result
+from splitledger.learning.intervals import RESAMPLES, Result, method_of
 from splitledger.learning.tasks.showing import Plot
 from splitledger.learning.tasks.task import Task
 from splitledger.protocol.entries import ROUNDED_TO
@@ -24,11 +24,9 @@ _POLICY = "default-src 'none'; style-src 'unsafe-inline'; img-src data:"
 _METHOD = (
     "The hospital's own first and last layers, around the alliance's trunk, predicted each of its "
     "held-out studies. None of those studies was used in training. Figures count each study once, "
-    f"and leave out unknown labels. Intervals come from {RESAMPLES:,} resamples of whole patients: "
-    "Wilson's with the effective sample size for figures from 0 to 1, and percentiles for the "
-    "others. The intervals show the uncertainty that comes from which patients were held out. They "
-    "do not show how much another training run, another hospital or wrong labels would change the "
-    "result."
+    f"and leave out unknown labels. Intervals come from {RESAMPLES:,} resamples of whole patients. "
+    "The intervals show the uncertainty that comes from which patients were held out. They do not "
+    "show how much another training run, another hospital or wrong labels would change the result."
 )
 ALLIANCE_MEANS = (
     "Each hospital that shares its evaluation has the same weight. A hospital suppresses a finding "
@@ -85,6 +83,14 @@ def _body(site: Evaluated, alliance: tables.Table | None) -> Iterator[str]:
     for finding, result in results.items():
         yield from _finding(task, finding, result, plots.get(finding, []))
     yield f"<h2>Method</h2>{_paragraph(_METHOD)}"
+    yield from _methods(task, results)
+
+
+def _methods(task: Task, results: Mapping[str, Result]) -> Iterator[str]:
+    figures = [*map(task.explain, tables.figures_in(results))]
+    for method in dict.fromkeys(map(method_of, figures)):
+        titles = (figure.title for figure in figures if method_of(figure) == method)
+        yield _paragraph(f"{method}: {', '.join(titles)}.")
 
 
 def _glossary(task: Task, results: Mapping[str, Result]) -> Iterator[str]:
