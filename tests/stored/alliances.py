@@ -11,9 +11,12 @@ import re
 import shutil
 import signal
 import subprocess
+import tomllib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
+
+import tomli_w
 
 from splitledger.cluster.machine import free_addresses
 from splitledger.process import dying_with_us
@@ -92,10 +95,15 @@ class Alliance(contextlib.ExitStack):
 
     def allow_unprotected_labels(self) -> None:
         """Takes the changelog's steps for a job with `[start]` and unprotected labels."""
+        self.set_policy(allow_unprotected_labels=True, has_backup=True)
+
+    def set_policy(self, **keys: object) -> None:
         for site in SITES:
             path = self.kit(site) / "config" / f"{site}.toml"
-            consent = "[policy]\nallow_unprotected_labels = true\nhas_backup = true"
-            path.write_text(path.read_text().replace("[policy]", consent))
+            config = tomllib.loads(path.read_text())
+            config.setdefault("policy", {}).update(keys)
+            (draft := path.with_suffix(".draft")).write_text(tomli_w.dumps(config))
+            draft.replace(path)  # as a running hospital may read the file at any moment
 
     def submit(self, name: str, job: str, approved_by: Sequence[str] = SITES) -> None:
         (self.home / f"{name}.toml").write_text(job)

@@ -7,6 +7,8 @@ again. An answer is reduced to what a user relies on, so that wording and layout
 import csv
 import hashlib
 import json
+import math
+import re
 import subprocess
 import sys
 import tarfile
@@ -20,9 +22,17 @@ import safetensors.numpy
 
 from tests.clusters import SPLITLEDGER
 
-STORED = Path(__file__).parent / "0.2.0"
+STORED = Path(__file__).parent
 SITES = "mercy", "st-marys"
 QUESTIONS = "log", "verify", "replay", "evaluate", "predict", "export"
+# NumPy picks its products and logarithms by processor, so the release itself gives these figures
+# other last bits on another kind. One bit of a float32 prediction is 100,000 times the allowance.
+_ROUNDED_BY_THE_PROCESSOR = re.compile(
+    r"evaluate .*\.((average_precision|calibration_slope)\.\w+"
+    r"|(brier|observed_to_expected)\.(low|high))"
+)
+# Releases up to 0.3.0 counted the wrong patients here. See tests/evaluation/test_denominators.py.
+_WAS_WRONG = re.compile(r"evaluate .*\.prevalence\.(low|high)")
 _SCORING = """
 from splitledger.learning import numerics
 numerics.pin()
@@ -32,11 +42,11 @@ print(torch.export.load(sys.argv[1]).module()(scans).tolist())
 """
 
 
-def unpack(name: str, home: Path) -> dict[str, Any]:
+def unpack(name: str, home: Path, release: str = "0.2.0") -> dict[str, Any]:
     """Unpacks a project into `home`, and returns the answers that its own release gave."""
-    with tarfile.open(STORED / f"{name}.tar.xz") as archive:
+    with tarfile.open(STORED / release / f"{name}.tar.xz") as archive:
         archive.extractall(home, filter="tar")
-    return json.loads((STORED / f"{name}.json").read_text())
+    return json.loads((STORED / release / f"{name}.json").read_text())
 
 
 def assert_includes(now: Any, then: Any, place: str = "the answer") -> None:
@@ -49,6 +59,12 @@ def assert_includes(now: Any, then: Any, place: str = "the answer") -> None:
         assert len(now) == len(then), f"{place} has {len(now)} items, and had {len(then)}"
         for index, pair in enumerate(zip(now, then, strict=True)):
             assert_includes(*pair, f"{place}[{index}]")
+    elif _WAS_WRONG.fullmatch(place):
+        assert (now is None) == (then is None), f"{place} is {now!r}, and was {then!r}"
+    elif _ROUNDED_BY_THE_PROCESSOR.fullmatch(place) and now and then:
+        assert math.isclose(now, then, rel_tol=1e-12, abs_tol=1e-14), (
+            f"{place} is {now!r}, and was {then!r}"
+        )
     else:
         assert now == then, f"{place} is {now!r}, and was {then!r}"
 

@@ -1,6 +1,6 @@
 """Has a release write the stored folders, and records what that release says about them.
 
-    python -m tests.stored.make 0.2.0 [NAME ...]
+    python -m tests.stored.make 0.3.0 [NAME ...]
 
 Run it once for each release. Never make a folder again to mend a test: users cannot either.
 
@@ -77,6 +77,23 @@ def pruned(asker: Asker) -> list[str]:
     return [*_about_a_run(SITES[0]), f"export run --hospital {SITES[0]} --snapshot 0"]
 
 
+def one_model(asker: Asker) -> list[str]:
+    job = projects.job("epochs = 3", projects.SCANS, network="one_model = true")
+    (asker.home / "job.toml").write_text(job)
+    asker.run("run", "job.toml", "--dir", "run")
+    return [*_about_a_run(SITES[0]), "export run", "pt2-scores run"]
+
+
+def probabilities(asker: Asker) -> list[str]:
+    """Its head ends with Softmax. 0.3.0 settled that wrongly, so its results are not recorded."""
+    (asker.home / "code" / "tiny.py").write_text(projects.NETWORK_OF_PROBABILITIES)
+    projects.write_classes(asker.home)
+    job = projects.job("epochs = 30", projects.SCANS, findings='"clear", "effusion"')
+    (asker.home / "job.toml").write_text(job)
+    asker.run("run", "job.toml", "--dir", "run")
+    return [f"{question} run" for question in ("log", "verify", "replay")]
+
+
 def kits(asker: Asker) -> list[str]:
     """The power fails in the middle of the job `unfinished`, with `waiting` half approved."""
 
@@ -85,6 +102,7 @@ def kits(asker: Asker) -> list[str]:
 
     with Alliance(asker) as alliance:
         alliance.provision(job(4, "[training]\nkeep_best = true"))
+        alliance.set_policy(has_backup=True)
         alliance.serve()
         alliance.until("first", "finished")
         alliance.submit("second", job(2, '[start]\nrun = "first"'))
@@ -132,7 +150,7 @@ def _about_a_run(site: str) -> list[str]:
 
 MAKERS: dict[str, Callable[[Asker], list[str]]] = {
     maker.__name__.replace("_", "-"): maker
-    for maker in (stand_in, network, interrupted, pruned, kits)
+    for maker in (stand_in, network, interrupted, pruned, one_model, probabilities, kits)
 }
 
 

@@ -31,13 +31,28 @@ def build(setting):
         input_shape=(1, 16, 16),
     )
 """
+NETWORK_OF_PROBABILITIES = """from torch import nn
+
+from splitledger import Classes, SplitNetwork
+
+
+def build(setting):
+    return SplitNetwork(
+        bottom=nn.Sequential(nn.Conv2d(1, 4, 4, 4), nn.ReLU()),
+        trunk=nn.Sequential(nn.Flatten(), nn.Linear(64, 8), nn.ReLU()),
+        head=nn.Sequential(nn.Linear(8, setting.findings), nn.Softmax(1)),
+        input_shape=(1, 16, 16),
+        task=Classes(),
+        loss=lambda chances, labels: -(labels * (chances + 1e-7).log()).sum(1).mean(),
+    )
+"""
 _STUDIES = dict(zip(SITES, (40, 56), strict=True))
 _SUFFIXES = ".png", ".dcm", ".jpg", ".tif", ".nii.gz"
 FROZEN = "[training]", *(f"{part}_learning_rate = 0" for part in ("bottom", "trunk", "head"))
 SCANS = '[scans]\nfolder = "scans/{hospital}"'
 
 
-def job(*lines: str, network: str = "") -> str:
+def job(*lines: str, network: str = "", findings: str = '"effusion", "mass"') -> str:
     """Returns a job on the project's scans. The lines with top-level keys must come first."""
     studies = ", ".join(f"{site} = {count * 4 // 5}" for site, count in _STUDIES.items())
     return "\n".join(
@@ -45,7 +60,7 @@ def job(*lines: str, network: str = "") -> str:
             f"studies = {{ {studies} }}\nbatch_size = 6\ntrunk_servers = 3\nlease_s = 10",
             *lines,
             f'[network]\nbuild = "tiny:build"\npath = "code"\n{network}',
-            '[data]\nfindings = ["effusion", "mass"]\n',
+            f"[data]\nfindings = [{findings}]\n",
         ]
     )
 
@@ -67,6 +82,15 @@ def write_project(home: Path) -> None:
             rows.append([file, patient, labels[0], "" if number % 9 == 8 else labels[1]])
         with (home / "scans" / site / "labels.csv").open("w", newline="") as table:
             csv.writer(table).writerows(rows)
+
+
+def write_classes(home: Path) -> None:
+    """Gives each study one class in place of its two findings."""
+    for path in home.glob("scans/*/labels.csv"):
+        _, *studies = csv.reader(path.read_text().splitlines())
+        rows = [[*row[:2], ("clear", "effusion")[int(row[2])]] for row in studies]
+        with path.open("w", newline="") as table:
+            csv.writer(table).writerows([["file", "patient", "class"], *rows])
 
 
 def _write_scan(folder: Path, number: int, labels: np.ndarray, rng: np.random.Generator) -> str:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from tests.repository import ROOT
 
-COMMITS = {"0.2.0": "90df1a59"}  # of each release whose folders must still open
+COMMITS = {"0.2.0": "90df1a59", "0.3.0": "3f33f931"}  # of each release whose folders must open
 
 
 def install(commit: str, folder: Path) -> Path:
