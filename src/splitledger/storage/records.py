@@ -1,4 +1,7 @@
-"""Small records, in SQLite. Each carries a checksum, which SQLite's own pages do not.
+"""Records in SQLite. Each carries a checksum, which SQLite's own pages do not.
+
+SQLite limits the length of a row. So a large value is stored as pieces, under the same key in the
+tables `TABLE#000`, `TABLE#001` and so on. Its own row then has their number in place of the value.
 
 Trouble with the machine is an `OSError`, and only what is read and found wrong is a `DamagedError`.
 Damaged records are moved into a folder `damaged-TIME`, which nothing ever deletes, and the node
@@ -8,6 +11,7 @@ then takes back what is whole of them.
 import asyncio
 import contextlib
 import errno
+import itertools
 import logging
 import os
 import sqlite3
@@ -51,16 +55,15 @@ _SCHEMA = f"""
     {_TABLE};
     BEGIN IMMEDIATE; COMMIT;  -- SQLite settles for reading if it cannot open a file for writing
 """
-_PASSING = (
-    sqlite3.SQLITE_BUSY,
-    sqlite3.SQLITE_CANTOPEN,
-    sqlite3.SQLITE_FULL,
-    sqlite3.SQLITE_IOERR,
-    sqlite3.SQLITE_LOCKED,
-    sqlite3.SQLITE_PERM,
-    sqlite3.SQLITE_PROTOCOL,
-    sqlite3.SQLITE_READONLY,
+_DAMAGE = (
+    sqlite3.SQLITE_CORRUPT,
+    sqlite3.SQLITE_NOTADB,
+    sqlite3.SQLITE_ERROR,  # of the schema or the header, as the statements never change
+    sqlite3.SQLITE_TOOBIG,  # of a stored length, as no row that long is written
 )
+_PIECE_BYTES = 256 << 20
+_PIECES_OF = "kind > :table || '#' AND kind < :table || '$'"
+_WITH_PIECES = "kind >= :table AND kind < :table || '$'"
 _PAGE_BYTES = 4096
 _JOURNAL_BYTES = 2 << 20  # as estimated, at which it is emptied. It may have twice as many.
 _INDEX_HEADER_BYTES = 48
@@ -94,15 +97,22 @@ class RecordReader:
         query = "SELECT checksum, value FROM records WHERE kind = ? AND key = ?"
         with _classified(self._path):
             row = self._reader.execute(query, (table, key)).fetchone()
-        return None if row is None else self._checked(table, key, *row)
+            if row is None or not isinstance(row[1], int):
+                return row and self._checked(table, key, *row)
+            with self._reader:  # as of one moment, so it may have changed since
+                self._reader.execute("BEGIN")
+                row = self._reader.execute(query, (table, key)).fetchone()
+                return row and self._checked(table, key, *row)
 
     def rows(self, table: str | None = None) -> Iterator[Row]:
         """Every record of a table, or of all tables, in order of key and as of one moment."""
-        where, values = ("WHERE kind = ?", [table]) if table else ("", [])
+        where = f"WHERE {_WITH_PIECES}" if table else ""  # which come last, and so hold the moment
         query = f"SELECT kind, key, checksum, value FROM records {where} ORDER BY kind, key"
         with _classified(self._path):
-            for kind, key, checksum, value in self._reader.execute(query, values):
-                yield kind, key, self._checked(kind, key, checksum, value)
+            for kind, key, checksum, value in self._reader.execute(query, {"table": table}):
+                value = self._checked(kind, key, checksum, value)
+                if "#" not in kind:
+                    yield kind, key, value
 
     def check_pages(self) -> bool:
         """Looks for damage between the records. Returns whether their table has been made yet."""
@@ -118,10 +128,20 @@ class RecordReader:
         for _ in self.rows() if self.check_pages() else ():
             pass
 
-    def _checked(self, table: str, key: int, checksum: object, value: bytes) -> bytes:
-        if not _is_whole(table, key, checksum, value):
+    def _checked(self, table: str, key: int, checksum: object, stored: object) -> bytes:
+        if (value := self._whole(table, key, checksum, stored)) is None:
             raise DamagedError(f"{self._path}: record {key} of {table} fails its checksum")
         return value
+
+    def _whole(self, table: str, key: int, checksum: object, stored: object) -> bytes | None:
+        if isinstance(stored, int):
+            query = "SELECT CAST(value AS BLOB) FROM records WHERE kind = ? AND key = ?"
+            kinds = (_piece_of(table, number) for number in range(stored))
+            pieces = (self._reader.execute(query, (kind, key)).fetchone() for kind in kinds)
+            stored = b"".join(piece or b"" for (piece,) in itertools.takewhile(bool, pieces))
+        if isinstance(stored, bytes) and checksum == _checksum(table, key, stored):
+            return stored
+        return None
 
     def close(self) -> None:
         self._reader.close()
@@ -172,8 +192,8 @@ class RecordImage(RecordReader):
         query, whole = "SELECT key, checksum, value FROM records WHERE", {}
         for way in "kind = ? ORDER BY key", "kind = ? ORDER BY key DESC", "+kind = ?":
             with contextlib.suppress(DamagedError), _classified(self._path):
-                for key, checksum, value in self._reader.execute(f"{query} {way}", [table]):
-                    if _is_whole(table, key, checksum, value):
+                for key, checksum, stored in self._reader.execute(f"{query} {way}", [table]):
+                    if (value := self._whole(table, key, checksum, stored)) is not None:
                         whole[key] = value
         return [(table, key, whole[key]) for key in sorted(whole)]
 
@@ -233,6 +253,8 @@ class SqliteRecords(RecordReader):
             self._writer = sqlite3.connect(path, check_same_thread=False)
             unless_opened.callback(self._writer.close)
             self._writer.executescript(_SCHEMA)
+            pieces = self._writer.execute("SELECT DISTINCT kind FROM records WHERE kind GLOB '*#*'")
+            self._in_pieces = {str(kind).partition("#")[0] for (kind,) in pieces}  # these tables
             sync_folder(state)
             self._opened = {each: identity_of(each) for each in (path, journal)}
             self._journal_bytes, self._must_keep_journal = journal.stat().st_size, False
@@ -246,9 +268,14 @@ class SqliteRecords(RecordReader):
         await insist(lambda: self._thread.start(self._commit, rows, drop_below), self._waits)
 
     def _commit(self, rows: Sequence[Row], drop_below: tuple[str, int] | None) -> None:
-        checked = [(table, key, _checksum(table, key, value), value) for table, key, value in rows]
+        checked = [stored for row in rows for stored in _as_stored(*row)]
+        self._in_pieces |= {table for table, _, value in rows if len(value) > _PIECE_BYTES}
         self._require_in_place()
         with _classified(self._path), self._writer as writer:
+            if replaced := [{"table": t, "key": key} for t, key, _ in rows if t in self._in_pieces]:
+                writer.executemany(
+                    f"DELETE FROM records WHERE {_PIECES_OF} AND key = :key", replaced
+                )
             # Many rows a statement: each statement gives up the GIL and must win it back.
             for start in range(0, len(checked), 128):
                 some = checked[start : start + 128]
@@ -257,6 +284,9 @@ class SqliteRecords(RecordReader):
                 writer.execute(f"INSERT OR REPLACE INTO records VALUES {marks}", values)
             if drop_below:
                 writer.execute("DELETE FROM records WHERE kind = ? AND key < ?", drop_below)
+            if drop_below and drop_below[0] in self._in_pieces:
+                below = {"table": drop_below[0], "key": drop_below[1]}
+                writer.execute(f"DELETE FROM records WHERE {_PIECES_OF} AND key < :key", below)
         self._require_in_place()
         pages = 3 + len({table for table, _, _ in rows})  # about so many change besides the values
         self._journal_bytes += pages * _PAGE_BYTES + sum(len(value) for _, _, value in rows)
@@ -380,13 +410,21 @@ def salvage(
                 leave_out(aside)
 
 
-def _checksum(table: str, key: int, value: bytes) -> bytes:
+def _checksum(table: str, key: int, value: bytes | memoryview) -> bytes:
     """Hashes the value where it lies, as copying a checkpoint takes longer than hashing it."""
     return blake3(f"{table}/{key}/".encode()).update(value).digest(8)
 
 
-def _is_whole(table: str, key: int, checksum: object, value: object) -> bool:
-    return isinstance(value, bytes) and checksum == _checksum(table, key, value)
+def _piece_of(table: str, number: int) -> str:
+    return f"{table}#{number:03}"
+
+
+def _as_stored(table: str, key: int, value: bytes | memoryview) -> Iterator[tuple[object, ...]]:
+    starts = range(0, len(value), _PIECE_BYTES) if len(value) > _PIECE_BYTES else ()
+    yield table, key, _checksum(table, key, value), len(starts) or value
+    for number, start in enumerate(starts):
+        piece = memoryview(value)[start : start + _PIECE_BYTES]
+        yield from _as_stored(_piece_of(table, number), key, piece)
 
 
 @contextlib.contextmanager
@@ -396,7 +434,9 @@ def _classified(path: Path) -> Iterator[None]:
         yield
     except (sqlite3.Error, UnicodeDecodeError) as error:
         code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-        if code in _PASSING:
+        # Python raises these two without a code if stored text is not UTF-8.
+        is_garbled = not code and isinstance(error, sqlite3.OperationalError | UnicodeDecodeError)
+        if code not in _DAMAGE and not is_garbled:
             raise OSError(errno.EIO, str(error), str(path)) from None
         kind = MalformedError if code == sqlite3.SQLITE_CORRUPT else DamagedError
         raise kind(f"{path}: {error}") from None

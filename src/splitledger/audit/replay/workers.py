@@ -13,6 +13,7 @@ import collections
 import contextlib
 import gc
 import heapq
+import mmap
 import multiprocessing
 import os
 import resource
@@ -180,9 +181,14 @@ def _work(own: socket.socket, inherited: list[socket.socket], perform: Perform) 
 
 def _in_memory(value: bytes) -> int:
     descriptor = os.memfd_create("value")
-    os.write(descriptor, value)
+    with open(descriptor, "wb", closefd=False) as file:  # as one system call moves under 2 GiB
+        file.write(value)
     return descriptor
 
 
 def _read(descriptor: int) -> bytes:
-    return os.pread(descriptor, os.fstat(descriptor).st_size, 0)
+    """Leaves the file's position alone, which other workers share."""
+    if not os.fstat(descriptor).st_size:
+        return b""
+    with mmap.mmap(descriptor, 0, access=mmap.ACCESS_READ) as value:
+        return value[:]
