@@ -57,7 +57,7 @@ def admit(
         int | None,
         typer.Option(
             min=1,
-            max=2**31 - 1,
+            max=10**9,  # more is a slip, and the order of so many studies would not fit in memory
             help="How many studies the hospital has. By default, the number in the alliance file.",
         ),
     ] = None,

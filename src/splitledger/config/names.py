@@ -13,7 +13,8 @@ from msgspec import Meta
 MOST_NAME_CHARACTERS = 32
 EVERY_HOSPITAL = "hospital-*"  # as the target of an event or a pace
 
-_Studies = Annotated[int, Meta(ge=1, le=10**9)]
+MOST_STUDIES = 2**31 - 1  # of a hospital. The nodes' files must hold whatever the log can.
+_Studies = Annotated[int, Meta(ge=1, le=MOST_STUDIES)]
 # Each hospital's number of studies: by name, or as a list for hospital-0, hospital-1 and so on.
 Sites = tuple[_Studies, ...] | dict[str, _Studies]
 

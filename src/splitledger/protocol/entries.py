@@ -11,6 +11,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from splitledger.config.job import difference
+from splitledger.config.names import MOST_STUDIES
 from splitledger.config.node import Address
 from splitledger.config.zones import Zones
 from splitledger.errors import FatalError, OtherTermsError
@@ -334,7 +335,7 @@ class Admit(Tagged, frozen=True):
     """A new hospital enters the run, under a name that no hospital of the run has had."""
 
     hospital: str
-    studies: Annotated[int, msgspec.Meta(ge=1, lt=2**31)]
+    studies: Annotated[int, msgspec.Meta(ge=1, le=MOST_STUDIES)]
 
 
 class Add(Tagged, frozen=True):
