@@ -10,6 +10,7 @@ from itertools import repeat
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from splitledger.audit.models import as_in_a_snapshot, evaluate, train_step
 from splitledger.config.job import Job
@@ -18,6 +19,8 @@ from splitledger.config.training import Training
 from splitledger.data.opening import open_studies
 from splitledger.errors import BadInputError
 from splitledger.learning.hospital import BottomAndHead
+from splitledger.learning.network.building import network_of
+from splitledger.learning.network.check import check_last_batch
 from splitledger.learning.scores import summarise
 from splitledger.learning.studies import Batch, Indices, Studies
 from splitledger.learning.tensors import decode, encode
@@ -33,7 +36,7 @@ def baseline(job: Job, alone: str | None = None) -> dict[str, Any]:
     names = [alone] if alone else job.hospitals
     sites = {name: open_studies(job, name) for name in names}
     sizes = [sites[name].training_count or job.studies_of(name) for name in names]
-    central = central_job(job, sum(sizes))
+    central = _for_a_pool(_unsplit(job), sum(sizes))
     trunk = Trunk(central)
 
     def model_of(studies: Studies) -> BottomAndHead:
@@ -75,6 +78,23 @@ def central_job(job: Job, studies: int) -> Job:
         training=training,
         versions=job.versions,
     )
+
+
+def _unsplit(job: Job) -> Job:
+    """Leaves out what only splitting asks for: a frozen, public bottom, and rounding at the cut."""
+    network = replace(job.network, cut="float32", one_model=False)
+    return replace(job, network=network, data=replace(job.data, window=None))
+
+
+def _for_a_pool(job: Job, studies: int) -> Job:
+    """Leaves a study out if it would be a batch by itself, and the network cannot take that."""
+    central = central_job(job, studies)
+    if studies % job.batch_size == 1 and studies > 1:
+        try:
+            check_last_batch(network_of(central), central.hospitals[0], 1)
+        except BadInputError:
+            return central_job(job, studies - 1)
+    return central
 
 
 def _pool(sites: list[Studies], sizes: list[int]) -> Studies:
