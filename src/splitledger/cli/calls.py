@@ -37,7 +37,8 @@ def train(
             folder if there is no job file.
         build: The function that builds the network, in place of the key `network.build`. The
             function must be defined in a module of its own, because every node imports it.
-        **keys: Keys of a job file, with a dictionary for each table. They override `job`.
+        **keys: Keys of a job file, with a dictionary for each table. Each overrides the same
+            key of `job`, and leaves the rest of its table. Only `studies` is replaced whole.
 
     Returns:
         The contents of the run's `report.json`.
@@ -48,11 +49,9 @@ def train(
     """
     if build is not None:
         keys["network"] = {**keys.get("network", {}), **_named(build)}
-    given = _read(Path(job)) if job else {}
-    for key, value in keys.items():
-        is_table = isinstance(value, Mapping) and isinstance(given.get(key), Mapping)
-        given[key] = {**given[key], **value} if is_table and key != "studies" else value
-    if job and not keys:
+    written = _read(Path(job)) if job else {}
+    given = _with_datasets_folder(_overridden(written, keys))
+    if job and not keys and given == written:
         _run(["run", job, "--dir", folder])
     else:
         _run_written(given, Path(job).parent if job else Path(), Path(folder))
@@ -89,6 +88,28 @@ def evaluate(
         printed.seek(0)
         figures: dict[str, Any] = json.load(printed)
     return figures
+
+
+def _overridden(
+    table: Mapping[str, Any], keys: Mapping[str, Any], place: str = ""
+) -> dict[str, Any]:
+    merged = {**table, **keys}
+    for key in table.keys() & keys.keys():
+        are_tables = isinstance(table[key], Mapping) and isinstance(keys[key], Mapping)
+        if are_tables and place + key != "studies":  # which says who takes part
+            merged[key] = _overridden(table[key], keys[key], f"{place}{key}.")
+    return merged
+
+
+def _with_datasets_folder(job: dict[str, Any]) -> dict[str, Any]:
+    """Names the working folder if the `Dataset` lies there, as no node looks there unasked."""
+    scans, here = job.get("scans"), str(Path.cwd())
+    if not isinstance(scans, Mapping) or scans.get("path") or not scans.get("dataset"):
+        return job
+    module = str(scans["dataset"]).partition(":")[0]
+    file = Path(here, *module.split("."))
+    is_here = Path(f"{file}.py").is_file() or (file / "__init__.py").is_file()
+    return job | {"scans": {**scans, "path": here}} if is_here else job
 
 
 def _named(build: Callable[..., object]) -> dict[str, str]:
