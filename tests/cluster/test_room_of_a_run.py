@@ -1,5 +1,6 @@
 """`run` refuses a new job whose history cannot fit, and names the settings that would."""
 
+import re
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -29,10 +30,12 @@ def test_only_a_new_run_is_refused(tmp_path: Path, monkeypatch: pytest.MonkeyPat
         with prepared(job_file, RunFolder(tmp_path / name)):
             pass
 
-    with pytest.raises(BadInputError, match=r"only 20\.0 GiB free. If you set `mirror = true`"):
+    with pytest.raises(BadInputError, match=r"only 20\.0 GiB free. If you set ") as refusal:
         prepare("run", 20)
+    with pytest.raises(BadInputError, match=r"If you set `history_mib = \d+` under"):
+        prepare("run", 20, "disks.mirror = true")
     assert not (tmp_path / "run").exists()
-    prepare("mirrored", 20, "disks.mirror = true")
+    prepare("pruned", 20, "\n".join(["[disks]", *re.findall(r"`(\w+ = \w+)`", str(refusal.value))]))
     prepare("run", 1000)
     prepare("run", 1)
 
@@ -40,7 +43,7 @@ def test_only_a_new_run_is_refused(tmp_path: Path, monkeypatch: pytest.MonkeyPat
 @pytest.mark.parametrize(
     ("job", "fix"),
     [
-        (replace(LONG, disks=Disks(history_mib=99_000, mirror=True)), "remove `history_mib`"),
+        (replace(LONG, disks=Disks(history_mib=99_000, mirror=True)), r"`history_mib = \d{4}`"),
         (replace(LONG, epochs=900, training=Training(keep_best=True)), "lower `epochs`"),
     ],
 )

@@ -154,7 +154,8 @@ async def test_without_a_mirror_steps_are_waived_only_if_the_job_says_so(machine
         (None, PRUNING, []),
         (None, Disks(history_mib=1, prune_unmirrored=True), [1]),
         (None, Disks(prune_unmirrored=True), [0]),  # as its consent to `prune`
-        (Share(), Disks(), [1]),  # so that the servers can prune to fit their disks
+        (Share(), Disks(), []),
+        (Share(), PRUNING, [1]),
     ]:
         site = Site(Lone(machine.process), share, disks)
         await started(site.mirror.run())

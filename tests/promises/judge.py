@@ -671,9 +671,9 @@ def orders(job):
             all(each["snapshot"] in allowed for each in job.entries["Prune"]),
             "the log has a Prune that no `--yes` asked for",
         )
-    if "history_mib" not in job.spec.get("disks", {}) and job.record["scenario"] != "prune-to-fit":
+    if "history_mib" not in job.spec.get("disks", {}):
         unasked = [each for each in job.entries["Prune"] if each["snapshot"] is None]
-        yield "C13", not unasked, f"a job that fits has been pruned: {unasked}"
+        yield "C13", not unasked, f"a job has been pruned unasked: {unasked}"
     if "retire_after_s" not in job.spec:
         retired = {each["about"] for each in job.entries["Retire"]} & {*job.hospitals}
         yield "L13", not retired, f"{sorted(retired)} were retired without an order"

@@ -6,11 +6,12 @@ from tests.promises.scenarios import blackout, trains_again
 
 
 def prune_to_fit(rig):
-    """A hospital comes without a mirror, and then with one. The servers must prune unasked.
+    """A hospital comes without a mirror, and then with one. The servers must keep to the limit.
 
     A hospital then loses its state disk, a server has its disk damaged, and the power fails.
     """
     top, tables = "trunk_memory_mib = 1024", "[training]\nround_steps = 1"
+    tables += "\n[disks]\nhistory_mib = 1024"
     rig.write_job("first", [64000] * 2, 2, top, tables, build="build_large")
     if (done := rig.provision(mirrors=True))["status"]:
         raise SetUpError(f"provision: {done['err']}")

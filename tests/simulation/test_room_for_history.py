@@ -10,9 +10,9 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from splitledger.config.job import Job
+from splitledger.config.job import Disks, Job
 from splitledger.config.training import Training
-from splitledger.config.versions import FIRST
+from splitledger.config.versions import FIRST, SECOND
 from splitledger.protocol.disk_needs import DiskNeeds
 from splitledger.trunk.membership import room
 from tests.simulation.machines import Alliance, Machine
@@ -21,6 +21,8 @@ from tests.simulation.test_recoveries import run_for
 from tests.simulation.test_snapshot_losses import serving
 
 JOB = Job(studies=(1_600_000, 1_600_000), training=Training(round_steps=1))
+LIMITED = replace(JOB, disks=Disks(history_mib=4096))
+OF_0_3 = replace(JOB, versions=SECOND)
 BOTH = tuple(JOB.hospitals)
 BYTES = {"sum": 94 << 20, "state": 282 << 20}
 DISK_BYTES = 60 << 30
@@ -58,8 +60,40 @@ def newest_round(server: Machine) -> int:
     return max((int(b.label) for b in server.disk.blobs.visible if b.kind == "sum"), default=0)
 
 
-def test_with_mirrors_the_history_keeps_to_the_disks_without_any_setting() -> None:
-    with alliance_of(JOB, BOTH, DISK_BYTES) as alliance:
+def test_a_new_job_is_never_pruned_unasked() -> None:
+    with alliance_of(JOB, BOTH, 1 << 50) as alliance:
+        for hospital in alliance.hospitals:
+            hospital.start()
+        train(alliance, 20, 1 << 50)
+        for server in alliance.servers:  # so that none remembers the room that it had
+            server.free_bytes = DISK_BYTES
+            restart(server)
+        train(alliance, 500)
+        assert not alliance.oracle.replay.pruned
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_passing_shortage_prunes_nothing_of_a_job_that_prunes_to_fit(restarts: bool) -> None:
+    with alliance_of(OF_0_3, BOTH, 1 << 50) as alliance:
+        for hospital in alliance.hospitals:
+            hospital.start()
+        train(alliance, 300, 1 << 50)
+        alliance.servers[2].free_bytes = 2 << 30
+        if restarts:
+            restart(alliance.servers[2])
+        run_for(alliance, 6)
+        assert not alliance.oracle.replay.pruned
+
+
+def test_a_shortage_counts_once_it_has_lasted_for_an_hour() -> None:
+    readings = room._Readings()
+    with mock.patch.object(room, "now_s", side_effect=range(0, 7200, 30)):
+        most = [readings.most(reading) for reading in [500, *[30] * 121]]
+    assert most == [500] * 120 + [30] * 2 and readings.is_complete
+
+
+def test_a_job_of_0_3_keeps_to_the_disks_without_any_setting() -> None:
+    with alliance_of(OF_0_3, BOTH, DISK_BYTES) as alliance:
         for hospital in alliance.hospitals:
             hospital.start()
         train(alliance, 200)
@@ -74,7 +108,11 @@ def test_with_mirrors_the_history_keeps_to_the_disks_without_any_setting() -> No
 
 @pytest.mark.parametrize(
     ("mirrors", "free_gib", "fix"),
-    [((), 60, "set `mirror` in the node file of hospital-0"), (BOTH, 5, "on every trunk server.")],
+    [
+        ((), 60, "set `mirror` in the node file of hospital-0 and `disks.history_mib = "),
+        (BOTH, 60, "or set `disks.history_mib = "),
+        (BOTH, 5, "on every trunk server."),
+    ],
 )
 def test_a_job_that_cannot_fit_one_server_does_not_start(
     mirrors: tuple[str, ...], free_gib: int, fix: str
@@ -91,7 +129,7 @@ def test_a_job_that_cannot_fit_one_server_does_not_start(
 
 
 def test_a_running_job_goes_on_while_a_latecomer_waits_for_its_mirror() -> None:
-    with alliance_of(JOB, BOTH[:1], DISK_BYTES) as alliance:
+    with alliance_of(LIMITED, BOTH[:1], DISK_BYTES) as alliance:
         first, late = alliance.hospitals
         first.start()
         train(alliance, 10)
@@ -116,7 +154,7 @@ def test_a_stored_job_is_neither_refused_nor_pruned() -> None:
 
 
 def test_a_disk_that_fills_later_takes_nothing_from_a_hospital_without_a_mirror() -> None:
-    with alliance_of(JOB, BOTH[:1], 1 << 50) as alliance:
+    with alliance_of(OF_0_3, BOTH[:1], 1 << 50) as alliance:
         for hospital in alliance.hospitals:
             hospital.start()
         train(alliance, 50, 1 << 50)

@@ -18,7 +18,7 @@ import psutil
 from msgspec.structs import replace
 
 from splitledger.allocator import give_back_freed_memory
-from splitledger.config.job import USUAL_MEMORY_MIB, Disks, Job
+from splitledger.config.job import USUAL_MEMORY_MIB, Job
 from splitledger.errors import BadInputError
 from splitledger.hospital.store import CHECKPOINT_FACTS
 from splitledger.learning.network.building import network_of
@@ -152,12 +152,12 @@ def check_room(job: Job, path: Path, root: Path) -> None:
     needed_bytes = estimate.folder_room_bytes(_is_pruned(job))
     if estimate.disk_needs.is_small or needed_bytes <= free_bytes:
         return
-    least_bytes = Estimate(replace(job, disks=Disks(mirror=True))).folder_room_bytes(True)
-    changes = [] if job.disks.mirror else ["set `mirror = true`"]
-    changes += ["remove `history_mib`"] if job.disks.history_mib else []
+    disks = replace(estimate.disk_needs.fitted.job.disks, mirror=True)
+    least_bytes = Estimate(replace(job, disks=disks)).folder_room_bytes(True)
+    keys = f"`history_mib = {disks.history_mib}`" + " and `mirror = true`" * (not job.disks.mirror)
     fix = "Free some space, or give `--dir` a folder on a larger disk."
     if least_bytes < needed_bytes:
-        how = f"If you {' and '.join(changes)} under `[disks]`, old history is pruned to fit"
+        how = f"If you set {keys} under `[disks]`, old history is pruned"
         if least_bytes <= free_bytes:
             fix = f"{how}, and {spelt(least_bytes)} are enough."
         else:

@@ -4,10 +4,13 @@
 the history, which can be pruned, and the log and the snapshots, which cannot.
 """
 
-from dataclasses import dataclass
+import dataclasses
+import math
+
+from msgspec.structs import replace
 
 from splitledger.config.job import Job
-from splitledger.config.versions import FIRST
+from splitledger.config.versions import SECOND
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, history_bytes, round_span, rounds_within
 
 # History goes one checkpoint at a time, and hospitals take a while to mirror.
@@ -22,8 +25,11 @@ _FROZEN_COPIES = 2  # only the snapshot has the frozen weights
 
 
 def prunes_to_fit(job: Job) -> bool:
-    """Says whether the servers choose the history's limit themselves, by their disks."""
-    return job.disks.history_mib is None and job.versions.rules != FIRST.rules
+    """Says whether the servers choose the history's limit themselves, by their disks.
+
+    Only a job of 0.3.0 was let in on those terms, and may not fit otherwise.
+    """
+    return job.disks.history_mib is None and job.versions.rules == SECOND.rules
 
 
 def planned_snapshots(job: Job) -> int:
@@ -42,7 +48,7 @@ def spelt(size_bytes: int) -> str:
     return f"{size_bytes / 2**30:,.1f} GiB" if is_large else f"{size_bytes / 2**20:,.0f} MiB"
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class DiskNeeds:
     job: Job
     steps: int  # that are yet to be saved
@@ -54,6 +60,13 @@ class DiskNeeds:
     def least_rounds(self) -> int:
         """The lowest limit on the history that the servers choose themselves."""
         return max(FEWEST_ROUNDS, rounds_within(SMALL_BYTES, self.weights_bytes, self.state_bytes))
+
+    @property
+    def fitted(self) -> "DiskNeeds":
+        """The same job with a low `history_mib`, to suggest if it does not fit as it is."""
+        size_bytes = history_bytes(self.least_rounds, self.weights_bytes, self.state_bytes)
+        disks = replace(self.job.disks, history_mib=math.ceil(size_bytes / 2**20))
+        return dataclasses.replace(self, job=replace(self.job, disks=disks))
 
     @property
     def is_small(self) -> bool:

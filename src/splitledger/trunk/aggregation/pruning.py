@@ -1,7 +1,7 @@
 """Keeps the rounds' sums and checkpoints within a limit.
 
-The coordinator keeps to the job's `disks.history_mib`. If the job sets none, each server goes by
-the room on its own disk. So history, and with it replay, is given up only when it fills a disk.
+The coordinator keeps to the job's `disks.history_mib`. A job without that key keeps its whole
+history, unless release 0.3.0 began it. Each server then goes by the lasting room on its own disk.
 
 It keeps about half of what would fit, which leaves the other half for the rounds that close while
 hospitals catch up with their mirrors. It only proposes: `State.prunable` says what may go. No step
@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from splitledger.concurrency import Waits
 from splitledger.config.job import Job
 from splitledger.config.timing import LOOK_S
-from splitledger.protocol.disk_needs import prunes_to_fit
+from splitledger.protocol.disk_needs import FEWEST_ROUNDS, prunes_to_fit
 from splitledger.protocol.entries import Prune
 from splitledger.protocol.rounds import checkpoint_of, rounds_within
 from splitledger.protocol.state import State
@@ -51,11 +51,9 @@ class Pruning:
 
     async def keep_to_the_disk(self, job: Job, fitting_rounds: Callable[[], int | None]) -> None:
         """Runs on every server, and prunes once history has half of the room on this disk."""
-        state = self._state
         while prunes_to_fit(job):
             await asyncio.sleep(LOOK_S)
-            may_prune = self._reader.ready and checkpoint_of(state.prunable) > state.pruned
-            if may_prune and (most_rounds := fitting_rounds()) is not None:
+            if self._reader.ready and (most_rounds := fitting_rounds()) is not None:
                 await self._propose(self._oldest_within(most_rounds))
         await asyncio.Event().wait()
 
@@ -81,6 +79,7 @@ class Pruning:
             await self._reader.propose(Prune(None, oldest))
 
     def _in_the_way(self) -> list[str]:
-        oldest = self._state.version - self._most_rounds
+        """History goes a checkpoint at a time, so even a prompt hospital needs the last ones."""
+        oldest = checkpoint_of(max(0, self._state.version - max(self._most_rounds, FEWEST_ROUNDS)))
         needs = self._state.oldest_needed() if self._state.pruned < oldest else {}
         return [hospital for hospital, version in needs.items() if version < oldest]

@@ -1,14 +1,16 @@
 """Compares a job's history with the room on the servers' disks.
 
-Only the servers know their disks, and they learn of a mirror only from a hospital's `Join`. One
-hospital without a mirror keeps all the history from being pruned. So a hospital's first `Join` is
-turned down if the history could then not fit. A hospital that has joined is never turned down.
+Only the servers know their disks, and they learn of a mirror only from a hospital's `Join`. The
+history is pruned only if the job asks, and one hospital without a mirror prevents that. So a
+hospital's first `Join` is turned down if the history could then not fit. A hospital that has
+joined is never turned down.
 """
 
 import asyncio
 import contextlib
 import logging
 import math
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -29,6 +31,27 @@ from splitledger.trunk.replicas.placement import REPLICAS
 
 log = logging.getLogger(__name__)
 
+_PASSING_MINUTES = 60  # a shortage that has lasted so long is taken to stay
+
+
+class _Readings:
+    """Keeps the highest reading of each of the last minutes in which there was one."""
+
+    def __init__(self) -> None:
+        self._highest: deque[int] = deque(maxlen=_PASSING_MINUTES)
+        self._minute: float | None = None
+
+    @property
+    def is_complete(self) -> bool:
+        return len(self._highest) == _PASSING_MINUTES
+
+    def most(self, reading: int) -> int:
+        if (minute := now_s() // 60) == self._minute:
+            reading = max(reading, self._highest.pop())
+        self._minute = minute
+        self._highest.append(reading)
+        return max(self._highest)
+
 
 @dataclass
 class Room:
@@ -43,6 +66,7 @@ class Room:
 
     def __post_init__(self) -> None:
         self._free_bytes: dict[str, int] = {}  # of the servers that have answered
+        self._lately, self._has_had_room = _Readings(), False
         self._surveyed_s = -math.inf
         self._surveying = asyncio.Lock()
         self._turned_down: dict[str, str] = {}  # why, for each such hospital
@@ -52,7 +76,11 @@ class Room:
             await asyncio.Event().wait()
 
     def fitting_rounds(self) -> int | None:
-        """Returns how many rounds' history this disk could hold in all, if that is known."""
+        """Returns how many rounds' history this disk could hold in all, if that is known.
+
+        The job's own growth leaves that number alone. So if it falls, something else has taken the
+        room, and may well give it back.
+        """
         if (disk := self._disk()) is None:
             return None
         needs, peers, machines = self._needs, self._peers, self._peers.machines
@@ -60,7 +88,11 @@ class Room:
         together = sum(machines.host_of(server) == host for server in peers.ring(0))
         spare_bytes = disk.free_bytes / max(1, together) - reserve_bytes(*sizes, needs.frozen_bytes)
         more = max(0, rounds_within(int(spare_bytes / self._share_of(peers.name)), *sizes))
-        return max(needs.least_rounds, self._state.version - self._state.pruned + more)
+        held = self._state.version - self._state.pruned
+        fitting = self._lately.most(max(needs.least_rounds, held + more))
+        # A shortage that was there at this server's start may be a passing one too.
+        self._has_had_room |= 2 * held <= fitting or self._state.pruned > 0
+        return fitting if self._has_had_room or self._lately.is_complete else None
 
     async def objection_to(self, join: Join) -> NoRoom | None:
         """Says why the history could not fit if this hospital took part."""
@@ -88,14 +120,15 @@ class Room:
             if (needed_bytes := needs.needed_bytes(share, is_pruned)) <= free_bytes:
                 continue
             fix = "Have the operator make that much room on every trunk server"
-            if not is_pruned:
+            ways = [] if is_pruned else [f"`mirror` in the node file of {join.hospital}"]
+            if needs.needed_bytes(share, is_pruned=True) > free_bytes:
+                needs = needs.fitted
+                ways.append(f"`disks.history_mib = {needs.job.disks.history_mib}` in the job")
+            if (least_bytes := needs.needed_bytes(share, is_pruned=True)) <= free_bytes:
                 fix += (
-                    f", or set `mirror` in the node file of {join.hospital}. If every hospital has "
-                    "a mirror, old history is pruned, and the job needs "
-                    f"{spelt(needs.needed_bytes(share, is_pruned=True))}"
+                    f", or set {' and '.join(ways)}. If every hospital has a mirror, the job then "
+                    f"needs {spelt(least_bytes)}, but its pruned steps cannot be replayed"
                 )
-            elif disks.history_mib:
-                fix += ", or remove `disks.history_mib`, so that the history is pruned to fit"
             return (
                 f"This job needs up to {spelt(needed_bytes)} on the disk of {server}, which has "
                 f"{spelt(free_bytes)} free. {fix}."
