@@ -156,7 +156,7 @@ def test_a_restart_does_not_read_every_snapshot(tmp_path: Path) -> None:
         config.name = "hospital-0"
         async with records_of(config, Waits()) as records:
             await records.write([("snapshots", number, b"weights") for number in range(100)])
-        with mock.patch.object(storage, "_is_whole", wraps=storage._is_whole) as checked:
+        with mock.patch.object(storage, "_checksum", wraps=storage._checksum) as checked:
             async with records_of(config, Waits()):
                 assert checked.call_count < 100
 
