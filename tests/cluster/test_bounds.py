@@ -9,6 +9,7 @@ from splitledger.cluster.logbook import Logbook
 from splitledger.config.files import write_toml
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
+from splitledger.config.node import load_node
 from splitledger.config.zones import NO_ZONES
 from splitledger.operations.provision import node_config
 from splitledger.protocol.entries import Admit, encode
@@ -24,4 +25,4 @@ def test_the_files_hold_as_many_studies_as_the_log(tmp_path: Path) -> None:
         "late", "0123abcd", {"trunk-0": "localhost:1"}, {}, NO_ZONES, None, None, 2
     )
     write_toml(folder.node_file("late"), replace(config, admitted=admitted))
-    assert Logbook.load(folder).admitted == folder.node("late").admitted == admitted
+    assert Logbook.load(folder).admitted == load_node(folder.node_file("late")).admitted == admitted
