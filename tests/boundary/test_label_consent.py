@@ -16,6 +16,7 @@ from splitledger.config.versions import FIRST
 from splitledger.console.terminal.jobs import in_full
 from splitledger.errors import BadInputError
 from splitledger.hospital.label_consent import label_refusal, note_asked
+from splitledger.hospital.rewinding import rewind
 from splitledger.installation import consent
 from splitledger.installation.copy import Copy
 from splitledger.protocol.notices import Offer, Plan
@@ -75,6 +76,9 @@ def test_a_job_that_the_hospital_began_before_it_was_asked_goes_on(kit: RunFolde
     note_asked(old, config)
     assert not label_refusal(old, config)
     assert label_refusal(kit.job(), config)
+    asyncio.run(rewind(config, None))
+    note_asked(old, config)
+    assert not label_refusal(old, config)
 
 
 @pytest.mark.parametrize("epsilon", [None, 2.0])

@@ -61,6 +61,7 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     policy: Policy | None = None  # a hospital's, or the code of a later job at a server
     policy_from: str | None = None  # in a later job's folder: the node file of the hospital's kit
     scans: Scans | None = None  # hospitals only
+    read_from: str | None = None  # set by `load_node`, so that the policy can be read again
 
     def __post_init__(self) -> None:
         check_names("admitted", self.admitted)
@@ -131,7 +132,7 @@ def load_node(path: Path) -> NodeConfig:
                 f"Name a {what} outside that folder."
             )
     scans = node.scans and node.scans.cached_in(Path("../cache", node.name)).within(path.parent)
-    return msgspec.structs.replace(node, scans=scans, **paths)
+    return msgspec.structs.replace(node, scans=scans, read_from=str(path.absolute()), **paths)
 
 
 def _with_policy_of(path: Path, node: NodeConfig) -> NodeConfig:

@@ -13,6 +13,14 @@ from splitledger.config.job import Job, Positive
 from splitledger.errors import BadInputError
 
 _WEAKEST_EPSILON = 5  # which flips one label in 150
+_LIMITS = (  # the keys whose defaults are not their strictest values
+    "max_label_epsilon",
+    "max_total_label_epsilon",
+)
+ACCEPT_KNOWN_BOTTOM = (
+    "accept the risk under `[policy]` in this hospital's node file, with "
+    "`allow_common_start = true`."
+)
 
 
 class Policy(Section, frozen=True, kw_only=True):
@@ -41,6 +49,10 @@ class Policy(Section, frozen=True, kw_only=True):
     # can then reconstruct the scans exactly. Turn it on if the site trusts the servers with its
     # scans. See journal/many-sites.md, journal/one-model.md and journal/leakage.md.
     allow_common_start: bool = False
+    # Lets the servers prune history although the site has no mirror, so that a long job fits their
+    # disks. It is off because one lost state disk then destroys the site's model. Turn it on only
+    # if the site can accept that loss. See journal/one-gate.md.
+    allow_pruning_without_mirror: bool = False
     # Gives the site's word that it backs up its credentials folder, so that it may approve a job
     # with `[start]` without a mirror. It is off because only the site knows. Turn it on if a backup
     # follows each approval. See journal/one-log.md.
@@ -58,6 +70,11 @@ class Policy(Section, frozen=True, kw_only=True):
     # to share it. See journal/evaluating.md.
     share_evaluation: bool = False
     fewest_shared_patients: Annotated[int, Meta(ge=10)] = 10  # of each kind, for such a finding
+
+    @property
+    def limits(self) -> str:
+        """Spells what the site would give up if it lost the whole table."""
+        return " and ".join(f"`{key} = {at:g}`" for key in _LIMITS if (at := getattr(self, key)))
 
     def require_code(self, job: Job, code: str, covered: Sequence[str] = ()) -> None:
         """To be called before any of `code` is imported. `covered` names the digest's files."""
@@ -94,8 +111,8 @@ class Policy(Section, frozen=True, kw_only=True):
             key = "network.one_model" if job.network.one_model else key
             raise BadInputError(
                 f"The job has `{key}`, so a trunk server could reconstruct the scans "
-                "exactly from the activations. Ask for a job without that key, or accept the risk "
-                "under `[policy]` in this hospital's node file, with `allow_common_start = true`."
+                "exactly from the activations. Ask for a job without that key, or "
+                f"{ACCEPT_KNOWN_BOTTOM}"
             )
 
 
@@ -117,6 +134,11 @@ def asked_of_the_sites(job: Job) -> Iterator[str]:
         yield (
             f"{why} Outside a trial, each hospital refuses the job unless its policy has "
             "`allow_unprotected_labels = true`."
+        )
+    if job.disks.prune_unmirrored:
+        yield (
+            "`disks.prune_unmirrored` speaks for no hospital. Outside a trial, the servers prune "
+            "only if each has a mirror, or `allow_pruning_without_mirror = true` in its policy."
         )
     if job.training.keeps_best:
         yield (

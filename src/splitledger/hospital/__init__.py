@@ -4,7 +4,8 @@
   `grants.py` has that server's grant ready. `link.py` says when it may use the link, how fast, and
   in how many stripes, which `stripes.py` moves.
 * Steps that keep failing: `refusals.py` says why, and `overruns.py` deals with a short lease.
-* All that leaves: `boundary.py` checks it, and `egress.py` records it.
+* All that leaves: `boundary.py` checks its form, `gate.py` decides whether it may leave, with
+  `label_consent.py` and `origins.py`, and `egress.py` records it.
 * What it knows: `state.py`, which `store.py` keeps on disk and `rebuilding.py` computes again.
   `mirror.py` keeps a second copy, also of `papers.py`, and tells the servers what they may prune.
 * Beside steps: `home.py` fetches news and proposes entries; `snapshots.py`; `scoring.py`.

@@ -16,21 +16,15 @@ from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy, why_unprotected
 from splitledger.config.versions import FIRST
-from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials, write_private
+from splitledger.storage.files import files_in
 
 _ASKED = "labels-asked"  # with the job's credentials
 
 
-def require_label_consent(job: Job, config: NodeConfig) -> None:
-    """Raises unless gradients may leave the hospital in this job. `config` is the job's."""
-    if refusal := label_refusal(job, config):
-        raise BadInputError(refusal)
-
-
 def label_refusal(job: Job, config: NodeConfig) -> str | None:
     """Returns why the hospital refuses the job for its labels' sake, if it does."""
-    if not (why := why_unprotected(job)) or _began_unasked(job, config):
+    if not (why := why_unprotected(job)) or began_unasked(job, config):
         return None
     is_allowed = (config.policy or Policy()).allow_unprotected_labels
     if is_allowed or Credentials(Path(config.credentials)).is_of_a_trial():
@@ -44,12 +38,14 @@ def label_refusal(job: Job, config: NodeConfig) -> str | None:
 def note_asked(job: Job, config: NodeConfig) -> None:
     """Records, before the job's history is opened, that it does not predate the question."""
     note = Path(config.credentials, _ASKED)
-    if not (note.exists() or _began_unasked(job, config)):
+    if not (note.exists() or (why_unprotected(job) and began_unasked(job, config))):
         write_private(note, b"")
 
 
-def _began_unasked(job: Job, config: NodeConfig) -> bool:
-    if not why_unprotected(job) or job.versions != FIRST:
+def began_unasked(job: Job, config: NodeConfig) -> bool:
+    """A history that `rewind` has set aside shows that as well as the present one."""
+    if job.versions != FIRST or Path(config.credentials, _ASKED).exists():
         return False
-    has_trained = config.history_path.exists() and config.history_path.stat().st_size > 0
-    return has_trained and not Path(config.credentials, _ASKED).exists()
+    now = config.history_path
+    histories = now, *(each / now.name for each in files_in(now.parent, "rewound-*"))
+    return any(each.exists() and each.stat().st_size > 0 for each in histories)

@@ -12,7 +12,7 @@ from splitledger.allocator import give_back_freed_memory
 from splitledger.concurrency import Waits, race
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
-from splitledger.config.policy import Policy
+from splitledger.config.policy import Policy, why_unprotected
 from splitledger.crashes import check_in_child
 from splitledger.data import sides
 from splitledger.data.opening import (
@@ -23,11 +23,18 @@ from splitledger.data.opening import (
     sides_of,
     warnings_of,
 )
-from splitledger.errors import BadInputError, FatalError, OtherTermsError, is_passing
+from splitledger.errors import (
+    BadInputError,
+    FatalError,
+    OtherTermsError,
+    StartAgainError,
+    is_passing,
+)
 from splitledger.hospital.egress import EgressFile
+from splitledger.hospital.gate import Gate
 from splitledger.hospital.history_file import HistoryWriter
 from splitledger.hospital.keeping import keep_model, mirror_of, records_of
-from splitledger.hospital.label_consent import note_asked, require_label_consent
+from splitledger.hospital.label_consent import note_asked
 from splitledger.hospital.metrics import MetricsFiles
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.hospital.papers import PaperFiles, key_records
@@ -35,7 +42,6 @@ from splitledger.hospital.refusals import UntrainableError
 from splitledger.hospital.store import OtherStudiesError
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
-from splitledger.learning.network.approval import require_approved
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.check import check_last_batch
 from splitledger.learning.terms import own_terms
@@ -97,16 +103,9 @@ async def _take_part(
     only_rebuilds: bool,
 ) -> None:
     job = config.own_job()
-    policy = config.policy or Policy()
-    require_approved(job, policy)
-    require_label_consent(job, config)
-    log.info("its site's %s", policy)
-    if job.privacy.label_epsilon is None:
-        log.warning("this job does not protect labels: a trunk server could infer them")
-    if job.disks.prune_unmirrored and not config.mirror:
-        log.warning("has no mirror, and this job prunes history: it cannot survive a lost disk")
-    if doubt := policy.doubt_about_scores(job):
-        log.warning(doubt)
+    gate = Gate(config, job)
+    gate.require(with_labels=True)
+    _tell_of_risks(gate, job, config)
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     secret, voucher = credentials.secret(), credentials.voucher(config.run)
     key_records(credentials)
@@ -133,9 +132,10 @@ async def _take_part(
     own = fingerprint.own if fingerprint else None
     divided = sides_of(job, config.name, own, credentials.folder)
     judged = sides.past_in(credentials.folder).own.judged
-    if judged not in (b"", divided.scored) and policy.share_scores:
+    is_corrected = judged not in (b"", divided.scored)
+    if is_corrected and gate.policy.share_scores:
         log.warning(_CORRECTED)  # the log keeps the first score of each epoch
-        policy = msgspec.structs.replace(policy, share_scores=False)
+    total = gate.policy.max_total_label_epsilon
 
     def accept_studies(saved: Batches) -> None:
         if has_ended and saved.left:  # `serve` has not asked whether the site still consents
@@ -164,6 +164,19 @@ async def _take_part(
             await train_on(records, waits)
 
     async def train_on(records: SqliteRecords, waits: Waits) -> None:
+        await gate.read_again(waits)
+        began_with = gate.policy
+        shares = began_with.share_scores and not is_corrected
+        policy = msgspec.structs.replace(began_with, share_scores=shares)
+
+        def follow_policy() -> None:
+            gate.require(with_labels=True)  # so that it ends even if it has nothing to send
+            if credentials.job and gate.policy.max_total_label_epsilon not in (None, total):
+                raise FatalError("`policy.max_total_label_epsilon` is new, and must be checked.")
+            if _acted_on(gate.policy) != _acted_on(began_with):
+                raise StartAgainError("its site's policy has changed")
+
+        follow_policy()
         note_asked(job, config)
         # On a shared machine, a long pass must not keep its memory while this waits behind others.
         niceness = 0 if job.has_long_passes else PASS_NICENESS
@@ -174,8 +187,9 @@ async def _take_part(
             closing(TlsNetwork(credentials, config.servers, proxy=config.proxy)) as network,
             closing(HistoryWriter(config.history_path, waits)) as history,
             closing(MetricsFiles(state, waits)) as metrics,
-            closing(EgressFile(config.egress_path, secret, waits)) as egress,
+            closing(EgressFile(config.egress_path, secret, waits)) as record,
         ):
+            egress = gate.guarding(record, waits, follow_policy)
             parts = PartFiles(state, waits), PartFiles(state, waits, settlement_path)
             chance = random.Random()
             ports = HospitalPorts(
@@ -189,8 +203,9 @@ async def _take_part(
             if fingerprint:
                 ports = replace(ports, require_unchanged=fingerprint.require_unchanged)
                 ports = replace(ports, note_judged=note_judged, stamp_of=fingerprint.stamp_of)
+            accepted = gate.as_accepted(job)
             hospital = Hospital(
-                config.name, config.run, job, terms, model, secret, voucher, ports, policy
+                config.name, config.run, accepted, terms, model, secret, voucher, ports, policy
             )
             if fingerprint:
                 saved = hospital.state.batches
@@ -240,6 +255,21 @@ async def _take_part(
             else ""
         )
         raise FatalError(f"{error} Fix its studies and start again.{names}") from None
+
+
+def _acted_on(policy: Policy) -> tuple[bool, bool]:
+    """Returns what a running hospital takes from its policy. The gate applies the rest."""
+    return policy.share_scores, policy.allow_pruning_without_mirror
+
+
+def _tell_of_risks(gate: Gate, job: Job, config: NodeConfig) -> None:
+    log.info("its site's %s", gate.policy)
+    if why_unprotected(job):
+        log.warning("this job does not protect labels: a trunk server could infer them")
+    if gate.as_accepted(job).disks.prune_unmirrored and not config.mirror:
+        log.warning("has no mirror, and this job prunes history: it cannot survive a lost disk")
+    if doubt := gate.policy.doubt_about_scores(job):
+        log.warning(doubt)
 
 
 def own_in_flight(job: Job, name: str, step_bytes: int, memory_bytes: int) -> int:

@@ -5,17 +5,23 @@ knows, or code that takes the place of what the hospital reviews. No file can sh
 itself has used a kit, as the operator could have put that file there too. A person must say so.
 """
 
+import tomllib
 from collections.abc import Iterator
 from pathlib import Path
+
+from msgspec.structs import fields
 
 from splitledger.config.files import read_toml
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
+from splitledger.config.scans import Scans
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials
 from splitledger.storage.records import records_path
 
 _MOST_NAMED = 8
+# Each switch of `[scans]` turns a check off, which only the hospital may do.
+RISKS_IN_SCANS = tuple(each.name for each in fields(Scans) if each.default is False)
 
 
 def require_as_provisioned(kit: RunFolder, name: str) -> None:
@@ -61,6 +67,10 @@ def _require_no_detour(kit: RunFolder, name: str) -> None:
     detours = {
         "job": not leads_to(config.job, kit.job_file),
         "credentials": not leads_to(config.credentials, kit.credentials(name)),
+        "state": not leads_to(config.state, kit.state(name)),
+        "history": config.history and not leads_to(config.history, kit.history(name)),
+        "egress": config.egress and not leads_to(config.egress, kit.egress(name)),
+        "mirror": config.mirror,  # on whose word the servers prune
         "policy_from": config.policy_from,
         "scans.dataset": config.scans and config.scans.dataset,
     }
@@ -70,11 +80,14 @@ def _require_no_detour(kit: RunFolder, name: str) -> None:
             "kit came so, do not use it, and ask the operator for another. If this hospital has "
             "set that key, add `--used-kit`."
         )
-    if config.policy and config.policy.allow_unprotected_labels:
+    table = tomllib.loads(node_file.read_text("utf-8")).get("policy", {})
+    given = [f"`policy.{key}`" for key in table]
+    given += [f"`scans.{key}`" for key in RISKS_IN_SCANS if getattr(config.scans, key, False)]
+    if given:
         raise BadInputError(
-            f"{node_file}: a new kit must not have `policy.allow_unprotected_labels`, because only "
-            "the hospital may accept that risk. Remove the key. If the hospital does accept the "
-            "risk, set the key after this command."
+            f"{node_file}: a new kit must not have {', '.join(given)}, because only the hospital "
+            "may set its terms and accept a risk. Remove those keys. If the hospital wants them, "
+            "set them after this command."
         )
 
 

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import msgspec
 
+from splitledger.hospital.origins import StoredAnswer, answer_path
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.alliance import Alliance
 from splitledger.protocol.entries import encode
@@ -22,13 +23,11 @@ from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import files_in, make_folder, write_durably
 from splitledger.storage.queue_log import loose_notices
 
-_Stored = tuple[Answer, Plan | None]  # every kit has the first job's plan
-
 
 class Answers:
     def __init__(self, queue_folder: Path, site: str, own: Credentials, first: Plan) -> None:
         self.plans: dict[Answer, Plan] = {}
-        self._folder, self._site, self._own = queue_folder / "answers", site, own
+        self._queue, self._site, self._own = queue_folder, site, own
         self._first, self._stored = first, set[Path]()
         earlier = [each.statement for each in loose_notices(queue_folder)]
         offered = {each.run: each.plan for each in earlier if isinstance(each, Offer)}
@@ -47,19 +46,20 @@ class Answers:
 
     def read_again(self) -> None:
         """Takes up the answers that another process has stored."""
-        self._stored &= (paths := {*files_in(self._folder, "*.answer")})
+        any_answer = answer_path(self._queue, "*", "*")
+        self._stored &= (paths := {*files_in(any_answer.parent, any_answer.name)})
         for path in paths - self._stored:
             # A damaged file is merely missing, and is written again from the queue.
             with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, ValueError):
-                answer, plan = msgspec.msgpack.decode(path.read_bytes(), type=_Stored)
+                answer, plan = msgspec.msgpack.decode(path.read_bytes(), type=StoredAnswer)
                 self.add(answer, plan := plan or self._first)
                 self._stored |= {path} if self.plans.get(answer) == plan else set()
 
     def store(self) -> None:
         for answer, plan in [*self.plans.items()]:
-            if (path := self._folder / f"{answer.run}.{answer.says}.answer") not in self._stored:
-                make_folder(self._folder)
-                stored: _Stored = answer, None if plan == self._first else plan
+            if (path := answer_path(self._queue, answer.run, answer.says)) not in self._stored:
+                make_folder(path.parent)
+                stored: StoredAnswer = answer, None if plan == self._first else plan
                 write_durably(path, encode(stored), is_shared=True)
                 self._stored = self._stored | {path}
 

@@ -14,11 +14,13 @@ from typing import Literal
 import filelock
 from msgspec.structs import replace
 
+from splitledger.config.files import read_toml
 from splitledger.config.job import Job
 from splitledger.config.names import plain
+from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError
-from splitledger.hospital.label_consent import label_refusal
+from splitledger.hospital import gate, origins
 from splitledger.installation import code
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
@@ -27,6 +29,7 @@ from splitledger.protocol.notices import Answer
 from splitledger.protocol.queue import Queued
 
 ALL_LABELS = "all labels"  # of a job that names no findings
+_BUILDING_S = 120.0  # for which an answer waits. The job's own process waits without a limit.
 
 
 def answer(copy: Copy, job: Queued, says: Literal["approved", "declined"]) -> Answer:
@@ -43,9 +46,7 @@ def turn_to_answer(copy: Copy, waits: bool = True) -> Iterator[None]:
 
 def require_acceptable(copy: Copy, job: Queued, policy: Policy) -> None:
     """Of all that the site's policy asks, but for whose code it is."""
-    policy.require_privacy(job.job)
-    if refusal := label_refusal_of(copy, job, policy):
-        raise BadInputError(refusal)
+    require_terms(copy, job, policy)
     require_within_total(copy, job, policy)
     if (earlier := started_from(copy, job)) and has_withdrawn_late(earlier, copy.config.name):
         raise BadInputError(
@@ -54,9 +55,48 @@ def require_acceptable(copy: Copy, job: Queued, policy: Policy) -> None:
         )
 
 
-def label_refusal_of(copy: Copy, job: Queued, policy: Policy) -> str | None:
-    """Returns why the site refuses the job for its labels. A job that is unanswered is new."""
-    return label_refusal(job.job.with_versions(None), replace(copy.config, policy=policy))
+def require_terms(copy: Copy, job: Queued, policy: Policy) -> None:
+    """Asks the gate about the job's settings, and about those of the jobs that it starts from."""
+    is_laid_out = job.is_approved_by(copy.config.name)
+    config = replace(lay_out(copy, job) if is_laid_out else copy.config, policy=policy)
+    own, *earlier = _chain(copy, job)
+    if not is_laid_out:  # so it is new, whatever it claims
+        own = own._replace(job=own.job.with_versions(None))
+    gate.require_terms(config, [own, *earlier])
+
+
+def require_secret_bottom(copy: Copy, job: Queued, policy: Policy) -> None:
+    """Runs the job's code, so it is the last check of an approval.
+
+    Code that cannot be built yet is left to the job's own process, which asks the gate again.
+    """
+    with contextlib.suppress(gate.UnbuiltError):
+        config = replace(copy.config, policy=policy)
+        gate.require_secret_bottoms(config, _chain(copy, job), _BUILDING_S)
+
+
+def require_digest(copy: Copy, job: Queued, digest: str | None) -> None:
+    """Checks the digest that a person has reviewed, also for a job that is approved already."""
+    from splitledger.learning.network.user_code import code_digest
+
+    if digest is not None and digest != (
+        its := code_digest(job.job.network) if job.is_first else job.plan.code
+    ):
+        raise BadInputError(f"Job {job.name} has the code digest {its}, not {digest}. Review it.")
+
+
+def _chain(copy: Copy, job: Queued) -> list[origins.Origin]:
+    kit = _kit_now(copy)
+    if job.is_first:
+        return [origins.first_job(kit)]
+    return [
+        origins.origin_of(kit, job.plan),
+        *origins.earlier_jobs(kit, job.plan, lambda run: copy.job(run).plan),
+    ]
+
+
+def _kit_now(copy: Copy) -> NodeConfig:
+    return replace(copy.config, policy=read_toml(copy.node_file, NodeConfig).policy)
 
 
 def require_one_secret(copy: Copy) -> None:
@@ -97,6 +137,7 @@ def require_within_total(copy: Copy, job: Queued, policy: Policy) -> None:
 
     The site gets that share back by declining the job.
     """
+    gate.require_own_policy(_kit_now(copy))
     if (most := policy.max_total_label_epsilon) is None:
         return
     own = copy.config.name
@@ -139,6 +180,10 @@ def automatic_answer(copy: Copy, job: Queued, policy: Policy) -> tuple[Answer, s
     if not (may_approve(copy, job, policy) and code.is_here(job.plan, folder)):
         return None
     code.require_as_claimed(job.plan, folder)
+    try:
+        require_secret_bottom(copy, job, policy)
+    except BadInputError as error:
+        return answer(copy, job, "declined"), str(error)
     return answer(
         copy, job, "approved"
     ), f"`policy.model_code` lists its code digest, {job.plan.code}."
@@ -150,7 +195,8 @@ def may_approve(copy: Copy, job: Queued, policy: Policy) -> bool:
         return False
     if lacks_a_copy_for(copy, job, policy):
         return False
-    if job.job.disks.prune_unmirrored and not copy.config.mirror:  # or its author would consent
+    may_prune = copy.config.mirror or policy.allow_pruning_without_mirror
+    if job.job.disks.prune_unmirrored and not may_prune:  # so the job may never fit the servers
         return False
     if policy.share_scores and _scores_with(copy, job) > policy.max_automatic_scores:
         return False

@@ -276,10 +276,9 @@ async def require_consent_to_prune(operator: Operator, number: int, wait_s: floa
             raise FatalError(
                 "Nothing was pruned, because these hospitals have no mirror, so one lost disk "
                 f"would then destroy their models: {', '.join(unwilling)}. Each must set `mirror` "
-                "in its node file, or accept that risk with `prune_unmirrored = true` under "
-                "`[disks]` in its own job.toml, and start its node again. In the folder of a "
-                "`run`, set that key in the folder's job.toml. A job that was submitted cannot be "
-                "changed, so there only a mirror helps."
+                "in its node file, or accept that risk there with `allow_pruning_without_mirror = "
+                "true` under `[policy]`. In the folder of a `run`, set `prune_unmirrored = true` "
+                "under `[disks]` in the folder's job.toml."
             )
         await asyncio.sleep(RETRY_S)
 

@@ -25,11 +25,12 @@ from splitledger import extras
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, role_of, split_address
-from splitledger.config.policy import Policy
+from splitledger.config.policy import Policy, why_unprotected
 from splitledger.errors import BadInputError, FatalError
-from splitledger.hospital.label_consent import require_label_consent
+from splitledger.hospital.gate import Gate, accepts_pruning
+from splitledger.hospital.label_consent import label_refusal
 from splitledger.identity.credentials import RENEW, Credentials
-from splitledger.learning.network.approval import require_approved
+from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.numerics import slowness_of
 from splitledger.learning.studies import Studies
 from splitledger.ledger.member.etcd import find_etcd
@@ -205,11 +206,11 @@ class _Machine:
         disks, state = self._job.disks, Path(self._config.state)
         if not self._config.mirror:
             fix = "Set `mirror` in its node file to a folder on another disk."
-            if disks.prune_unmirrored:
+            if accepts_pruning(self._config, self._job):
                 raise DoubtError(
                     f"This job prunes the history that is needed to rebuild a lost disk. {fix}"
                 )
-            if disks.history_mib:
+            if disks.history_mib or disks.prune_unmirrored:
                 raise DoubtError(f"The servers can prune only what is mirrored. {fix}")
             return "none: if the disk is lost, all of this hospital's steps are computed again"
         mirror = Path(self._config.mirror)
@@ -227,19 +228,21 @@ class _Machine:
         return f"{mirror}, where 1 MiB is synced in {sync_s * 1e3:.1f} ms"
 
     def _policy(self) -> str:
-        code = require_approved(self._job, self._config.policy)
-        words = f"allows this job, whose network is {code}"
+        # The job's own labels have a check to themselves.
+        Gate(self._config, self._job).require(not label_refusal(self._job, self._config))
+        words = f"allows this job, whose network is {code_digest(self._job.network)}"
         if doubt := (self._config.policy or Policy()).doubt_about_scores(self._job):
             raise DoubtError(f"{words}. {doubt}")
         return words
 
     def _labels(self) -> str:
-        require_label_consent(self._job, self._config)
+        if refusal := label_refusal(self._job, self._config):
+            raise BadInputError(refusal)
         if self._credentials.is_of_a_trial():
             return "not protected from whoever made this kit for a trial, and so had its secret"
-        if (epsilon := self._job.privacy.label_epsilon) is None:
+        if why_unprotected(self._job):
             return "not protected: a trunk server could read them, which this hospital accepts"
-        return f"protected with epsilon {epsilon:g} for each finding"
+        return f"protected with epsilon {self._job.privacy.label_epsilon:g} for each finding"
 
     def _data(self) -> str:
         from splitledger.data.opening import as_trained, counted, open_held, warnings_of

@@ -13,6 +13,7 @@ import logging
 import shutil
 import time
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -31,6 +32,7 @@ from splitledger.config.zones import NO_ZONES, Zones
 from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import CORE_ROLES, Credentials
+from splitledger.identity.new_kits import RISKS_IN_SCANS
 from splitledger.learning.network.user_code import code_digest, copy_code, folder_of
 from splitledger.operations.layout import check_layout
 from splitledger.operations.sizing import as_begun, in_words, sized
@@ -209,8 +211,8 @@ def _in_kit(job: Job, hospital: str, root: Path, is_trial: bool) -> Scans:
     folder = str(RunFolder(root).scans(hospital))
     if job.scans is None:
         return Scans(folder=folder)
-    # Only a hospital can say that each of its studies is of another patient.
-    scans = job.scans if is_trial else replace(job.scans, one_study_per_patient=False)
+    unset: dict[str, Any] = dict.fromkeys(RISKS_IN_SCANS, False)
+    scans = job.scans if is_trial else replace(job.scans, **unset)
     return replace(scans, folder=folder, labels=None, dataset=None, path=None, cache=None)
 
 

@@ -20,11 +20,11 @@ from splitledger.concurrency import Waits, every, now_s
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
-from splitledger.config.policy import Policy
 from splitledger.config.timing import RETRY_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.boundary import Boundary, Parcel
 from splitledger.hospital.egress import EgressFile
+from splitledger.hospital.gate import Gate
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import own_statistics
@@ -77,11 +77,12 @@ def choose(snapshots: list[Snapshot], number: int | None) -> Chosen:
 
 class OverTheWire:
     def __init__(self, config: NodeConfig, job: Job, cut: Cut) -> None:
-        credentials, policy = Credentials(Path(config.credentials)), config.policy or Policy()
+        credentials, self._gate = Credentials(Path(config.credentials)), Gate(config, job)
         credentials.require_valid(config.name)
         self._egress = EgressFile(config.checks_egress_path, credentials.secret(), Waits())
         self._links = links = TlsNetwork(credentials, config.servers, proxy=config.proxy)
-        self._boundary = Boundary(config.name, links, self._egress, cut, job.usual_lease_s, policy)
+        egress, policy = self._gate.guarding(self._egress, Waits()), self._gate.policy
+        self._boundary = Boundary(config.name, links, egress, cut, job.usual_lease_s, policy)
         self._hospital, self._state = config.name, Path(config.state)
         self._servers = random.sample(links.servers, len(links.servers))
         self.may_change_best = False  # when the log was last read
@@ -157,12 +158,16 @@ class OverTheWire:
         async def share(server: str) -> list[Evaluation]:
             told = await self._boundary.snapshots(server)
             if told.evaluations[:1] != [own]:
+                if not self._gate.policy.share_evaluation:  # any more
+                    return []
                 try:
+                    if told.is_closed:
+                        raise DeclinedError("closed")
                     await self._boundary.propose(server, own)
                 except DeclinedError as error:
                     if error.reason != "closed":
                         raise
-                    log.warning("It is too late to share an evaluation, as the next job has begun.")
+                    log.warning("It is too late to share an evaluation, as the job is closed.")
                     return []
                 await asyncio.sleep(RETRY_S)
                 told = await self._boundary.snapshots(server)

@@ -15,17 +15,15 @@ from splitledger.audit.sources.telling import ImpossibleError, Telling
 from splitledger.concurrency import Signal, Waits
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
-from splitledger.config.policy import Policy
 from splitledger.errors import FatalError
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.egress import EgressFile
+from splitledger.hospital.gate import Gate
 from splitledger.hospital.home import HomeServer
-from splitledger.hospital.label_consent import require_label_consent
 from splitledger.hospital.rebuilding import Recomputer
 from splitledger.hospital.servers import Servers
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
-from splitledger.learning.network.approval import require_approved
 from splitledger.process import ThreadWorkers
 from splitledger.protocol.ports import LinkError
 from splitledger.transport.network import TlsNetwork
@@ -37,8 +35,7 @@ class Feed(contextlib.ExitStack):
     def __init__(self, config: NodeConfig) -> None:
         super().__init__()
         self.config, job = config, config.own_job()
-        policy, credentials = config.policy or Policy(), Credentials(Path(config.credentials))
-        require_approved(job, policy)
+        self._gate, credentials = Gate(config, job), Credentials(Path(config.credentials))
         self.secret = credentials.secret()
         self.model = model = open_hospital(BottomAndHead, job, config.name, credentials)
         self._job = job.counting({config.name: model.training_count})
@@ -47,11 +44,14 @@ class Feed(contextlib.ExitStack):
         self.network = network = TlsNetwork(credentials, config.servers, proxy=config.proxy)
         self.callback(egress.close)
         self.callback(network.close)
-        self.boundary = Boundary(config.name, network, egress, model.cut, job.usual_lease_s, policy)
+        guarded, policy = self._gate.guarding(egress, Waits()), self._gate.policy
+        self.boundary = Boundary(
+            config.name, network, guarded, model.cut, job.usual_lease_s, policy
+        )
 
     def recomputer(self, job: Job) -> Recomputer:
         """`job` is the log's, which has this hospital's own count of studies."""
-        require_label_consent(job, self.config)  # as a step's gradients leave again
+        self._gate.require(with_labels=True)  # as a step's gradients leave again
         home = HomeServer(self.boundary, Servers(self.network, random.Random()), Signal(), Waits())
         passes = ThreadWorkers(self.config.threads, "passes")
         return Recomputer(self.config.name, job, self.model, passes, self.boundary, home)

@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from typing import Any
 
 from splitledger.config.node import role_of
+from splitledger.config.policy import why_unprotected
+from splitledger.errors import BadInputError
 from splitledger.installation import consent
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import folder_of, policy_of
@@ -58,6 +60,7 @@ def in_full(copy: Copy, job: Queued, saved: dict[str, int]) -> Iterator[str]:
     yield from _code(copy, job)
     yield from _data(job, name)
     yield from _privacy(job)
+    yield from _inherited_risks(copy, job)
     if role_of(name) == "hospital" and name in job.unanswered and not job.is_over:
         others = [each for each in consent.approved_jobs(copy) if consent.may_have_run(copy, each)]
         yield from ("", "Label privacy spent by this job and this site's earlier jobs together:")
@@ -65,7 +68,9 @@ def in_full(copy: Copy, job: Queued, saved: dict[str, int]) -> Iterator[str]:
         yield ""
         if doubt := (policy := policy_of(copy)).doubt_about_scores(settings):
             yield doubt
-        if refusal := consent.label_refusal_of(copy, job, policy):
+        try:
+            consent.require_terms(copy, job, policy)
+        except BadInputError as refusal:
             yield f"This site cannot approve the job yet. {refusal}"
         yield f"To take part: splitledger approve {copy.kit.root} {job.name}"
         yield f"To stay out:  splitledger decline {copy.kit.root} {job.name}"
@@ -136,8 +141,8 @@ def _data(job: Queued, site: str) -> Iterator[str]:
         )
     if settings.disks.prune_unmirrored:
         yield (
-            "  The job prunes history, so a site with no mirror cannot survive the loss of its "
-            "disk."
+            "  The job asks to prune history. A site with no mirror holds that up, unless its "
+            "policy has `allow_pruning_without_mirror`. It then cannot survive a lost disk."
         )
 
 
@@ -145,6 +150,8 @@ def _privacy(job: Queued) -> Iterator[str]:
     privacy = job.job.privacy
     if privacy.label_epsilon is None:
         yield "Privacy: labels are NOT protected, and a trunk server could infer them"
+    elif why := why_unprotected(job.job):
+        yield f"Privacy: labels are NOT protected. {why}"
     else:
         yield (
             f"Privacy: labels are randomised, with epsilon {privacy.label_epsilon:g} for each "
@@ -163,6 +170,14 @@ def _privacy(job: Queued) -> Iterator[str]:
     if job.job.network.one_model and job.job.data.findings:
         window = json.dumps(job.job.data.window) if job.job.data.window else "left out"
         yield f"  That model has one window, so each site's `scans.window` must be {window}."
+
+
+def _inherited_risks(copy: Copy, job: Queued | None) -> Iterator[str]:
+    while job and job.plan.start and (job := copy.find(job.plan.start.run)):
+        if job.job.has_known_bottom:
+            yield f"  It inherits the bottoms of job {job.name}, whose start the servers know."
+        if why_unprotected(job.job):
+            yield f"  It inherits the weights of job {job.name}, which did NOT protect labels."
 
 
 def _remarks(job: Queued) -> Iterator[str]:

@@ -169,7 +169,7 @@ def describe_pruning(status: Status, number: int) -> Iterator[str]:
     if exposed := status.unmirrored(number):
         yield (
             f"- These hospitals could no longer rebuild from an empty disk: {', '.join(exposed)}. "
-            "Each needs a mirror, or must accept that with `disks.prune_unmirrored`."
+            "Each needs a mirror, or must accept that with `policy.allow_pruning_without_mirror`."
         )
     yield (
         "- Replay from kits would begin at the snapshot, and could not check the weights before "

@@ -7,6 +7,7 @@ the table is made of those that would share. An operator's kit gives only the ta
 
 import contextlib
 import io
+import logging
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -24,6 +25,8 @@ from splitledger.config.policy import Policy
 from splitledger.data.opening import findings_of
 from splitledger.data.spreadsheets import write_rows
 from splitledger.errors import BadInputError, FatalError
+from splitledger.hospital import metrics
+from splitledger.hospital.gate import has_declined
 from splitledger.identity.credentials import write_private
 from splitledger.learning.network.building import network_of
 from splitledger.protocol.entries import MOST_FINDINGS, Evaluation
@@ -53,6 +56,9 @@ async def of_hospitals(
 ) -> Outcome:
     from_disks = places.has_stopped(folder)
     log = read_facts(folder) if places.has_several_nodes(folder) else None
+    lone = None if log or number is not None else places.hospital_in(folder.root, name)
+    if lone and has_declined(lone) and (noted := _as_scored(lone)):
+        return noted
     names = [name]
     if log and name is None:
         number, snapshot = choose(log.state.snapshots, number)
@@ -79,6 +85,22 @@ async def of_hospitals(
         outcome.lines += _written(each, table if name in shared else None, out)
     outcome.lines += _spoken(table, out) if table else []
     return outcome
+
+
+def _as_scored(config: NodeConfig) -> Outcome | None:
+    """Returns the final scores that a hospital has recorded, for which nothing need leave it."""
+    notes = metrics.notes_in(metrics.lines_of(Path(config.state)))
+    if not (final := [each.scores for each in notes if each.final and each.scores]):
+        return None
+    logging.getLogger(__name__).warning(
+        "This hospital has declined the job, so nothing is sent and no page is written. These are "
+        "the scores that it recorded for the final snapshot. For a full evaluation, ask the "
+        "operator for the trunk, give that to `export --trunk`, and evaluate the exported model."
+    )
+    metric, values = final[-1].metric, {f: each.value for f, each in final[-1].measures.items()}
+    figures = {f: {metric.lower(): each, "low": None, "high": None} for f, each in values.items()}
+    rows = ([f, "" if each is None else f"{each:.3f}"] for f, each in values.items())
+    return Outcome({config.name: figures}, tables.aligned([["finding", metric], *rows]))
 
 
 def of_the_alliance(operator: NodeConfig, number: int | None, out: Path) -> Outcome:

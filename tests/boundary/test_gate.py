@@ -1,0 +1,282 @@
+"""Every refusal stops every sender, in the first job and in a later one, at a real hospital."""
+
+import asyncio
+import contextlib
+import shutil
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from splitledger.audit.sources.feed import Feed
+from splitledger.config.files import read_toml, write_toml
+from splitledger.config.folder import RunFolder, load_kit
+from splitledger.config.job import Disks
+from splitledger.config.network import NetworkChoice
+from splitledger.config.node import NodeConfig
+from splitledger.config.policy import Policy
+from splitledger.config.scans import Scans
+from splitledger.console.terminal.jobs import in_full
+from splitledger.errors import BadInputError
+from splitledger.hospital import gate, process
+from splitledger.hospital.boundary import Boundary, Parcel
+from splitledger.hospital.origins import Origin
+from splitledger.identity.new_kits import RISKS_IN_SCANS, require_as_provisioned
+from splitledger.installation import consent
+from splitledger.installation.copy import Copy
+from splitledger.installation.folders import lay_out
+from splitledger.learning.network.building import BuiltNetwork
+from splitledger.learning.network.origin import is_bottom_known
+from splitledger.learning.network.user_code import code_digest
+from splitledger.protocol.entries import Blob
+from splitledger.protocol.messages import Activations, Grant, Recompute
+from splitledger.protocol.models import Cut
+from splitledger.protocol.notices import Inheritance, Offer, Plan
+from splitledger.protocol.queue import Queued
+from splitledger.results.trunks import OverTheWire
+from tests.alliance.kits import Kits
+from tests.clusters import splitledger, wait_until
+from tests.installation.lonely import extend, signed_by
+
+SITE = "hospital-0"
+LAX = "[privacy]\nlabel_epsilon = 6\ncommon_start = true"
+SAFE = "[privacy]\nlabel_epsilon = 1"
+WILLING = Policy(allow_unprotected_labels=True, allow_common_start=True, max_label_epsilon=7)
+
+
+@pytest.fixture(scope="module")
+def real(tmp_path_factory) -> Iterator[Kits]:
+    lines = "studies = [8, 8]", "trunk_servers = 2", "batch_size = 2", LAX
+    with Kits(tmp_path_factory.mktemp("real"), *lines) as kits:
+        kits.provision()
+        kits.enrol(SITE)
+        yield kits
+
+
+class Site:
+    def __init__(self, real: Kits, home: Path) -> None:
+        self._alliance = RunFolder(real.root)
+        self.kit = RunFolder(shutil.copytree(real.kit(SITE), home / "kit"))
+        self.sets(WILLING)
+        self.copy = Copy(self.kit.node_file(SITE))
+        self.first = self.copy.queue.first
+
+    def sets(self, policy: Policy | None) -> None:
+        path = self.kit.node_file(SITE)
+        write_toml(path, replace(read_toml(path, NodeConfig), policy=policy))
+
+    def says(self, job: Queued, answer) -> Queued:
+        self.copy.record(consent.answer(self.copy, job, answer))
+        return self.copy.job(job.run)
+
+    def approves(self, privacy: str, after: Queued | None = None, heir: str = SITE) -> Queued:
+        copy, text, start = self.copy, f"studies = [8]\n{privacy}", None
+        if after:
+            text += f'\n[start]\nrun = "{after.name}"\nsnapshot = 0'
+            start = Inheritance(after.run, 0, Blob("snapshot", 0, bytes(16)), {heir: bytes(16)})
+        plan = Plan(copy.config.run, f"j{copy.queue.next_attempt}", text, "stand-in", {}, {}, start)
+        offer = signed_by(
+            self._alliance, "operator", Offer(plan.run, copy.queue.next_attempt, plan)
+        )
+        asyncio.run(extend(self._alliance, copy, offer))
+        return self.says(copy.job(plan.run), "approved")
+
+
+@pytest.fixture
+def site(real: Kits, tmp_path: Path) -> Site:
+    return Site(real, tmp_path)
+
+
+REFUSALS: dict[str, Callable[[Site, Queued], object]] = {
+    "has declined": lambda site, job: site.says(job, "declined"),
+    "allow_common_start": lambda site, _: site.sets(replace(WILLING, allow_common_start=False)),
+    "max_label_epsilon": lambda site, _: site.sets(replace(WILLING, max_label_epsilon=2)),
+    "max_total_label": lambda site, _: site.sets(replace(WILLING, max_total_label_epsilon=2)),
+    "Put the table back": lambda site, _: site.sets(None),
+}
+OF_LABELS = {
+    "allow_unprotected": lambda site, _: site.sets(replace(WILLING, allow_unprotected_labels=False))
+}
+
+
+async def upload(boundary: Boundary, cut: Cut, channel: mock.AsyncMock) -> None:
+    """To a server that grants everything."""
+    channel.receive_any.return_value = mock.Mock(Grant, stripes=0)
+    boundary.lanes.dial = lambda _: contextlib.nullcontext(channel)
+    async with boundary.exchange("trunk-0", 1) as exchange:
+        await exchange.ask(Recompute(0, 1, backward=False))
+        await exchange.upload(Parcel.of(bytes(cut.activation_bytes)))
+
+
+@contextlib.contextmanager
+def as_replay(config: NodeConfig) -> Iterator[tuple[Boundary, Cut]]:
+    with Feed(config) as feed:
+        yield feed.boundary, feed.model.cut
+
+
+@contextlib.contextmanager
+def as_predict_and_evaluate(config: NodeConfig) -> Iterator[tuple[Boundary, Cut]]:
+    with contextlib.closing(OverTheWire(config, config.own_job(), cut := Cut(8, 8))) as trunk:
+        yield trunk._boundary, cut
+
+
+@pytest.mark.parametrize("is_later", [False, True])
+@pytest.mark.parametrize("sender", [as_replay, as_predict_and_evaluate])
+@pytest.mark.parametrize("words", REFUSALS)
+def test_a_refusal_stops_a_command_that_is_under_way(site: Site, words, sender, is_later) -> None:
+    job = site.approves(LAX) if is_later else site.first
+    channel = mock.AsyncMock(peer="trunk-0")
+    with sender(config := lay_out(site.copy, job)) as opened:
+        asyncio.run(upload(*opened, channel))
+        REFUSALS[words](site, job)
+        with pytest.raises(BadInputError, match=words):
+            asyncio.run(upload(*opened, channel))
+    with (
+        pytest.raises(BadInputError, match=words),
+        sender(load_kit(Path(config.read_from))) as anew,
+    ):
+        asyncio.run(upload(*anew, channel))
+    assert sum(isinstance(each.args[0], Activations) for each in channel.send.call_args_list) == 1
+
+
+@pytest.mark.parametrize("is_later", [False, True])
+@pytest.mark.parametrize("turn", [None, 1])  # under `hospital`, and under `start` or `serve`
+@pytest.mark.parametrize("words", REFUSALS | OF_LABELS)
+def test_a_refusal_keeps_a_hospital_from_starting(site: Site, words, turn, is_later) -> None:
+    config = lay_out(site.copy, job := site.approves(LAX) if is_later else site.first)
+    gate.Gate(config, config.own_job()).require(with_labels=True)
+    (REFUSALS | OF_LABELS)[words](site, job)
+    running = process.run_hospital(load_kit(Path(config.read_from)), turn=turn)
+    with pytest.raises(BadInputError, match=words):
+        asyncio.run(asyncio.wait_for(running, 60))
+    assert not config.egress_path.exists()
+
+
+def test_a_running_hospital_follows_its_policy_and_its_withdrawal(tmp_path: Path) -> None:
+    lines = "studies = [4]", "trunk_servers = 2", "batch_size = 2", "epochs = 9000"
+    with Kits(tmp_path, *lines, "data.held_out = 16", SAFE) as kits:
+        kits.provision()
+        kits.enrol(SITE)
+        with (kit := RunFolder(kits.kit(SITE))).node_file(SITE).open("a") as file:
+            file.write("\n[policy]\nshare_scores = true\n")
+        kits.start_bare(*kits.job.nodes)
+        wait_until(lambda: "held-out AUROC" in kits.said_by(SITE), within_s=200)
+
+        kits.edit(SITE, "share_scores = true", "share_scores = false")
+        wait_until(lambda: "policy has changed" in kits.said_by(SITE), within_s=120)
+        kits.until_more_saved(SITE, 12)  # so it has joined again
+        proposed, scored = kit.egress(SITE).read_text().count(" Propose "), kits.said_by(SITE)
+        wait_until(lambda: kits.said_by(SITE)[len(scored) :].count("held-out AUROC") > 1, 120)
+        assert kit.egress(SITE).read_text().count(" Propose ") == proposed
+
+        assert "takes no part" in splitledger("decline", kit.root, "first", status=1).stderr
+        assert kits.processes[SITE].wait(120) == 2
+        assert "has declined" in kits.said_by(SITE)
+
+
+@pytest.mark.parametrize("depth", [1, 2])
+@pytest.mark.parametrize("is_later", [False, True])
+@pytest.mark.parametrize("words", ["allow_common_start", "max_label_epsilon", "allow_unprotected"])
+def test_a_job_inherits_the_risks_of_its_starts(site: Site, words, is_later, depth) -> None:
+    job = lax = site.approves(LAX) if is_later else site.first
+    for _ in range(depth):
+        job = site.approves(SAFE, after=job)
+    unrelated = site.approves(SAFE, after=lax, heir="hospital-1")
+    (REFUSALS | OF_LABELS)[words](site, job)
+    config, other = lay_out(site.copy, job), lay_out(site.copy, unrelated)
+
+    with pytest.raises(BadInputError, match=f"job {lax.name},.*{words}"):
+        gate.Gate(config, config.own_job()).require(with_labels=True)
+    with pytest.raises(BadInputError, match=words):
+        consent.require_acceptable(site.copy, job, config.policy)
+    assert f"inherits the bottoms of job {lax.name}" in "".join(in_full(site.copy, job, {}))
+    gate.Gate(other, other.own_job()).require(with_labels=True)
+
+
+BOTTOMS = """
+import torch
+from torch import nn
+from splitledger import SplitNetwork
+
+
+class Bottom(nn.Module):
+    def __init__(self, how):
+        super().__init__()
+        self.first, self.second = nn.Conv2d(1, 8, 2, 2), nn.Conv2d(8, 8, 1)
+        self.positions = nn.Parameter(torch.arange(128.0).sin().view(1, 8, 4, 4) * 9)
+        self.register_buffer("blur", torch.linspace(0, 1, 8).view(8, 1, 1, 1))
+        fixed = torch.randn(8, 1, 2, 2, generator=torch.Generator().manual_seed(0))
+        self.register_buffer("filters", fixed if how == "in a buffer" else None)
+        if how in ("all loaded", "one new layer"):
+            self.first.weight.data = fixed
+        if how == "all loaded":
+            self.second = nn.Identity()
+
+    def forward(self, scans):
+        values = self.second(self.first(scans))
+        if self.filters is not None:
+            values = nn.functional.conv2d(scans, self.filters, stride=2) + values / 100
+        return nn.functional.conv2d(values, self.blur, groups=8) + self.positions
+
+
+def build(setting, how):
+    trunk = nn.Sequential(nn.Flatten(), nn.Linear(128, 4))
+    head = nn.Linear(4, setting.findings)
+    return SplitNetwork(bottom=Bottom(how), trunk=trunk, head=head, input_shape=(1, 8, 8))
+"""
+
+
+@pytest.fixture(scope="module")
+def choice(tmp_path_factory) -> Callable[[str], NetworkChoice]:
+    ((folder := tmp_path_factory.mktemp("code")) / "gated_bottoms.py").write_text(BOTTOMS)
+    return lambda how: NetworkChoice(
+        build="gated_bottoms:build", path=str(folder), options={"how": how}
+    )
+
+
+@pytest.mark.parametrize("how", ["drawn", "all loaded", "one new layer", "in a buffer"])
+def test_a_bottom_is_known_however_the_code_fixes_it(choice, how) -> None:
+    assert is_bottom_known(BuiltNetwork(choice(how), 1, 2, False)) == (how != "drawn")
+
+
+def test_code_that_loads_its_bottom_needs_consent_also_in_its_heirs(site: Site, choice) -> None:
+    drawn, loaded = (
+        Origin(
+            how, how[:3], replace(site.first.job, network=choice(how)), (code_digest(choice(how)),)
+        )
+        for how in ("drawn", "one new layer")
+    )
+    careful = replace(site.copy.config, policy=Policy())
+    gate.require_secret_bottoms(careful, [drawn])
+    for chain in [loaded], [drawn, loaded]:
+        gate.require_secret_bottoms(site.copy.config, chain)
+        with pytest.raises(BadInputError, match=r"servers know too.*allow_common_start"):
+            gate.require_secret_bottoms(careful, chain)
+
+
+@pytest.mark.parametrize("job_says", [False, True])
+@pytest.mark.parametrize("policy_says", [False, True])
+def test_only_the_policy_accepts_pruning_without_a_mirror(
+    site: Site, job_says, policy_says
+) -> None:
+    job = replace(site.first.job, disks=Disks(prune_unmirrored=job_says))
+    config = replace(site.copy.config, policy=Policy(allow_pruning_without_mirror=policy_says))
+    assert gate.Gate(config, job).as_accepted(job).disks.prune_unmirrored == policy_says
+
+
+@pytest.mark.parametrize(
+    "planted",
+    [
+        {"policy": Policy(answer_automatically=True)},
+        *({key: "../elsewhere"} for key in ("mirror", "egress", "history", "state")),
+        *({"scans": Scans(folder="scans", **{key: True})} for key in RISKS_IN_SCANS),
+    ],
+)
+def test_a_new_kit_may_not_speak_for_the_hospital(real: Kits, tmp_path: Path, planted) -> None:
+    kit = RunFolder(shutil.copytree(real.kit(name := "hospital-1"), tmp_path / "kit"))
+    require_as_provisioned(kit, name)
+    write_toml(path := kit.node_file(name), replace(read_toml(path, NodeConfig), **planted))
+    with pytest.raises(BadInputError, match=f"`{min(planted)}"):
+        require_as_provisioned(kit, name)
