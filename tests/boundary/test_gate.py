@@ -33,12 +33,11 @@ from splitledger.learning.network.user_code import code_digest
 from splitledger.protocol.entries import Blob
 from splitledger.protocol.messages import Activations, Grant, Recompute
 from splitledger.protocol.models import Cut
-from splitledger.protocol.notices import Inheritance, Offer, Plan
+from splitledger.protocol.notices import Inheritance, Plan
 from splitledger.protocol.queue import Queued
 from splitledger.results.trunks import OverTheWire
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger, wait_until
-from tests.installation.lonely import extend, signed_by
 
 SITE = "hospital-0"
 LAX = "[privacy]\nlabel_epsilon = 6\ncommon_start = true"
@@ -57,7 +56,6 @@ def real(tmp_path_factory) -> Iterator[Kits]:
 
 class Site:
     def __init__(self, real: Kits, home: Path) -> None:
-        self._alliance = RunFolder(real.root)
         self.kit = RunFolder(shutil.copytree(real.kit(SITE), home / "kit"))
         self.sets(WILLING)
         self.copy = Copy(self.kit.node_file(SITE))
@@ -75,12 +73,10 @@ class Site:
         copy, text, start = self.copy, f"studies = [8]\n{privacy}", None
         if after:
             text += f'\n[start]\nrun = "{after.name}"\nsnapshot = 0'
-            start = Inheritance(after.run, 0, Blob("snapshot", 0, bytes(16)), {heir: bytes(16)})
-        plan = Plan(copy.config.run, f"j{copy.queue.next_attempt}", text, "stand-in", {}, {}, start)
-        offer = signed_by(
-            self._alliance, "operator", Offer(plan.run, copy.queue.next_attempt, plan)
-        )
-        asyncio.run(extend(self._alliance, copy, offer))
+            start = Inheritance(after.run, 0, Blob("state", "0", bytes(16)), {heir: bytes(16)})
+        plan = Plan(copy.config.run, f"j{len(copy.known_jobs)}", text, "stand-in", {}, {}, start)
+        approval = consent.answer(copy, Queued(plan.run, plan.job, plan), "approved")
+        copy.answers.add(approval, plan)
         return self.says(copy.job(plan.run), "approved")
 
 
@@ -156,7 +152,7 @@ def test_a_refusal_keeps_a_hospital_from_starting(site: Site, words, turn, is_la
 
 def test_a_running_hospital_follows_its_policy_and_its_withdrawal(tmp_path: Path) -> None:
     lines = "studies = [4]", "trunk_servers = 2", "batch_size = 2", "epochs = 9000"
-    with Kits(tmp_path, *lines, "data.held_out = 16", SAFE) as kits:
+    with Kits(tmp_path, *lines, SAFE) as kits:
         kits.provision()
         kits.enrol(SITE)
         with (kit := RunFolder(kits.kit(SITE))).node_file(SITE).open("a") as file:
