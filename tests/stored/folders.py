@@ -18,9 +18,11 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import pytest
 import safetensors.numpy
 
 from tests.clusters import SPLITLEDGER
+from tests.stored.releases import COMMITS
 
 STORED = Path(__file__).parent
 SITES = "mercy", "st-marys"
@@ -40,6 +42,7 @@ import sys, torch
 scans = (torch.arange(512) % 37 / 37).view(2, 1, 16, 16)
 print(torch.export.load(sys.argv[1]).module()(scans).tolist())
 """
+each_release = pytest.mark.parametrize("release", COMMITS)
 
 
 def unpack(name: str, home: Path, release: str = "0.2.0") -> dict[str, Any]:

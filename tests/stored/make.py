@@ -57,12 +57,20 @@ def network(asker: Asker) -> list[str]:
 def interrupted(asker: Asker) -> list[str]:
     """All its processes are killed some steps after a snapshot."""
     tables = '[training]\noptimiser = "adam"', "[privacy]\nlabel_epsilon = 4.0", projects.SCANS
-    snapshot = '[[event]]\nat = 0.1\naction = "snapshot"'
-    (asker.home / "job.toml").write_text(projects.job("epochs = 12", *tables, snapshot))
+    slowly = '[[pace]]\ntarget = "hospital-*"\nrtt_ms = 300'
+    (asker.home / "job.toml").write_text(projects.job("epochs = 12", *tables, slowly))
     history = asker.home / "run" / "history" / f"{SITES[1]}.jsonl"
     command = [*asker.program, "run", "job.toml", "--dir", "run"]
+
+    def saved() -> int:
+        return history.read_text().count('"saved"') if history.exists() else 0
+
     with subprocess.Popen(command, cwd=asker.home) as launcher:
-        wait_until(lambda: history.exists() and history.read_text().count('"saved"') > 45)
+        wait_until(lambda: saved() > 5)
+        for order in "pause", "snapshot", "resume":
+            asker.run(order, "run")
+        goal = saved() + 10
+        wait_until(lambda: saved() > goal)
         launcher.kill()  # and its nodes die with it
     return _about_a_run(SITES[1])
 

@@ -1,15 +1,18 @@
-"""Kits that ran under `serve` of release 0.2.0 must go on with all their jobs."""
+"""Kits that ran under `serve` of an earlier release must go on with all their jobs."""
 
 from pathlib import Path
 
 from tests.clusters import wait_until
 from tests.stored import projects
 from tests.stored.alliances import SERVERS, Alliance, serving
-from tests.stored.folders import SITES, Asker, assert_includes, learned, unpack
+from tests.stored.folders import SITES, Asker, assert_includes, each_release, learned, unpack
 
 
-def test_every_command_answers_about_the_kits_as_the_release_did(tmp_path: Path) -> None:
-    answers, asker = unpack("kits", tmp_path), Asker(tmp_path)
+@each_release
+def test_every_command_answers_about_the_kits_as_the_release_did(
+    tmp_path: Path, release: str
+) -> None:
+    answers, asker = unpack("kits", tmp_path, release), Asker(tmp_path)
     with serving(asker) as alliance:
         alliance.until("unfinished", "finished")
         for words, then in answers.items():
@@ -18,8 +21,9 @@ def test_every_command_answers_about_the_kits_as_the_release_did(tmp_path: Path)
         assert "revoked" in refused.stderr
 
 
-def test_the_unfinished_the_failed_and_the_waiting_job_go_on(tmp_path: Path) -> None:
-    unpack("kits", tmp_path)
+@each_release
+def test_the_unfinished_the_failed_and_the_waiting_job_go_on(tmp_path: Path, release: str) -> None:
+    unpack("kits", tmp_path, release)
     with Alliance(asker := Asker(tmp_path)) as alliance:
         told = [line for site in SITES for line in alliance.saved_at(site, "unfinished")]
         for server in SERVERS:
@@ -38,8 +42,9 @@ def test_the_unfinished_the_failed_and_the_waiting_job_go_on(tmp_path: Path) -> 
             assert asker.verify(folder) == asker.replay(folder)["status"] == 0
 
 
-def test_a_new_job_starts_from_the_end_of_the_chain(tmp_path: Path) -> None:
-    then, asker, site = unpack("kits", tmp_path), Asker(tmp_path), SITES[1]
+@each_release
+def test_a_new_job_starts_from_the_end_of_the_chain(tmp_path: Path, release: str) -> None:
+    then, asker, site = unpack("kits", tmp_path, release), Asker(tmp_path), SITES[1]
     with serving(asker) as alliance:
         wait_until(lambda: alliance.shown("third"))
         own = alliance.kit(site) / "credentials" / site

@@ -1,4 +1,4 @@
-"""Folders that `splitledger run` of release 0.2.0 wrote must open, and give the same bits."""
+"""Folders that `splitledger run` of an earlier release wrote must open, and give the same bits."""
 
 from pathlib import Path
 
@@ -6,18 +6,31 @@ import pytest
 
 from splitledger.data import sides
 from tests.stored import projects
-from tests.stored.folders import SITES, Asker, assert_includes, learned, unpack
+from tests.stored.folders import (
+    SITES,
+    STORED,
+    Asker,
+    assert_includes,
+    each_release,
+    learned,
+    unpack,
+)
+
+RUNS = [
+    (path.parent.name, path.stem) for path in sorted(STORED.glob("*/*.json")) if path.stem != "kits"
+]
 
 
-@pytest.mark.parametrize("name", ["stand-in", "network", "interrupted", "pruned"])
-def test_every_command_answers_as_the_release_did(tmp_path: Path, name: str) -> None:
-    for words, then in unpack(name, tmp_path).items():
+@pytest.mark.parametrize(("release", "name"), RUNS)
+def test_every_command_answers_as_the_release_did(tmp_path: Path, release: str, name: str) -> None:
+    for words, then in unpack(name, tmp_path, release).items():
         assert_includes(Asker(tmp_path).answer(*words.split()), then, words)
 
 
 @pytest.mark.parametrize("job_file", ["job.toml", "run/job.toml"])
-def test_an_interrupted_run_resumes(tmp_path: Path, job_file: str) -> None:
-    then, asker = unpack("interrupted", tmp_path), Asker(tmp_path)
+@each_release
+def test_an_interrupted_run_resumes(tmp_path: Path, release: str, job_file: str) -> None:
+    then, asker = unpack("interrupted", tmp_path, release), Asker(tmp_path)
     asker.run("run", job_file, "--dir", "run")
 
     log = asker.log("run")
@@ -31,10 +44,11 @@ def test_an_interrupted_run_resumes(tmp_path: Path, job_file: str) -> None:
 @pytest.mark.parametrize(
     ("name", "job_file"), [("stand-in", "job.toml"), ("network", "run/job.toml")]
 )
+@each_release
 def test_a_hospital_of_a_finished_run_rebuilds_the_same_model(
-    tmp_path: Path, name: str, job_file: str
+    tmp_path: Path, release: str, name: str, job_file: str
 ) -> None:
-    then, asker = unpack(name, tmp_path), Asker(tmp_path)
+    then, asker = unpack(name, tmp_path, release), Asker(tmp_path)
     [export] = [words for words in then if words.startswith("export")]
     (tmp_path / "run" / "nodes" / export.split()[-1]).rename(tmp_path / "lost")
     asker.run("run", job_file, "--dir", "run")
@@ -42,8 +56,9 @@ def test_a_hospital_of_a_finished_run_rebuilds_the_same_model(
 
 
 @pytest.mark.parametrize("name", ["network", "pruned"])
-def test_a_new_run_starts_from_its_weights(tmp_path: Path, name: str) -> None:
-    then, asker = unpack(name, tmp_path), Asker(tmp_path)
+@each_release
+def test_a_new_run_starts_from_its_weights(tmp_path: Path, release: str, name: str) -> None:
+    then, asker = unpack(name, tmp_path, release), Asker(tmp_path)
     job = projects.job(*projects.FROZEN, projects.SCANS, '[start]\nrun = "run"')
     (tmp_path / "next.toml").write_text(job)
     asker.run("run", "next.toml", "--dir", "next")

@@ -18,7 +18,7 @@ from tests.clusters import wait_until
 from tests.repository import ROOT
 from tests.stored import projects
 from tests.stored.alliances import MEMBERS, NODES, SERVERS, Alliance
-from tests.stored.folders import SITES, Asker
+from tests.stored.folders import SITES, Asker, each_release
 from tests.stored.releases import COMMITS, install, program_in
 
 RETIRE_AFTER_S = 10
@@ -26,14 +26,15 @@ ENDLESS = "epochs = 100000"
 
 
 @pytest.fixture
-def earlier(tmp_path: Path) -> list[str]:
-    known = subprocess.run(["git", "-C", ROOT, "cat-file", "-e", COMMITS["0.2.0"]])
+def earlier(tmp_path: Path, release: str) -> list[str]:
+    known = subprocess.run(["git", "-C", ROOT, "cat-file", "-e", COMMITS[release]])
     if known.returncode:
-        pytest.skip("this checkout lacks the history from which release 0.2.0 is built")
-    return program_in(install(COMMITS["0.2.0"], tmp_path / "0.2.0"))
+        pytest.skip(f"this checkout lacks the history from which release {release} is built")
+    return program_in(install(COMMITS[release], tmp_path / release))
 
 
-def test_an_alliance_goes_from_the_last_release_to_this_one(
+@each_release
+def test_an_alliance_goes_from_an_earlier_release_to_this_one(
     tmp_path: Path, earlier: list[str]
 ) -> None:
     projects.write_project(home := tmp_path / "project")
