@@ -26,7 +26,7 @@ from splitledger.audit import models
 from splitledger.config.job import Data, Job, Privacy
 from splitledger.config.network import NetworkChoice
 from splitledger.config.versions import FIRST
-from splitledger.learning import own_statistics, settling
+from splitledger.learning import drift, own_statistics, settling
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.losses import Loss
 from splitledger.learning.network.building import network_of
@@ -251,7 +251,7 @@ def test_a_settlement_depends_on_no_label_but_through_its_protected_answer() -> 
 
 @pytest.mark.parametrize("epsilon", [None, 1.0])
 def test_the_search_is_told_whether_the_labels_are_flipped(epsilon: float | None) -> None:
-    with mock.patch.object(settling, "fit_offsets", wraps=fit_offsets) as search:
+    with mock.patch.object(drift, "fit_offsets", wraps=fit_offsets) as search:
         Beginner(epsilon=epsilon).settled()
     assert search.call_args.args[2] == (epsilon is not None)
 

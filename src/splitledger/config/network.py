@@ -11,6 +11,7 @@ from splitledger.config.names import plain
 STAND_IN = "splitledger.learning.stand_in:build"
 
 CutFormat = Literal["float32", "bfloat16", "int8", "sparse", "sparse-bfloat16", "sparse-int8"]
+OutputKind = Literal["logits", "probabilities", "log-probabilities"]
 Variable = tuple[float | str, ...]  # a number's lowest and highest value, or a list of categories
 
 
@@ -36,6 +37,7 @@ class NetworkChoice(Section, frozen=True, kw_only=True):
     # outside the run, and the hospitals trust the servers with their scans. See
     # journal/one-model.md.
     one_model: bool = False
+    outputs: OutputKind | None = None  # what the head gives. If it is not set, trials tell.
 
     def __post_init__(self) -> None:
         _check_variables(self.variables or {})

@@ -69,10 +69,10 @@ class BottomAndHead:
         self._network = network_of(job, len(studies.findings))
         self._bottom = self._network.bottom_of(job, secret)
         self._fine_tuning = FineTuning(job, self._network, self._bottom)
-        self.task, self.loss = self._network.task, self._network.loss
+        self.task = self._network.task
         if job.privacy.label_epsilon is not None:
             self.task.protection(job.privacy.label_epsilon)  # which may refuse
-            self.loss = self.task.loss_of_answers(self.loss, job.privacy.label_epsilon)
+        self.loss = self._network.ending.training_loss(job.privacy.label_epsilon)
         self.findings, self.held_out_identities = studies.findings, studies.held_out_identities
         self.cut, self.training_count = self._network.cut, job.studies_of(name)
         self.has_trunk_statistics = self._network.has_own_statistics
@@ -162,12 +162,11 @@ class BottomAndHead:
         untrained.note(state, gradients)
 
     def begin_settling(self, state: bytes, batches: list[int], fits_offsets: bool) -> Settling:
-        loss = self.loss if fits_offsets else None
-        own = self._network, self._bottom, loss, self.read, self.chance_key
-        return settling.BatchesForward(*own, state, batches, self._job)
+        own = self._network, self._bottom, self.findings, self.read, self.chance_key
+        return settling.BatchesForward(*own, state, batches, self._job, fits_offsets)
 
     def settled(self, state: bytes, settlement: bytes) -> bytes:
-        return settling.settled(state, settlement)
+        return settling.settled(state, settlement, self._network, self._job, self._name)
 
     def held_out_activations(self, state: bytes, batch: int) -> memoryview:
         images = self._images(self._held_out(batch))
@@ -177,12 +176,13 @@ class BottomAndHead:
         network, weights, studies = self._network, decode(state), self._held_out(batch)
         skips = self._bottom.skips(weights, self._images(studies)) if self._bottom.has_skips else ()
         received = from_wire(features, network.feature_shape)
-        logits = settling.logits_of(network.head, weights, received, skips)
+        logits = settling.logits_of(network, weights, received, skips)
         return self._results(logits, torch.tensor(studies.labels))
 
     def _results(self, logits: torch.Tensor, labels: torch.Tensor) -> bytes:
         # A user's loss may write to its arguments.
-        losses = self._network.loss(logits.clone(), labels.clone()).expand(len(labels))
+        loss = self._network.ending.scoring_loss()
+        losses = loss(logits.clone(), labels.clone()).expand(len(labels))
         known = (~labels.isnan()).reshape(len(labels), -1).sum(1)
         # In double precision, or the probabilities of sure findings would all be 1.
         predictions, labels = self.task.condense(self.task.predict(logits.double()), labels)

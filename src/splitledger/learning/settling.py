@@ -2,7 +2,7 @@
 
 A few of the hospital's last batches go forward in `eval` mode. Each part's running statistics are
 measured before that part is used: the bottom's first, then the trunk's (which the caller has a
-server measure), and then the head's. Last, `offsets.py` fits one offset for each output.
+server measure), and then the head's. Last, `drift.py` finds one offset for each output.
 
 The result is a *settlement*: the bottom's and the head's statistics under their own names, and the
 tensor `offsets`. Training never reads it. The batches are read just as they were trained, with
@@ -16,19 +16,26 @@ import torch
 from torch import Tensor
 
 from splitledger.config.job import Job
+from splitledger.config.versions import SECOND
 from splitledger.learning import draws, pooling, untrained
-from splitledger.learning.losses import Loss
+from splitledger.learning.drift import FEWEST_STUDIES, Metric, checked_offsets
 from splitledger.learning.measuring import add_batch
 from splitledger.learning.network.building import BuiltNetwork
 from splitledger.learning.network.joined import OFFSETS
 from splitledger.learning.network.parts import Part, Skips
 from splitledger.learning.offsets import Scored, fit_offsets, shifted
 from splitledger.learning.optimisers import weights_of
+from splitledger.learning.outputs import Outputs
 from splitledger.learning.studies import Batch
 from splitledger.learning.tensors import Tensors, decode, encode, from_wire, require_finite
+from splitledger.protocol.accounts import MEASURED_BATCHES
 
 # Of features, logits and labels. Only a task with a label for each pixel has so much in 32 batches.
 _MOST_HELD_BYTES = 64 << 20
+# Such a task holds the features of more studies than that allows, to tell a drift from chance.
+_WANTED_STUDIES, _MOST_FEATURE_BYTES = 32, 512 << 20
+_MOST_FITTED_VALUES = 1 << 21  # of its logits. It keeps only a grid of each study's pixels.
+_WIDEST_TRUSTED = 4.0  # difference between two of its offsets, if nothing has checked them
 
 
 def is_done_in(job: Job) -> bool:
@@ -36,14 +43,38 @@ def is_done_in(job: Job) -> bool:
     return job.versions.arithmetic >= 2
 
 
-def settled(state: bytes, settlement: bytes) -> bytes:
-    """Returns a hospital's state as it scores, with the settlement in its place."""
-    return encode(decode(state) | decode(settlement))
+def settled(state: bytes, settlement: bytes, network: BuiltNetwork, job: Job, name: str) -> bytes:
+    """Returns the state of the hospital `name` as it scores, with the settlement in its place."""
+    tensors = decode(state) | decode(settlement)
+    if not _checks_offsets(job) and not _are_sound(tensors[OFFSETS], network, job, name):
+        tensors[OFFSETS].zero_()
+    return encode(tensors)
 
 
-def logits_of(head: Part, weights: Tensors, features: Tensor, skips: Skips) -> Tensor:
+def _checks_offsets(job: Job) -> bool:
+    """Release 0.3.0 took any outputs for logits, and each pixel for evidence of its own."""
+    return job.versions.arithmetic > SECOND.arithmetic
+
+
+def _are_sound(unchecked: Tensor, network: BuiltNetwork, job: Job, name: str) -> bool:
+    """Judges stored offsets without their studies, which a hospital need not have kept."""
+    if {network.ending.in_scoring, network.ending.in_training} != {Outputs()}:
+        return False
+    if network.task.label_kind != "mask":
+        return True
+    batches = min(MEASURED_BATCHES, _batches_held_whole(network, job))
+    studies = min(batches * job.batch_size, job.studies_of(name))
+    return studies >= _WANTED_STUDIES and bool(unchecked.max() - unchecked.min() <= _WIDEST_TRUSTED)
+
+
+def _batches_held_whole(network: BuiltNetwork, job: Job) -> int:
+    shapes = network.feature_shape, network.logit_shape, network.label_shape
+    return max(1, _MOST_HELD_BYTES // (4 * job.batch_size * sum(map(math.prod, shapes))))
+
+
+def logits_of(network: BuiltNetwork, weights: Tensors, features: Tensor, skips: Skips) -> Tensor:
     """Runs the head in `eval` mode, and adds the offsets if the weights are settled."""
-    logits = head.infer(weights, features, skips)
+    logits = network.ending.in_scoring.as_logits(network.head.infer(weights, features, skips))
     return shifted(logits, weights[OFFSETS]) if OFFSETS in weights else logits
 
 
@@ -54,31 +85,36 @@ class BatchesForward:
         self,
         network: BuiltNetwork,
         bottom: Part,
-        loss: Loss | None,
+        findings: Sequence[str],
         read: Callable[[int], Batch],
         key_of: Callable[[int], tuple[draws.Key, ...]],
         state: bytes,
         batches: Sequence[int],
         job: Job,
+        fits_offsets: bool,
     ) -> None:
-        """Measures the bottom's statistics. Without a `loss`, the offsets will be zero."""
-        self._network, self._bottom, self._loss = network, bottom, loss
-        self._read, self._key_of = read, key_of
-        is_protected = job.privacy.label_epsilon is not None
-        self._are_flipped = is_protected and network.task.label_kind == "yes or no"
+        """Measures the bottom's statistics."""
+        self._network, self._bottom, self._job = network, bottom, job
+        self._read, self._key_of, self._metric = read, key_of, Metric(network.task, findings)
+        self._fits_offsets = fits_offsets and (
+            not _checks_offsets(job) or network.ending.in_scoring.take_offsets
+        )
         self._weights = weights_of(decode(state))
         self._settlement = {OFFSETS: torch.zeros(network.logit_shape[0])}
         self._labels: dict[int, Tensor] = {}
         self._measure(bottom, batches, lambda batch: (self._images(batch), ()))
-        shapes = network.feature_shape, network.logit_shape, network.label_shape
-        most = max(1, _MOST_HELD_BYTES // (4 * job.batch_size * sum(map(math.prod, shapes))))
-        self.batches = list(batches[-most:]) if loss or network.head.momenta else []
+        most, self._grid = _batches_held_whole(network, job), tuple[slice, ...]()
+        if self._fits_offsets and _checks_offsets(job) and network.task.label_kind == "mask":
+            studies = min(_WANTED_STUDIES, _MOST_FEATURE_BYTES // network.cut.feature_bytes)
+            most = max(most, math.ceil(max(studies, FEWEST_STUDIES) / job.batch_size))
+            self._grid = _grid(network, min(most, len(batches)) * job.batch_size)
+        self.batches = list(batches[-most:]) if self._fits_offsets or network.head.momenta else []
         if network.choice.one_model:  # one batch shows which outputs have been trained
             self.batches = self.batches or list(batches[-1:])
 
     def activations(self, batch: int) -> memoryview:
         scans, labels = self._read(batch)
-        self._labels[batch] = torch.tensor(labels)
+        self._labels[batch] = self._thinned(torch.tensor(labels))
         output = self._bottom.infer(self._weights, self._network.images(scans))
         return self._network.wire.pack(output)
 
@@ -96,14 +132,28 @@ class BatchesForward:
         if self._network.choice.one_model and features:
             taught = pooling.taught_in(from_wire(features[0], shape))
             self._settlement |= untrained.as_taught(taught, self._network)
-        if self._loss and self.batches:
-            scored = [
-                Scored(head.infer(self._weights, *inputs(batch)), self._labels[batch])
-                for batch in self.batches
-            ]
+        if self._fits_offsets and self.batches:
+            scored = [self._scored(batch, *inputs(batch)) for batch in self.batches]
             require_finite("the logits are", [each.logits for each in scored])
-            self._settlement[OFFSETS] = fit_offsets(self._loss, scored, self._are_flipped)
+            self._settlement[OFFSETS] = self._offsets(scored)
         return encode(self._settlement)
+
+    def _scored(self, batch: int, features: Tensor, skips: Skips) -> Scored:
+        outputs = self._network.head.infer(self._weights, features, skips)
+        if _checks_offsets(self._job):
+            outputs = self._network.ending.in_scoring.as_logits(self._thinned(outputs))
+        return Scored(outputs, self._labels[batch])
+
+    def _thinned(self, maps: Tensor) -> Tensor:
+        return maps[:, :, *self._grid].clone()
+
+    def _offsets(self, scored: list[Scored]) -> Tensor:
+        ending, epsilon = self._network.ending, self._job.privacy.label_epsilon
+        is_protected = epsilon is not None
+        if _checks_offsets(self._job):
+            return checked_offsets(self._metric, ending.scoring_loss(epsilon), scored, is_protected)
+        are_flipped = is_protected and self._network.task.label_kind == "yes or no"
+        return fit_offsets(ending.training_loss(epsilon), scored, are_flipped)
 
     def _measure(
         self, part: Part, batches: Sequence[int], inputs: Callable[[int], tuple[Tensor, Skips]]
@@ -119,3 +169,14 @@ class BatchesForward:
 
     def _images(self, batch: int) -> Tensor:
         return self._network.images(self._read(batch).scans)
+
+
+def _grid(network: BuiltNetwork, studies: int) -> tuple[slice, ...]:
+    """Returns the pixels to keep. Their distance is odd, as upsampling leaves an even pattern."""
+    sides = network.logit_shape[1:]
+    if not sides or sides != network.label_shape[1:]:
+        return ()
+    step = 1
+    while studies * math.prod(network.logit_shape) > _MOST_FITTED_VALUES * step ** len(sides):
+        step += 2
+    return tuple(slice((side - 1) % step // 2, None, step) for side in sides)

@@ -42,7 +42,7 @@ from splitledger.learning.network.one_model import as_one_model
 from splitledger.learning.network.user_code import folder_of, load_function, sources
 from splitledger.learning.offsets import shifted
 from splitledger.learning.packing import Packing
-from splitledger.learning.tensors import decode, tensors_of
+from splitledger.learning.tensors import Tensors, decode, tensors_of
 from splitledger.learning.trunk import Trunk
 from splitledger.results.exported import task_in_words
 from splitledger.results.model import OwnModel
@@ -60,14 +60,14 @@ def export_warning(job: Job) -> str | None:
         return None
     network = network_of(job)
     try:
-        _program(_of_the_parts(_untrained(network, b"made up")), job, network, {})
+        _program(_of_the_parts(network, _untrained(network, b"made up")), job, network, {})
     except UnexportableError as error:
         return f"{error} It can be trained and used with `predict` all the same, and {WAY_OUT}"
     return None
 
 
 def as_program(model: OwnModel, trunk_part: bytes) -> bytes:
-    whole = _of_the_parts(*_trained(model, trunk_part))
+    whole = _of_the_parts(model.network, *_trained(model, trunk_part))
     about = described(model)
     return _program(withholding(whole, about), model.job, model.network, about)
 
@@ -89,6 +89,8 @@ def as_weights(model: OwnModel, trunk_part: bytes) -> bytes:
             EXPORTED_OFFSETS,
         )
     recipe = {"build": choice.build, "options": choice.options, "seed": model.job.seed}
+    if (outputs := model.network.ending.in_scoring).kind != "logits":
+        recipe["head_gives"] = outputs
     about = msgspec.json.encode(described(model) | recipe).decode()
     tensors = {name: each.detach().contiguous().clone() for name, each in held.items()}
     fix = (
@@ -101,7 +103,7 @@ def as_weights(model: OwnModel, trunk_part: bytes) -> bytes:
         build = cast(Callable[..., SplitNetwork], load_function(choice))
         for seed in seeds:
             again = restored(build, json.loads(about) | {"seed": seed}, tensors)
-            whole = _of_the_parts(trained, offsets)
+            whole = _of_the_parts(model.network, trained, offsets)
             _require_same_logits(again, whole, model.network.made_up_scans(3))
     return safetensors.torch.save(tensors, {"about.json": about})
 
@@ -116,49 +118,62 @@ def _untrained(network: BuiltNetwork, secret: bytes | None) -> SplitNetwork:
 
 def _trained(model: OwnModel, trunk_part: bytes) -> tuple[SplitNetwork, Tensor | None]:
     """Returns the network, and the offsets if those must still be added to its logits."""
-    network = _untrained(model.network, None if model.job.has_common_bottom else model.secret)
     # The trunk as it is served, with its lead: that is what the hospital was scored through.
     weights = decode(model.own_part) | decode(Trunk(model.job).served(trunk_part))
-    names = (name for part in model.network.parts for name in part.initial)
-    as_trained, offsets = network, weights.get(OFFSETS)
-    if model.job.network.one_model:
-        as_trained = as_one_model(network, model.network.findings)
-    fill(nn.ModuleDict(as_trained.parts), {name: weights[name] for name in names})
+    network, offsets = _filled(model, weights), weights.get(OFFSETS)
     if offsets is None or not offsets.any():
         return network, None
-    if (bias := _last_bias(network, model.network.made_up_scans(3))) is None:
+    # It is sought in a twin, as a layer may merge its weights in `eval`, or keep what it made.
+    if (bias := _last_bias(model.network, _filled(model, weights))) is None:
         return network, offsets
-    bias.add_(offsets)  # so the model keeps its own layers, and its `state_dict` its own keys
+    # So the model keeps its own layers, and its `state_dict` its own keys.
+    network.parts["head"].get_parameter(bias).detach().add_(offsets)
     return network, None
 
 
-def _last_bias(network: SplitNetwork, scans: Tensor) -> Tensor | None:
-    """Returns the head's weight that is simply added to the logits, if the head has one.
+def _filled(model: OwnModel, weights: Tensors) -> SplitNetwork:
+    network = _untrained(model.network, None if model.job.has_common_bottom else model.secret)
+    is_one = model.job.network.one_model
+    as_trained = as_one_model(network, model.network.findings) if is_one else network
+    names = (name for part in model.network.parts for name in part.initial)
+    fill(nn.ModuleDict(as_trained.parts), {name: weights[name] for name in names})
+    return network
+
+
+def _last_bias(built: BuiltNetwork, network: SplitNetwork) -> str | None:
+    """Names the head's weight that is simply added to the logits, if the head has one.
 
     Each candidate is moved far both ways, which shows any clamp or activation that follows it.
     """
-    before = _logits(whole := _of_the_parts(network), scans)
+    scans, given = built.made_up_scans(3), built.ending.in_scoring
+    before = _logits(whole := _of_the_parts(built, network), scans)
     outputs = before.shape[1]
-    move = 100 * (1 + torch.arange(outputs) / outputs)
+    # Probabilities show only those logits that are not too sure, so they need shorter moves too.
+    lengths = (100, -100) if given.kind == "logits" else (100, -100, 30, -30, 3, -3)
+    moves = [length * (1 + torch.arange(outputs) / outputs) for length in lengths]
+
+    def shown(logits: Tensor) -> Tensor:
+        return logits if given.kind == "logits" else given.logarithms(logits).clamp(min=-60)
 
     def moves_the_logits(bias: Tensor, by: Tensor) -> bool:
         kept = bias.clone()
         bias.add_(by)
         after = _logits(whole, scans)
         bias.copy_(kept)
-        return torch.allclose(after, shifted(before, by), atol=1e-3)
+        return torch.allclose(shown(after), shown(shifted(before, by)), atol=1e-3)
 
-    weights = (each.detach() for each in network.parts["head"].parameters())
-    for bias in (each for each in weights if each.shape == (outputs,)):
-        if moves_the_logits(bias, move) and moves_the_logits(bias, -move):
-            return bias
+    for name, bias in network.parts["head"].named_parameters():
+        if bias.shape == (outputs,) and all(moves_the_logits(bias.detach(), by) for by in moves):
+            return name
     return None
 
 
-def _of_the_parts(network: SplitNetwork, offsets: Tensor | None = None) -> nn.Sequential:
+def _of_the_parts(
+    built: BuiltNetwork, network: SplitNetwork, offsets: Tensor | None = None
+) -> nn.Sequential:
     if network.model is not None:
         network = dataclasses.replace(network, model=InParts(**network.parts))
-    return joined(network, offsets)
+    return joined(network, built.ending.in_scoring, offsets)
 
 
 def _program(whole: nn.Module, job: Job, network: BuiltNetwork, about: dict[str, Any]) -> bytes:

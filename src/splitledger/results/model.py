@@ -143,7 +143,8 @@ async def open_model(
                 "trained nothing yet or could not measure them. Choose another with `--snapshot`."
             )
         if settling.is_done_in(job):
-            part = settling.settled(part, _own_settlement(folder, config, secret, chosen))
+            settlement = _own_settlement(folder, config, secret, chosen)
+            part = settling.settled(part, settlement, network, job, config.name)
         origin = {"run": config.run, "hospital": config.name, "snapshot": chosen.number}
         yield TrainedModel(
             job, secret, findings, network, part, origin, config, bottom, chosen, trunk

@@ -174,5 +174,5 @@ async def _through_the_trunk(model: TrainedModel, scans: Floats) -> Floats:
             "training. If they are, this snapshot's trunk is at fault: choose another with "
             "`--snapshot`."
         ) from None
-    logits = settling.logits_of(network.head, weights, features, model.bottom.skips(weights, given))
+    logits = settling.logits_of(network, weights, features, model.bottom.skips(weights, given))
     return network.task.predict(logits.double()).numpy()  # as for `evaluate`, and its thresholds

@@ -26,8 +26,10 @@ from splitledger.errors import BadInputError, is_passing
 from splitledger.learning import draws
 from splitledger.learning.chains.layers import kernel
 from splitledger.learning.chains.routing import reroute_layers
+from splitledger.learning.losses import Loss
 from splitledger.learning.network.cutting import CutError, cut
 from splitledger.learning.network.definition import Setting, SplitNetwork
+from splitledger.learning.network.ending import Ending
 from splitledger.learning.network.joined import layers_of, start_in_training
 from splitledger.learning.network.one_model import OF_THE_HEAD, as_one_model
 from splitledger.learning.network.own_files import watched
@@ -147,16 +149,15 @@ def _check_modules(choice: NetworkChoice, network: SplitNetwork) -> None:
 class BuiltNetwork:
     """All that is the same at every party. `bottom` is a hospital's only in a common start."""
 
-    def __init__(self, choice: NetworkChoice, seed: int, findings: int, uses_chains: bool) -> None:
-        if uses_chains:
+    def __init__(self, choice: NetworkChoice, seed: int, findings: int, arithmetic: int) -> None:
+        if uses_chains := arithmetic != FIRST.arithmetic:
             kernel()  # which refuses an installation that lacks it
-        self.uses_chains = uses_chains
+        self.arithmetic, self.uses_chains = arithmetic, uses_chains
         self.choice, self.seed, self.setting = choice, seed, Setting(findings, (seed,))
         network = build_network(choice, self.setting)
         self.packing = packing_of(choice)
         self.input_shape = tuple(network.input_shape)  # of a whole study, as it is packed
         self.task, self.optimisers = network.task, network.optimisers
-        self.loss = self.task.using(network.loss) if network.loss else self.task.loss
         self.augment, self.schedule = network.augment, network.schedule
         self.bottom = Part("bottom", network.parts["bottom"], uses_chains, choice.one_model)
         self.trunk = Part("trunk", network.parts["trunk"], uses_chains)
@@ -176,6 +177,8 @@ class BuiltNetwork:
             raise fault(choice, f"{problem} Unfreeze a layer of the trunk or the head.")
         self.logit_shape = tuple(logits.shape[1:])
         self.trained_head = head = self.in_rounds[-1] if choice.one_model else self.head
+        made_up = None if choice.build == STAND_IN else self._made_up_for_the_head
+        self.ending = Ending(self.task, network.loss, head, made_up, choice.outputs, arithmetic)
         biases = (name for name in head.trained if name.endswith(".bias"))
         self.offsets = [n for n in biases if head.initial[n].shape == self.logit_shape]
         # A variable shifts the logits of a group of patients, and has as far to go as a bias.
@@ -197,6 +200,11 @@ class BuiltNetwork:
         self.hospital_study_bytes = (sum(in_bottom + in_head) + 2 * activations.nbytes) // len(
             scans
         )
+
+    @functools.cached_property
+    def loss(self) -> Loss:
+        """Of what the head gives in a step, and of true labels."""
+        return self.ending.training_loss()
 
     def uncut(self) -> SplitNetwork:
         """Builds the network anew, so that it takes whole studies but runs as it was written."""
@@ -272,6 +280,10 @@ class BuiltNetwork:
         if part is not self.head or not self.bottom.has_skips:
             return ()
         return self.bottom.skips(self.bottom.initial, self.made_up_scans(studies))
+
+    def _made_up_for_the_head(self) -> tuple[Tensor, Skips]:
+        shape = self.activation_shape if self.choice.one_model else self.feature_shape
+        return torch.zeros(_TRIAL_STUDIES, *shape), self.made_up_skips(self.head, _TRIAL_STUDIES)
 
     def _require_a_gradient(self, scans: Tensor) -> None:
         with (
@@ -350,9 +362,8 @@ def network_of(job: Job, findings: int | None = None) -> BuiltNetwork:
     """Raises `BadInputError` if the network cannot be built, or its parts do not fit together."""
     findings = findings or len(job.data.findings)
     choice = msgspec.msgpack.encode(job.network)
-    uses_chains = job.versions.arithmetic != FIRST.arithmetic
     assumed = _findings_of_one_model(job, findings) if job.network.one_model else _MADE_UP_FINDINGS
-    network = _built(choice, job.seed, findings or assumed, uses_chains)
+    network = _built(choice, job.seed, findings or assumed, job.versions.arithmetic)
     if not findings and not (isinstance(network.task, Findings) and len(network.input_shape) == 3):
         raise fault(
             job.network,
@@ -383,9 +394,9 @@ def _findings_of_one_model(job: Job, in_the_studies: int) -> int:
 
 
 @functools.lru_cache(maxsize=4)
-def _built(choice: bytes, seed: int, findings: int, uses_chains: bool) -> BuiltNetwork:
+def _built(choice: bytes, seed: int, findings: int, arithmetic: int) -> BuiltNetwork:
     decoded = msgspec.msgpack.decode(choice, type=NetworkChoice)
-    return BuiltNetwork(decoded, seed, findings, uses_chains)
+    return BuiltNetwork(decoded, seed, findings, arithmetic)
 
 
 def fault(choice: NetworkChoice, problem_and_fix: str) -> BadInputError:

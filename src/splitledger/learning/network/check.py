@@ -31,7 +31,7 @@ from splitledger.learning.network.building import (
     fault,
     network_of,
 )
-from splitledger.learning.network.check_task import check_task
+from splitledger.learning.network.check_task import check_outputs, check_task
 from splitledger.learning.network.definition import SplitNetwork
 from splitledger.learning.network.own_files import files_read, how_to_list
 from splitledger.learning.network.parts import Part
@@ -110,6 +110,7 @@ def checks_of(job: Job, findings: int | None = None, node: str = "") -> list[Che
     if node != TRUNK:  # a server should start quickly, and every hospital will try this
         checks.append(functools.partial(_check_every_size, network, fewest, job.batch_size))
     of_logits = functools.partial(given, len(network.parts))
+    checks.append(functools.partial(check_outputs, network))
     checks += [of_logits(_check_loss, network), of_logits(check_task, job, network)]
     if job.data.findings and network.task.label_kind != "mask":
         checks.append(of_logits(_check_missing_labels, network))
@@ -156,9 +157,7 @@ def _check_files(choice: NetworkChoice) -> None:
 
 
 def _check_initial_weights(network: BuiltNetwork, secret_bottom: Part) -> None:
-    again = BuiltNetwork(
-        network.choice, network.seed, network.setting.findings, network.uses_chains
-    )
+    again = BuiltNetwork(network.choice, network.seed, network.setting.findings, network.arithmetic)
     for first, second in zip(network.parts, again.parts, strict=True):
         if encode(first.initial) != encode(second.initial):
             problem = f"the {first.name}'s initial weights differ from one call to the next."

@@ -11,6 +11,7 @@ import torch
 from torch import Tensor
 
 from splitledger.config.job import Job
+from splitledger.config.versions import SECOND
 from splitledger.learning import draws
 from splitledger.learning.augmentation import augmented, state_of
 from splitledger.learning.network.building import BuiltNetwork, blamed, fault
@@ -21,6 +22,25 @@ from splitledger.protocol.steps import digest
 
 _AUGMENTED_STUDIES = 32  # so that a transform with a small probability takes its turn
 _SCHEDULE_POINTS = 1000
+_SUMMED_STUDIES = 16
+
+
+def check_outputs(network: BuiltNetwork) -> None:
+    if network.arithmetic <= SECOND.arithmetic:  # a stored job must still resume
+        return
+    if not network.ending.is_known:
+        raise fault(
+            network.choice,
+            "trials do not tell what the model gives, as its outputs keep within narrow bounds. "
+            'Set `network.outputs` to "logits", "probabilities" or "log-probabilities".',
+        )
+    kinds = {network.ending.in_training.kind, network.ending.in_scoring.kind} - {"logits"}
+    if kinds and network.choice.variables:
+        raise fault(
+            network.choice,
+            f"the model gives {min(kinds)}, but `network.variables` are added to logits. Move the "
+            "model's last sigmoid or softmax into the loss.",
+        )
 
 
 def check_task(job: Job, network: BuiltNetwork, logits: Tensor) -> None:
@@ -58,7 +78,29 @@ def _check_answers(
         first, second = (task.answers(batch, findings, epsilon, b"made up") for _ in range(2))
         if first.tobytes() != second.tobytes():
             raise ValueError("its answers differ the second time")
-        task.loss_of_answers(network.loss, epsilon)(logits, torch.tensor(first))
+        network.ending.training_loss(epsilon)(logits.clone(), torch.tensor(first))
+        is_biased = network.ending.weighs_both_answers and not _adds_up_over_labels(network)
+    if is_biased:
+        raise fault(
+            network.choice,
+            "the loss is not a sum with a term for each label, so it cannot be corrected for the "
+            "noise of `privacy.label_epsilon`. Use such a loss, as a weighted or a focal "
+            "cross-entropy is, or remove `loss`.",
+        )
+
+
+def _adds_up_over_labels(network: BuiltNetwork) -> bool:
+    """If it does, any labels and their opposites have the same two losses in sum."""
+    shape = (_SUMMED_STUDIES, *network.logit_shape)
+    logits = torch.tensor(4 * draws.uniform(shape, "logits") - 2)
+
+    def with_opposites(share: float) -> float:
+        labels = torch.tensor(draws.uniform((len(logits), *network.label_shape), share) < share)
+        outputs = network.ending.in_training.of_logits(logits)
+        return sum(float(network.loss(outputs.clone(), e.float())) for e in (labels, ~labels))
+
+    sums = [with_opposites(share) for share in (0.2, 0.35, 0.5)]
+    return math.isclose(min(sums), max(sums), rel_tol=1e-4)
 
 
 def _check_augment(network: BuiltNetwork, augment: Augment) -> None:

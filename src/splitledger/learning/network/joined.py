@@ -19,6 +19,8 @@ from splitledger.learning.network.definition import Setting, SplitNetwork
 if TYPE_CHECKING:
     from torch import Tensor, nn
 
+    from splitledger.learning.outputs import Outputs
+
 OFFSETS = "offsets"  # the tensor with one number for each output, which is added to the logits
 EXPORTED_OFFSETS = "splitledger.offsets"  # its name among a model's own tensors
 TASK = "task"  # the name of the last layer, which turns logits into predictions
@@ -61,6 +63,7 @@ def restored(
 
     from splitledger.learning.network.torch_draws import KeyedDraws
     from splitledger.learning.network.views import for_studies
+    from splitledger.learning.outputs import Outputs
     from splitledger.learning.packing import Packing
     from splitledger.learning.tensors import tensors_of
 
@@ -71,9 +74,10 @@ def restored(
     start_in_training(network := for_studies(network, packing, setting.findings))
     tensors = dict(tensors)
     offsets = tensors.pop(EXPORTED_OFFSETS, None)
+    outputs = msgspec.convert(about.get("head_gives", {}), Outputs)
     if network.model is not None:
         network.model.load_state_dict(tensors)
-        return joined(network, offsets)
+        return joined(network, outputs, offsets)
     parts = nn.ModuleDict(network.parts)
     if differing := tensors_of(parts).keys() ^ tensors.keys():
         raise ValueError(
@@ -81,7 +85,7 @@ def restored(
             "trained."
         )
     fill(parts, tensors)
-    return joined(network, offsets)
+    return joined(network, outputs, offsets)
 
 
 def start_in_training(network: SplitNetwork) -> None:
@@ -99,15 +103,20 @@ def layers_of(network: SplitNetwork) -> OrderedDict[str, nn.Module]:
     )
 
 
-def joined(network: SplitNetwork, offsets: Tensor | None = None) -> nn.Sequential:
+def joined(network: SplitNetwork, outputs: Outputs, offsets: Tensor | None = None) -> nn.Sequential:
     """From scans to predictions, with the weights that it has now, and with any `offsets`."""
     from torch import nn
 
     from splitledger.learning.offsets import Shifting
+    from splitledger.learning.outputs import AsLogits
     from splitledger.learning.tasks.task import Predicting
 
-    shifting = {} if offsets is None else {OFFSETS: Shifting(offsets)}
-    in_order = OrderedDict(**layers_of(network), **shifting, **{TASK: Predicting(network.task)})
+    in_order = layers_of(network)
+    if outputs.kind != "logits":
+        in_order["as_logits"] = AsLogits(outputs)
+    if offsets is not None:
+        in_order[OFFSETS] = Shifting(offsets)
+    in_order[TASK] = Predicting(network.task)
     return nn.Sequential(in_order).eval().requires_grad_(False)
 
 

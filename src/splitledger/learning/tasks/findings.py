@@ -89,6 +89,21 @@ class Findings(Task):
         return by_likelihood if is_own else stretched
 
 
+def unbiased(loss: Loss, epsilon: float) -> Loss:
+    """Returns a loss of protected answers whose mean, over the noise, is that of the true labels.
+
+    That holds for any `loss` that adds up a term for each label. It is given only 0, 1 and NaN.
+    """
+    kept = privacy.share_kept(2, epsilon)
+    against = (1 - kept) / (2 * kept)
+
+    def of_answers(logits: Tensor, answers: Tensor) -> Tensor:
+        opposite = loss(logits.clone(), 1 - answers)  # first, as a loss may write to its arguments
+        return (1 + against) * loss(logits, answers) - against * opposite
+
+    return of_answers
+
+
 def counted(labels: Floats) -> dict[str, int]:
     return {"positives": int((labels > 0.5).sum()), "negatives": int((labels <= 0.5).sum())}
 

@@ -1,0 +1,135 @@
+"""Joins a network's head to its task and its loss, each of which takes values of a certain kind."""
+
+import functools
+import math
+from collections.abc import Callable, Iterator
+
+import torch
+from torch import Tensor
+
+from splitledger.config.network import OutputKind
+from splitledger.config.versions import SECOND
+from splitledger.errors import is_passing
+from splitledger.learning import draws
+from splitledger.learning.losses import Loss, loss_of_known_labels
+from splitledger.learning.network.one_model import OF_THE_HEAD
+from splitledger.learning.network.parts import Part, Skips
+from splitledger.learning.network.views import REGRESSION
+from splitledger.learning.outputs import AS_THEY_ARE, Outputs, told_from
+from splitledger.learning.tasks.classes import Classes
+from splitledger.learning.tasks.findings import Findings, unbiased
+from splitledger.learning.tasks.segmentation import Segmentation
+from splitledger.learning.tasks.task import Task
+
+_OF_PROBABILITIES = Findings, Classes, Segmentation
+_SPREADS = 10.0, 1.0, 100.0, 0.1  # of the noise in a trial. A deep head overflows with the wider.
+_MOST_TRIALS = 48
+_ENOUGH_VALUES = 4096
+
+
+class Ending:
+    """It tries the head only when it is first asked, which the stand-in's nodes never need."""
+
+    def __init__(
+        self,
+        task: Task,
+        loss: Loss | None,
+        head: Part,
+        made_up: Callable[[], tuple[Tensor, Skips]] | None,
+        declared: OutputKind | None,
+        arithmetic: int,
+    ) -> None:
+        """`made_up` gives inputs for the head. It is None if the head is known to give logits."""
+        self._task, self._head, self._made_up = task, head, made_up
+        self._declared, self._arithmetic = declared, arithmetic
+        self.bare_loss = task.using(loss) if loss else task.loss
+        built_in = loss_of_known_labels, *(each.loss for each in _OF_PROBABILITIES)
+        self._loss_takes_logits = getattr(self.bare_loss, "__func__", self.bare_loss) in built_in
+        self._predicts_itself = type(task).predict not in (e.predict for e in _OF_PROBABILITIES)
+        self._told = functools.cache(self._tell)
+
+    @property
+    def is_known(self) -> bool:
+        return all(self._told(training) for training in (True, False))
+
+    @property
+    def in_training(self) -> Outputs:
+        return self._told(True) or AS_THEY_ARE
+
+    @property
+    def in_scoring(self) -> Outputs:
+        """A model may apply its softmax only in `eval` mode."""
+        told = self._told(False) or AS_THEY_ARE
+        return AS_THEY_ARE if self._predicts_itself and told.kind != "logits" else told
+
+    def training_loss(self, epsilon: float | None = None) -> Loss:
+        """Returns the loss of what the head gives in a step, for labels with this protection."""
+        if self._arithmetic <= SECOND.arithmetic or self.in_training.kind == "logits":
+            return self._of_answers(self.bare_loss, epsilon)
+        if epsilon is None and not self._loss_takes_logits:
+            return self.bare_loss
+        loss = self._of_answers(self._loss_of_logits, epsilon)
+        return lambda outputs, labels: loss(self.in_training.as_logits(outputs), labels)
+
+    def scoring_loss(self, epsilon: float | None = None) -> Loss:
+        """Returns the same loss, of what `in_scoring.as_logits` gives."""
+        if self._predicts_itself and self._told(False) == self._told(True):
+            return self.training_loss(epsilon)
+        return self._of_answers(self._loss_of_logits, epsilon)
+
+    @property
+    def weighs_both_answers(self) -> bool:
+        """Whether label protection corrects the loss with `unbiased`."""
+        return (
+            self._arithmetic > SECOND.arithmetic
+            and type(self._task).loss_of_answers is Findings.loss_of_answers
+            and self._loss_of_logits not in (self._task.loss, loss_of_known_labels)
+        )
+
+    @property
+    def _loss_of_logits(self) -> Loss:
+        if self._loss_takes_logits or self.in_training.kind == "logits":
+            return self.bare_loss
+        return lambda logits, labels: self.bare_loss(self.in_training.of_logits(logits), labels)
+
+    def _of_answers(self, loss: Loss, epsilon: float | None) -> Loss:
+        if epsilon is None:
+            return loss
+        return (unbiased if self.weighs_both_answers else self._task.loss_of_answers)(loss, epsilon)
+
+    def _tell(self, training: bool) -> Outputs | None:
+        if self._made_up is None:
+            return Outputs()
+        has_probabilities = isinstance(self._task, _OF_PROBABILITIES)
+        are_exclusive = not isinstance(self._task, Findings) if has_probabilities else None
+        return told_from(self._trials(training, *self._made_up()), are_exclusive, self._declared)
+
+    def _trials(self, training: bool, inputs: Tensor, skips: Skips) -> Iterator[Tensor]:
+        head, values = self._head, 0
+        moved = [
+            name
+            for name in head.initial.keys() - head.momenta.keys()
+            if name.startswith(("head.", OF_THE_HEAD)) and not name.startswith(REGRESSION)
+        ]
+        for trial in range(_MOST_TRIALS):
+            weights = head.initial | {n: _with_noise(head.initial[n], n, trial) for n in moved}
+            given = _with_noise(inputs, "inputs", trial)
+            try:
+                with torch.no_grad():
+                    if training:
+                        outputs = head.train(weights, given, trial, skips=skips).output
+                    else:
+                        outputs = head.infer(weights, given, skips)
+            except Exception as error:  # it need not be able to compute with such weights
+                if is_passing(error):
+                    raise
+                continue
+            yield outputs
+            values += math.prod(outputs.shape)
+            if values >= _ENOUGH_VALUES and trial + 1 >= 2 * len(_SPREADS):
+                return
+
+
+def _with_noise(tensor: Tensor, name: str, trial: int) -> Tensor:
+    noise = torch.from_numpy(draws.uniform((tensor.numel(),), "head's trial", name, trial) - 0.5)
+    return tensor + 2 * _SPREADS[trial % len(_SPREADS)] * noise.view(tensor.shape)

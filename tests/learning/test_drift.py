@@ -1,0 +1,97 @@
+"""Settling cures a drift, and leaves a model alone that has not drifted, whatever its loss."""
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from splitledger import Classes, Findings, Regression, Segmentation, SplitNetwork
+from splitledger.config.versions import NEWEST, SECOND
+from splitledger.learning import settling
+from splitledger.learning.drift import Metric, checked_offsets
+from splitledger.learning.offsets import Scored, shifted
+from splitledger.learning.tensors import decode, encode
+from tests.learning.one_site import FINDINGS, OneSite, job_of
+
+DRIFT = torch.tensor([3.0, -3.0, 0.0])
+
+
+def build(setting, drift=0.0):
+    """A pixel's brightness is its class, and the network knows that."""
+    layers = [nn.Conv2d(1, 1, 1), nn.Conv2d(1, 1, 1), nn.Conv2d(1, 3, 1)]
+    biases = torch.tensor([0.0, -4, -16]) + drift * DRIFT
+    for layer, weight, bias in zip(layers, ([1], [1], [0, 8, 16]), ([0], [0], biases), strict=True):
+        layer.weight.data = torch.tensor(weight).float().view_as(layer.weight)
+        layer.bias.data = torch.as_tensor(bias).float()
+    parts = dict(zip(("bottom", "trunk", "head"), layers, strict=True))
+    return SplitNetwork(**parts, input_shape=(1, 24, 24), task=Segmentation())
+
+
+def segmenter(every=12, drift=0.0, **keys):
+    """Every study has an organ, and one in `every` has a tumour."""
+    masks = np.zeros((24, 1, 24, 24))
+    masks[:, :, :12], masks[::every, :, :6, :12] = 1, 2
+    scans = masks + np.random.default_rng(0).normal(0, 0.25, masks.shape)
+    job = job_of(build, {"drift": drift}, studies=(24,), batch_size=2, **keys)
+    return OneSite(job, scans, masks)
+
+
+def dice(own, state):
+    (predicted, right), masks = own.predictions(state).sum(0).T, own.labels.astype(int).ravel()
+    return 2 * right / (predicted + np.bincount(masks))
+
+
+@pytest.fixture(params=[False, True], ids=["small", "as if large"])
+def size(request, monkeypatch):
+    if request.param:
+        monkeypatch.setattr(settling, "_MOST_HELD_BYTES", 1)
+        monkeypatch.setattr(settling, "_MOST_FITTED_VALUES", 10_000, raising=False)
+
+
+@pytest.mark.parametrize("versions", [SECOND, NEWEST], ids=["stored", "new"])
+def test_a_rare_structure_is_not_erased(versions, size):
+    own = segmenter(versions=versions)
+    assert (dice(own, own.settled()) >= dice(own, own.state) - 0.01).all()
+
+
+@pytest.mark.parametrize("every", [1, 4])
+def test_a_segmentations_drift_is_cured(every, size):
+    own, before = segmenter(every, drift=1.0), segmenter(every)
+    wanted = dice(before, before.state)
+    assert dice(own, own.state)[1] < 0.5 and (dice(own, own.settled()) > wanted - 0.02).all()
+
+
+@pytest.mark.parametrize(("stored", "is_kept"), [([1.0, -1, 0], True), ([1.0, 0, -21], False)])
+def test_a_stored_segmentation_keeps_moderate_offsets_from_many_studies(stored, is_kept):
+    own = OneSite(job_of(build, versions=SECOND), *np.zeros((2, 128, 1, 24, 24)))
+    state = own.site.settled(own.state, encode({"offsets": torch.tensor(stored)}))
+    assert decode(state)["offsets"].tolist() == (stored if is_kept else [0, 0, 0])
+
+
+@pytest.mark.parametrize(
+    ("task", "draw"),
+    [
+        (Findings(), lambda logits: torch.bernoulli(logits.sigmoid())),
+        (Classes(), lambda logits: torch.distributions.OneHotCategorical(logits=logits).sample()),
+        (Regression(-2, 2), lambda logits: logits + 0.3 * torch.randn_like(logits)),
+    ],
+    ids=["findings", "classes", "regression"],
+)
+@pytest.mark.parametrize("studies", [4, 32, 256])
+def test_a_drift_of_whole_studies_is_cured_unless_there_are_only_a_few(task, draw, studies):
+    torch.manual_seed(0)
+    labels = draw(true := torch.randn(studies, 3))
+    batches = list(map(Scored, shifted(true, DRIFT).split(32), labels.split(32)))
+    offsets = checked_offsets(Metric(task, FINDINGS), task.loss, batches)
+    if studies == 4:
+        assert not offsets.any()
+    else:
+        assert task.loss(true + DRIFT + offsets, labels) < 1.25 * task.loss(true, labels)
+
+
+def test_an_offset_is_dropped_if_it_harms_the_studies_that_did_not_fit_it():
+    task, logits = Findings(), torch.zeros(64, 3)
+    batches = [
+        Scored(logits, (torch.arange(64) < n).float()[:, None].repeat(1, 3)) for n in (60, 26)
+    ]
+    assert not checked_offsets(Metric(task, FINDINGS), task.loss, batches).any()
