@@ -204,7 +204,7 @@ def revoke(
             f"That would lock {root} out of the run. Renew its certificate first, and then add "
             "`--keep-newest`."
         )
-    doomed = authorities.issued(node)[: -1 if keep_newest else None]
+    doomed = authorities.superseded(node) if keep_newest else authorities.issued(node)
     has_none = f"{node} has no such certificate. See `splitledger certificate list {root}`."
     if not doomed and folder.is_on_one_machine:
         raise BadInputError(has_none)
@@ -278,7 +278,8 @@ def _also_doomed(
     unknown = [found[serial] for serial in found.keys() - {each.serial for each in issued}]
     if not keep_newest:
         return unknown
-    older = sorted([*unknown, *issued[-1:]], key=lambda each: each.signed.not_valid_before_utc)[:-1]
+    dated = sorted([*unknown, *issued[-1:]], key=lambda each: each.signed.not_valid_before_utc)
+    older = (each for each in dated if each.signed.public_key() != dated[-1].signed.public_key())
     return [each for each in older if each.serial != copy.serial]
 
 

@@ -107,18 +107,34 @@ class Authorities:
         role, kind, uses = role_of(name), _kind(name), [ExtendedKeyUsageOID.CLIENT_AUTH]
         if kind == "core":
             uses.append(ExtendedKeyUsageOID.SERVER_AUTH)
-        issuer = self._certificate(kind)
+        issuer, key = self._certificate(kind), _requested_key(name, request)
         names = x509.SubjectAlternativeName([_host(host) for host in (name, *hosts)])
         certificate = Certificate(
-            _draft(subject(name, role), issuer.signed.subject, _requested_key(name, request), days)
+            _draft(subject(name, role), issuer.signed.subject, key, days)
             .add_extension(_key_identifier(issuer), critical=False)
             .add_extension(names, critical=False)
             .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
             .sign(read_key(self._folder / f"{kind}-key.pem"), hashes.SHA256())
         )
         with self.changing:
+            self._require_unspent(name, key)
             write_private(self._record(name, len(self.issued(name))), certificate.pem)
         return certificate
+
+    def _require_unspent(self, name: str, key: ec.EllipticCurvePublicKey) -> None:
+        """A certificate is public, so a new one for an old key would let a thief of it back in."""
+        earlier = {each.serial for each in self.issued(name) if each.signed.public_key() == key}
+        if earlier & (self._revoked_serials() | {each.serial for each in self.superseded(name)}):
+            raise BadInputError(
+                f"That request is an old one, for a key of {name} that has since been revoked or "
+                f"replaced. Have {name} run `splitledger certificate request KIT --used-kit`, and "
+                "sign the file that it writes."
+            )
+
+    def superseded(self, name: str) -> list[Certificate]:
+        """Returns those for other keys than the newest. One request may have been signed twice."""
+        issued = self.issued(name)
+        return [e for e in issued if e.signed.public_key() != issued[-1].signed.public_key()]
 
     def revoke(self, name: str, certificates: Iterable[Certificate]) -> None:
         kind = _kind(name)
@@ -161,13 +177,16 @@ class Authorities:
 
     def in_force(self) -> dict[str, list[Certificate]]:
         """Each holder's certificates that are not revoked, though they may have expired."""
-        signed = self.revoked()
-        lists = map(x509.load_der_x509_crl, (signed.core, signed.edge))
-        revoked = {entry.serial_number for each in lists for entry in each}
+        revoked = self._revoked_serials()
         return {
             name: [each for each in self.issued(name) if each.serial not in revoked]
             for name in self.holders()
         }
+
+    def _revoked_serials(self) -> set[int]:
+        signed = self.revoked()
+        lists = map(x509.load_der_x509_crl, (signed.core, signed.edge))
+        return {entry.serial_number for each in lists for entry in each}
 
     def issued(self, name: str) -> list[Certificate]:
         """Oldest first."""
