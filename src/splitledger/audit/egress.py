@@ -1,10 +1,13 @@
 """Checks a hospital's record of all that has left it, and sums that up."""
 
 import collections
+import contextlib
 import itertools
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
+
+import msgspec
 
 from splitledger.audit.findings import not_hiding
 from splitledger.audit.log import Log, hospitals_in, read_facts
@@ -14,9 +17,11 @@ from splitledger.errors import BadInputError
 from splitledger.hospital.egress import Line, TornError, is_begun, read_record
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import Saved
-from splitledger.protocol.ports import DamagedError
+from splitledger.protocol.ports import DamagedError, HistoryLine
+from splitledger.storage.files import files_in
 
 _BETWEEN_SEALS = "."
+_BETWEEN_JOBS, _AFTER_JOB = "+", ":"
 
 
 @dataclass
@@ -27,13 +32,13 @@ class Total:
 
 @dataclass
 class Summary:
-    """Sums up the lines before any damage. The times are those of the node's own record."""
+    """Sums up the lines before any damage. The times are those of the jobs' own records."""
 
     problems: list[str] = field(default_factory=list)
     unchecked: list[str] = field(default_factory=list)
     first: float | None = None
     last: float | None = None
-    seal: str = ""  # the last of each of its records
+    seal: str = ""  # the last of each of its records, and then those of each later job
     by_type: dict[str, Total] = field(default_factory=lambda: collections.defaultdict(Total))
     by_peer: dict[str, Total] = field(default_factory=lambda: collections.defaultdict(Total))
 
@@ -61,20 +66,63 @@ def summarise_all(place: Path, seal: str | None) -> dict[str, Summary]:
     summaries = {node.name: Summary() for node in nodes}
     with not_hiding(lambda: (words for each in summaries.values() for words in each.problems)):
         for node in nodes:
-            _sum_up(summaries[node.name], node, log, seal)
+            _sum_up_kit(summaries[node.name], node, log, seal or "")
     for name, account in log.state.accounts.items() if log and not seal else ():
         if account.incarnation and name not in summaries:
             summaries[name] = Summary(unchecked=[f"its record, as {place} does not hold its kit"])
     return summaries
 
 
-def _sum_up(summary: Summary, node: NodeConfig, log: Log | None, seal: str | None) -> None:
-    """The `log`, and a `seal` noted earlier, show if a whole record has been replaced."""
+def _sum_up_kit(summary: Summary, node: NodeConfig, log: Log | None, seal: str) -> None:
+    """Each later job has records of its own, in its folder."""
+    own, *others = seal.split(_BETWEEN_JOBS)
+    sought = {run: seals for run, _, seals in (each.partition(_AFTER_JOB) for each in others)}
+    summary.seal = _sum_up(summary, node, log, own)
+    if not is_begun(node.egress_path):
+        _judge_absence(node, log, summary)
+    elif log and not log.rows:
+        summary.unchecked.append("whether it has every saved step, as no trunk server has a log")
+    recorded = {node.run}
+    for job in _later_jobs(node):
+        if seals := _sum_up(summary, job, None, sought.pop(job.run, "")):
+            summary.seal += f"{_BETWEEN_JOBS}{job.run}{_AFTER_JOB}{seals}"
+        if is_begun(job.egress_path):
+            recorded.add(job.run)
+    # The kit keeps each job's model with its credentials, also if the job's folder is gone.
+    trained = {
+        path.name.partition(".")[0] for path in files_in(Path(node.credentials), "*.model-*")
+    }
+    for run in sorted(trained - recorded | sought.keys()):
+        summary.problems.append(f"the record of job {run} is missing")
+
+
+def _later_jobs(node: NodeConfig) -> list[NodeConfig]:
+    folders = map(RunFolder, files_in(RunFolder(Path(node.job).parent).queue.parent, "*"))
+    return [load_node(path) for each in folders if (path := each.node_file(node.name)).exists()]
+
+
+def _saved_in_history(node: NodeConfig) -> set[str]:
+    """Returns the steps as the record names them. A torn line is for `verify` to judge."""
+    steps = set()
+    with contextlib.suppress(FileNotFoundError), node.history_path.open("rb") as lines:
+        for line in lines:
+            with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+                if (told := msgspec.json.decode(line, type=HistoryLine)).event == "saved":
+                    steps.add(told.step_id.partition("/")[2])
+    return steps
+
+
+def _sum_up(summary: Summary, node: NodeConfig, log: Log | None, seal: str) -> str:
+    """Returns the last seals of one job's records.
+
+    The `log`, the history and a `seal` noted earlier each show if a whole record has been replaced.
+    """
+    told = _saved_in_history(node)  # first, as the hospital may be running
     secret = Credentials(Path(node.credentials)).secret()
     # The node's own, and those of `serve`, of `approve`, and of `verify`, `replay` and `predict`.
     paths = [node.egress_path, node.queue_egress_path]
     paths += [node.answers_egress_path, node.checks_egress_path]
-    sought = (seal or "").split(_BETWEEN_SEALS, len(paths) - 1)
+    sought = seal.split(_BETWEEN_SEALS, len(paths) - 1)
     saves = (saved.save for saved in log.facts(Saved)) if log else ()
     unseen = {(s.step.id.local_text, s.server) for s in saves if s.step.id.hospital == node.name}
     last_seals = []
@@ -88,17 +136,15 @@ def _sum_up(summary: Summary, node: NodeConfig, log: Log | None, seal: str | Non
                 summary.first, summary.last = summary.first or line.time, line.time
                 if line.departure.kind == "Activations":
                     unseen.discard((line.departure.step, line.departure.peer))
+                    told.discard(line.departure.step)
         if unfound:
             summary.problems.append(f"no line of {path} has the seal {unfound}")
-    summary.seal = _BETWEEN_SEALS.join(last_seals).rstrip(_BETWEEN_SEALS)
-    if unseen:
+    if lacking := told | {step for step, _ in unseen}:
         summary.problems.append(
-            f"the record lacks {len(unseen)} saved step(s), such as {min(unseen)[0]}"
+            f"the record lacks {len(lacking)} saved step(s), such as {min(lacking)}, in "
+            f"{node.egress_path}"
         )
-    if not is_begun(node.egress_path):
-        _judge_absence(node, log, summary)
-    elif log and not log.rows:
-        summary.unchecked.append("whether it has every saved step, as no trunk server has a log")
+    return _BETWEEN_SEALS.join(last_seals).rstrip(_BETWEEN_SEALS)
 
 
 def _lines_of(path: Path, secret: bytes, summary: Summary) -> Iterator[Line]:

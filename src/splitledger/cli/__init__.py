@@ -28,6 +28,7 @@ _FAILING_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
 
 
 def main() -> None:
+    os.umask(0o077)  # nearly all that a command writes is weights, patient data or a secret
     logging.lastResort = logs.text_handler()  # for the warnings of a command that starts no log
     logging.lastResort.setLevel(logging.WARNING)
     try:

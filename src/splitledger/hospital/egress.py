@@ -28,7 +28,7 @@ from splitledger.concurrency import Waits
 from splitledger.errors import BadInputError, FatalError
 from splitledger.protocol.ports import DamagedError, Departure
 from splitledger.protocol.steps import private_digest
-from splitledger.storage.files import insist, make_folder, write_again, write_durably
+from splitledger.storage.files import insist, keep_in_place, make_folder, write_again, write_durably
 from splitledger.threads import Threads
 
 log = logging.getLogger(__name__)
@@ -61,7 +61,7 @@ class EgressFile:
     """Implements `Egress`."""
 
     def __init__(self, path: Path, secret: bytes, waits: Waits) -> None:
-        self._secret, self._waits = secret, waits
+        self._path, self._secret, self._waits = path, secret, waits
         self._syncing = asyncio.Lock()
         self._unsynced = b""
         make_folder(path.parent)
@@ -112,6 +112,8 @@ class EgressFile:
         self._write_at(end.size_bytes - len(lines), lines)
         os.fdatasync(self._file.fileno())
         os.pwrite(self._anchor.fileno(), _anchor(self._secret, end), 0)
+        keep_in_place(self._path, self._file.fileno())
+        keep_in_place(anchor_path(self._path), self._anchor.fileno())
 
     def _write_at(self, offset: int, data: bytes) -> None:
         if os.pwrite(self._file.fileno(), data, offset) < len(data):

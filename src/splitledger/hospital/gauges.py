@@ -40,7 +40,8 @@ class Gauges:
 
     def _write(self, exposition: bytes) -> None:
         try:
-            write_durably(self._path, exposition)
+            # node_exporter runs as another user, so the folder must limit who reads the file.
+            write_durably(self._path, exposition, mode=0o644)
         except OSError as error:
             log.warning("could not write the metrics to %s: %s", self._path, error.strerror)
 

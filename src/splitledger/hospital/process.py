@@ -2,7 +2,8 @@
 
 import logging
 import random
-from contextlib import closing
+import stat
+from contextlib import closing, suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -109,6 +110,7 @@ async def _take_part(
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     secret, voucher = credentials.secret(), credentials.voucher(config.run)
     key_records(credentials)
+    _close_to_others(state)
     is_served = turn is not None
     if (has_ended or is_served) and (trained := as_trained(job, credentials.folder)) != job:
         log.warning("this job keeps the `scans.window` that it began with, and not the node file's")
@@ -255,6 +257,13 @@ async def _take_part(
             else ""
         )
         raise FatalError(f"{error} Fix its studies and start again.{names}") from None
+
+
+def _close_to_others(state: Path) -> None:
+    """Earlier releases left the weights open to every user of the machine."""
+    with suppress(OSError):  # it may not exist yet, or be another user's mount point
+        if (mode := stat.S_IMODE(state.stat().st_mode)) & stat.S_IRWXO:
+            state.chmod(mode & ~stat.S_IRWXO)
 
 
 def _acted_on(policy: Policy) -> tuple[bool, bool]:

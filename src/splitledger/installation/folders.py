@@ -172,7 +172,8 @@ def _node_file(copy: Copy, job: Queued, plan: Plan, folder: RunFolder) -> NodeCo
     # This copy counts only in a folder that has been taken out of its kit, which shares nothing.
     policy = replace(own.policy or Policy(), share_scores=False, share_evaluation=False)
     kits = os.path.relpath(copy.node_file, here)
-    return replace(config, policy=replace(policy, model_code=approved), policy_from=kits)
+    policy = replace(policy, model_code=approved)
+    return replace(config, policy=policy, policy_from=kits, proxy=None)  # which has a password
 
 
 def _servers_of(copy: Copy, job: Queued, plan: Plan) -> dict[str, str]:

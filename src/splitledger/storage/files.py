@@ -5,6 +5,7 @@ import contextlib
 import fcntl
 import logging
 import os
+import shutil
 import time
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
@@ -28,11 +29,15 @@ T = TypeVar("T")
 _PIECE_BYTES = 1 << 20
 
 
-def write_durably(path: Path, data: Buffer, is_shared: bool = False) -> None:
+def write_durably(
+    path: Path, data: Buffer, is_shared: bool = False, mode: int | None = None
+) -> None:
     """Replaces `path` whole or not at all. Another process may be writing one that `is_shared`."""
     draft = path.with_suffix(f".{os.urandom(4).hex()}.draft" if is_shared else ".draft")
     try:
         with draft.open("wb") as file:
+            if mode is not None:
+                os.fchmod(file.fileno(), mode)
             file.write(data)
             file.flush()
             os.fsync(file.fileno())
@@ -80,6 +85,30 @@ def identity_of(path: Path) -> tuple[int, int] | None:
     except FileNotFoundError:
         return None
     return found.st_dev, found.st_ino
+
+
+def keep_in_place(path: Path, descriptor: int) -> None:
+    """Puts an open file back under its name, whole and locked, if it was deleted or replaced.
+
+    Otherwise all that is written to it would vanish with the process.
+    """
+    held = os.fstat(descriptor)
+    if (found := identity_of(path)) == (held.st_dev, held.st_ino):
+        return
+    draft = make_folder(path.parent) / f"{path.name}.{os.getpid()}.draft"
+    with Path(f"/proc/self/fd/{descriptor}").open("rb") as source, draft.open("w+b") as copy:
+        fcntl.flock(copy, fcntl.LOCK_EX)
+        shutil.copyfileobj(source, copy)
+        copy.flush()
+        os.fsync(copy.fileno())
+        if found:
+            with path.open("rb") as other:
+                fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)  # unless a process writes it
+                path.rename(path.with_name(f"{path.name}.displaced-{time.time_ns()}"))
+        draft.replace(path)
+        sync_folder(path.parent)
+        os.dup2(copy.fileno(), descriptor, inheritable=False)
+    log.warning("%s was deleted or replaced while in use, and has been put back whole", path)
 
 
 def move_aside(paths: list[Path], state: Path, why: str) -> Path:
