@@ -36,10 +36,10 @@ import numpy as np
 from splitledger.data.own_studies import OwnStudies
 from splitledger.data.sources import Study
 from splitledger.errors import BadInputError
-from splitledger.learning.studies import Batch, Indices, Studies
+from splitledger.learning.studies import Batch, Census, Indices, Studies, census_of
 from splitledger.protocol.accounts import Batches, recount_problem
 from splitledger.protocol.steps import digest, private_digest
-from splitledger.storage.files import write_durably
+from splitledger.storage.files import read_line, with_checksum, write_durably
 
 log = logging.getLogger(__name__)
 
@@ -81,6 +81,8 @@ class Fingerprint:
         self.changes = {place: how for place, pair in pairs if (how := _change(*pair, cells))}
         self.digest = private_digest(secret, b"".join(at.picture + at.labels for at in self._now))
         self._is_followed = self._may_recompute = False
+        self._census: Census | None = None  # unless the job protects labels
+        self._census_path = path.with_name(f"{path.stem}-census")
         self._note = path.with_name(f"{path.stem}-saved")  # or the two would share a draft
         with contextlib.suppress(OSError, msgspec.DecodeError):
             self.require_unread(msgspec.json.decode(self._note.read_bytes(), type=Batches))
@@ -93,7 +95,19 @@ class Fingerprint:
                 self._refuse(places.tolist())
             return studies.training(places)
 
-        return dataclasses.replace(studies, training=read)
+        return dataclasses.replace(studies, training=read, census=self._take_census)
+
+    def _take_census(self) -> Census:
+        """Saved steps depend on it, so a correction leaves it as the job's first start took it."""
+        try:
+            earlier = msgspec.json.decode(read_line(self._census_path) or b"", type=Census)
+        except msgspec.DecodeError:  # it is the same again, unless a study has been corrected
+            earlier = None
+        training = self.own.training
+        pictures = [self.own.known[study.name].pixels for study in training]
+        labels = np.stack([study.labels for study in training])
+        self._census = census_of(pictures, labels, earlier, self.changes)
+        return self._census
 
     def follow_from(self, saved: Batches, digest: bytes, may_recompute: bool) -> None:
         """Each saved step after that checkpoint must be computed again, or have the same stamp."""
@@ -137,6 +151,9 @@ class Fingerprint:
             self.require_unread(saved)
         if self._kept != self._now:
             try:
+                if self._census:
+                    counted = with_checksum(msgspec.json.encode(self._census))
+                    write_durably(self._census_path, counted)
                 write_durably(self._path, msgspec.msgpack.encode(self._now))
             except OSError as error:
                 fix = "Give this user permission to write there."

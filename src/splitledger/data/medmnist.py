@@ -18,7 +18,7 @@ from splitledger.config.job import Job
 from splitledger.data.sides import Mark, Past, Sides
 from splitledger.errors import BadInputError
 from splitledger.learning import draws
-from splitledger.learning.studies import Batch, Indices, Shape, Studies
+from splitledger.learning.studies import Batch, Indices, Shape, Studies, census_of
 from splitledger.protocol.steps import digest
 
 _WHERE = "MedMNIST's files, pneumoniamnist.npz among them, are at https://medmnist.com."
@@ -39,6 +39,9 @@ def open_studies(job: Job, name: str) -> Studies:
         training=functools.partial(_read, size, Split(train.images[dealt], train.labels[dealt])),
         held_out=functools.partial(_read, size, test),
         held_out_count=len(test.labels),
+        census=lambda: census_of(
+            [digest(each.tobytes()) for each in train.images[dealt]], train.labels[dealt]
+        ),
     )
 
 

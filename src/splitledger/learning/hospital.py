@@ -18,6 +18,7 @@ from splitledger.learning.network.parts import Part, PartPass
 from splitledger.learning.network.views import variable_gradients
 from splitledger.learning.network.zeros import last_arithmetic, without_minus_zero
 from splitledger.learning.optimisers import Rule
+from splitledger.learning.protection import Protection
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
 from splitledger.learning.tensors import Tensors, decode, encode, from_wire, require_finite, to_wire
 from splitledger.protocol.accounts import Batches
@@ -73,6 +74,9 @@ class BottomAndHead:
         if job.privacy.label_epsilon is not None:
             self.task.protection(job.privacy.label_epsilon)  # which may refuse
         self.loss = self._network.ending.training_loss(job.privacy.label_epsilon)
+        is_protected = job.privacy.label_epsilon is not None
+        self._protection = Protection(job, self.task, studies, secret) if is_protected else None
+        self._step_loss = self._protection.weighing(self.loss) if self._protection else self.loss
         self.findings, self.held_out_identities = studies.findings, studies.held_out_identities
         self.cut, self.training_count = self._network.cut, job.studies_of(name)
         self.has_trunk_statistics = self._network.has_own_statistics
@@ -92,12 +96,12 @@ class BottomAndHead:
 
         The noise is keyed by the pixels, so in the other order each epoch would draw it anew.
         """
-        true = self._studies.training(self._order.places_in(batch))
-        labels, epsilon = true.labels, self._job.privacy.label_epsilon
-        if epsilon is not None:
+        true = self._studies.training(places := self._order.places_in(batch))
+        labels = true.labels
+        if self._protection:
             # By the first view alone, so that a job with other variables gets no new answers.
             keyed = true._replace(scans=self._network.packing.views_in(true.scans)[:, 0])
-            labels = self.task.answers(keyed, self._studies.noise_names, epsilon, self._secret)
+            labels = self._protection.answers(keyed, places)
         scans = self._noisy(true.scans)
         if (augment := self._network.augment) is None:
             return Batch(scans, labels)
@@ -113,7 +117,7 @@ class BottomAndHead:
             return self._studies.training(self._order.places_in(batch)).scans
 
         record = untrained.of_batch(weights, self._network, true_scans, read.labels)
-        return _Pass(self._network, self._bottom, self.loss, weights, read, key, record)
+        return _Pass(self._network, self._bottom, self._step_loss, weights, read, key, record)
 
     def is_finite_alone(self, batch: int) -> bool:
         """Tries a batch on the first weights and with no trunk, so only its studies can fail."""

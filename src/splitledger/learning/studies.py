@@ -1,6 +1,6 @@
 """What learning asks of a hospital's data. `data/` provides it."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -28,6 +28,35 @@ class Identity(NamedTuple):
     group: int  # shared by a patient's studies and by copies of a scan, which are not independent
 
 
+class Census(NamedTuple):
+    """What label protection must know of a hospital's training studies as a whole."""
+
+    studies: int
+    missing: list[int]  # labels, of each finding
+    ranks: dict[int, int]  # by place, of the studies whose first view an earlier one has too
+
+
+def census_of(
+    pictures: Sequence[bytes],
+    labels: Floats,
+    earlier: Census | None = None,
+    changed: Container[int] = (),
+) -> Census:
+    """The `earlier` counts stand, and so do the ranks of the studies that have not `changed`."""
+    ranks, taken = {}, set[tuple[bytes, int]]()
+    last: dict[bytes, int] = {}  # so that thousands of copies do not each count from the start
+    for place in sorted(range(len(pictures)), key=changed.__contains__):
+        picture = pictures[place]
+        rank = earlier.ranks.get(place, 0) if earlier else 0
+        while (picture, rank) in taken:
+            rank = last[picture] = last.get(picture, 0) + 1
+        taken.add((picture, rank))
+        if rank:
+            ranks[place] = rank
+    missing = np.isnan(labels).sum(0).ravel().tolist()
+    return Census(len(pictures), earlier.missing if earlier else missing, ranks)
+
+
 @dataclass(frozen=True)
 class Studies:
     """Both readers are pure functions of the studies' numbers, which count from 0 at each site."""
@@ -40,6 +69,7 @@ class Studies:
     training_count: int | None = None
     identify_held_out: Callable[[], list[Identity]] | None = None
     is_by_place: bool = False  # so a job may call the labels what it likes
+    census: Callable[[], Census] | None = None
 
     @property
     def noise_names(self) -> tuple[str, ...]:
