@@ -155,6 +155,9 @@ def cancel(root: Home, name: Name) -> None:
     from splitledger.installation import commands
 
     job = asyncio.run(commands.cancel(commands.open_copy(root, "operator", "cancel a job"), name))
+    if not job.is_over:
+        print(f"Job {name} has ended, and `splitledger retry` has since queued it again.")
+        return
     if job.is_cancelled and not job.failure:
         print(f"Job {name} had trained all its steps. It has finished, and takes no more scores.")
         return

@@ -65,7 +65,7 @@ def _serve(kit: Path, form: LogFormat, metrics_file: Path | None, is_for_one_job
         try:
             asyncio.run(serve(node_file_in(kit), form, metrics_file, is_for_one_job))
         except JobEndedError as end:
-            raise end.__cause__ or typer.Exit(end.status) from None
+            raise end.refusal or typer.Exit(end.status) from None
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -76,6 +76,7 @@ def hospital(
     # These are for `serve`, which knows how a job stands, and shows it that the hospital is there.
     ended: Annotated[bool, typer.Option("--ended", hidden=True)] = False,
     unfinished: Annotated[bool, typer.Option("--unfinished", hidden=True)] = False,
+    asks: Annotated[str | None, typer.Option("--asks", hidden=True)] = None,
     rebuilds: Annotated[bool, typer.Option("--rebuilds", hidden=True)] = False,
     served: Annotated[int | None, typer.Option("--served", hidden=True)] = None,
 ) -> None:
@@ -84,9 +85,10 @@ def hospital(
         numerics.pin()
         keep_heap_small()
         if unfinished:
+            from splitledger.hospital.aftermath import Asked
             from splitledger.hospital.keeping import keep_unfinished
 
-            asyncio.run(keep_unfinished(config))
+            asyncio.run(keep_unfinished(config, msgspec.convert(asks, Asked | None)))
             return
         with _lasting_objects():
             from splitledger.hospital.process import run_hospital

@@ -95,8 +95,7 @@ class HistoryFile:
         """Repairs the history, and returns the open steps that were last given to `append`."""
         sync_folder(self._path.parent)
         size_bytes = os.fstat(self._history).st_size
-        found = [record for slot in (0, 1) if (record := self._read(slot))]
-        record = max(found, key=lambda each: each.number, default=_Record(0, 0, b"", b""))
+        record = _newest(os.pread(self._slots, 2 * _SLOT_BYTES, 0))
         self._keep(record)  # a process that was killed may have left it in the page cache alone
         if size_bytes > record.end:
             log.warning("%s is damaged or old, and is made again", progress_path(self._path))
@@ -143,10 +142,20 @@ class HistoryFile:
         _write(self._slots, sealed, record.number % 2 * _SLOT_BYTES)
         os.fdatasync(self._slots)
 
-    def _read(self, slot: int) -> _Record | None:
-        sealed = os.pread(self._slots, _SLOT_BYTES, slot * _SLOT_BYTES)
-        body = sealed[20 : 20 + int.from_bytes(sealed[16:20])]
-        return msgspec.msgpack.decode(body, type=_Record) if digest(body) == sealed[:16] else None
+
+def _newest(slots: bytes) -> _Record:
+    found = []
+    for sealed in slots[:_SLOT_BYTES], slots[_SLOT_BYTES:]:
+        if digest(body := sealed[20 : 20 + int.from_bytes(sealed[16:20])]) == sealed[:16]:
+            found.append(msgspec.msgpack.decode(body, type=_Record))
+    return max(found, key=lambda each: each.number, default=_Record(0, 0, b"", b""))
+
+
+def as_repaired(history: bytes, progress: bytes) -> bytes:
+    """Returns the history as `resume` would leave it, given the content of its `.progress` file."""
+    record = _newest(progress)
+    is_due = record.offset <= len(history) <= record.end
+    return history[: record.offset] + record.lines if is_due else history
 
 
 def progress_path(history: Path) -> Path:

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from splitledger.concurrency import Signal, Waits
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
+from splitledger.hospital.aftermath import Asked, ask_the_log, mend_history
 from splitledger.hospital.mirror import Mirror
 from splitledger.hospital.papers import PaperFiles, key_records
 from splitledger.hospital.snapshots import OwnParts
@@ -55,11 +56,13 @@ def mirror_of(config: NodeConfig) -> MirrorFolder | None:
 
 async def keep_model(config: NodeConfig) -> bool:
     """Mends the state folder and the mirror from each other. Returns whether the model is whole."""
+    mend_history(config)
     return await _mend(config, Mirror.finish, PaperFiles(Path(config.credentials)))
 
 
-async def keep_unfinished(config: NodeConfig) -> None:
-    """A part that neither has is made again if the job goes on."""
+async def keep_unfinished(config: NodeConfig, asked: Asked | None = None) -> None:
+    """Mends the history too. It sends nothing, unless something is to be `asked` of the log."""
+    mend_history(config)
 
     async def copy(mirror: Mirror) -> None:
         if not await mirror.mend():
@@ -69,6 +72,8 @@ async def keep_unfinished(config: NodeConfig) -> None:
             )
 
     await _mend(config, copy, PaperFiles(Path(config.credentials), _doubts_start=True))
+    if asked:
+        await ask_the_log(config, asked)
 
 
 async def _mend(

@@ -21,7 +21,7 @@ from splitledger.config.timing import (
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials, write_private
-from splitledger.installation import code, consent, offers, upgrade
+from splitledger.installation import code, consent, offers, removal, upgrade
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import fetch_trunk, folder_of, lay_out, policy_of
@@ -39,7 +39,7 @@ from splitledger.protocol.notices import (
     Statement,
     Warranted,
 )
-from splitledger.protocol.queue import NO_SITE, NO_START, Queued
+from splitledger.protocol.queue import NO_START, Queued
 from splitledger.protocol.release import QUEUE
 from splitledger.protocol.roster import ZONES_NOT_IN_FORCE
 from splitledger.storage.files import make_folder
@@ -47,6 +47,10 @@ from splitledger.storage.files import make_folder
 log = logging.getLogger(__name__)
 
 _RIGHTS = {"operator": "an operator", "hospital": "a hospital"}
+
+
+class OvertakenError(FatalError):
+    """A command's notice has not counted, as another came before it."""
 
 
 def open_copy(place: Path, role: str | None = None, doing: str = "") -> Copy:
@@ -84,7 +88,18 @@ async def up_to_date(copy: Copy, needs_the_ledger: bool = True) -> AsyncIterator
     """Brings the copy up to the ledger's end or, if that is not needed, as near as it can."""
     with _in_touch(copy) as contacts:
         await _catch_up(contacts, needs_the_ledger or not (copy.count or _is_new(copy)))
+        await _delete_removed(copy)
         yield contacts
+
+
+async def _delete_removed(copy: Copy) -> None:
+    """Another operator may have removed the job. A folder that resists stops no other command."""
+    if role_of(copy.config.name) == "operator":
+        for job in (each for each in copy.queue.jobs if each.is_removed):
+            try:
+                await asyncio.to_thread(removal.at_an_operator, copy, job)
+            except OSError as error:
+                log.warning("Some files of the removed job %s are left: %s", job.name, error)
 
 
 def _is_new(copy: Copy) -> bool:
@@ -138,14 +153,14 @@ async def look(copy: Copy, name: str | None = None) -> tuple[dict[str, int], dic
                 if not (name or role_of(own) == "operator" or job.is_approved_by(own)):
                     continue  # offers may be many, so a site fetches only what it asks to see
                 with contextlib.suppress(*() if name else (BadInputError,)):
-                    await contacts.fetch_code(job.plan, folder_of(copy, job).code)
-        if name and role_of(own) == "operator":
-            await _keep_start(copy, job_named(copy, name))
+                    if not job.is_removed:
+                        await contacts.fetch_code(job.plan, folder_of(copy, job).code)
+        if name and role_of(own) == "operator" and not (job := job_named(copy, name)).is_removed:
+            _keep_start(copy, job, await _lacking_start(copy, job))
         if contacts.silent:
             log.warning("%s did not answer.", ", ".join(contacts.silent))
         if not contacts.current:
             log.warning("The ledger did not answer, and may know more than is shown here.")
-        copy.job(copy.config.run).is_left_open = contacts.is_left_open
         for site, answer in itertools.chain(*contacts.withdrawals.values()):
             if site != own and answer.run in copy.queue.by_run:  # only to be shown
                 copy.job(answer.run).declined.add(site)
@@ -173,17 +188,27 @@ async def _shortfall_of(copy: Copy, job: Queued) -> str:
     return shortfall and f"enough replicas to be whole: {shortfall}"
 
 
-async def _keep_start(copy: Copy, job: Queued) -> None:
+def _start_paths(copy: Copy, job: Queued) -> list[Path]:
     """An operator's `replay` looks for the first weights where the servers keep theirs."""
-    if start := job.plan.start:
-        paths = [Credentials(folder_of(copy, job).credentials(s)).start for s in job.job.servers]
-        if not all(map(Path.exists, paths)):
-            if not (part := await fetch_trunk(lay_out(copy, copy.job(start.run)), start)):
-                raise FatalError("No trunk server that answers has the snapshot to start from.")
-            write_private(paths[0], part)
-            for path in paths[1:]:
-                path.unlink(missing_ok=True)
-                make_folder(path.parent).joinpath(path.name).hardlink_to(paths[0])
+    return [Credentials(folder_of(copy, job).credentials(s)).start for s in job.job.servers]
+
+
+async def _lacking_start(copy: Copy, job: Queued) -> bytes | None:
+    """Fetches the trunk that the job starts from, unless the operator's folder needs none."""
+    if not (start := job.plan.start) or all(map(Path.exists, _start_paths(copy, job))):
+        return None
+    if not (part := await fetch_trunk(lay_out(copy, copy.job(start.run)), start)):
+        raise FatalError("No trunk server that answers has the snapshot to start from.")
+    return part
+
+
+def _keep_start(copy: Copy, job: Queued, part: bytes | None) -> None:
+    if part:
+        first, *others = _start_paths(copy, job)
+        write_private(first, part)
+        for path in others:
+            path.unlink(missing_ok=True)
+            make_folder(path.parent).joinpath(path.name).hardlink_to(first)
 
 
 def submit(copy: Copy, path: Path, name: str) -> Queued:
@@ -202,13 +227,15 @@ def submit(copy: Copy, path: Path, name: str) -> Queued:
                 if plan.files:
                     code.put_in_place(draft, folder)
                 lay_out(copy, queued)
-                await _keep_start(copy, queued)
+                start = await _lacking_start(copy, queued)
                 if not queued.attempt:
-                    await say(copy, contacts, Offer(plan.run, copy.queue.next_attempt, plan))
+                    with contextlib.suppress(OvertakenError):  # of which the next lines say more
+                        await say(copy, contacts, Offer(plan.run, copy.queue.next_attempt, plan))
                 _require_free(copy, plan)  # as another operator may have been quicker
                 if not copy.find(plan.run) or copy.job(plan.run).lacks_its_start:
                     _require_room(copy, plan.run)
                     raise FatalError(f"Job {name} cannot run, as {NO_START}.")
+                _keep_start(copy, queued, start)  # only now could `remove` find it
                 await _store_code(copy, contacts, plan, folder)
                 return copy.job(plan.run)
 
@@ -281,11 +308,24 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
             if not await contacts.fetch_code(job.plan, folder := folder_of(copy, job).code):
                 raise FatalError(f"No trunk server that answers has the code of job {name}.")
             code.require_as_claimed(job.plan, folder)
+            await _require_sealed_start(copy, job)
+        require_a_voice(copy)  # as the site goes by what it has recorded
         copy.record(approval := consent.answer(copy, job, "approved"))
         await say(copy, contacts, approval)
         copy.approval_mark(job.run).make()
         lay_out(copy, job := copy.job(job.run))
         return job
+
+
+async def _require_sealed_start(copy: Copy, job: Queued) -> None:
+    from splitledger.installation.models import seal_start  # which a server must not import
+
+    if not await seal_start(copy, job):
+        raise FatalError(
+            f"Job {job.name} is not approved. It starts from a model that this kit has lost, so a "
+            "backup would lack that model too. Run `splitledger serve KIT` until it has repaired "
+            "the earlier job, or restore that job's files. Then approve the job again."
+        )
 
 
 async def decline(copy: Copy, name: str) -> Queued:
@@ -342,8 +382,16 @@ async def leave_out(copy: Copy, name: str, sites: list[str]) -> list[str]:
                 f"Job {name} would have no site left. Wait for a site to approve it, or run "
                 f"`splitledger cancel DIR {name}`."
             )
-        for site in sites:
-            await say(copy, contacts, LeftOut(job.run, site))
+        for count, site in enumerate(sites):
+            try:
+                await say(copy, contacts, LeftOut(job.run, site))
+            except FatalError as error:
+                if not count:
+                    raise
+                raise FatalError(
+                    f"Job {name} is to run without {', '.join(sites[:count])}, but the command "
+                    f"stopped at {site}. {error}"
+                ) from None
         return sites
 
 
@@ -371,31 +419,44 @@ async def cancel(copy: Copy, name: str) -> Queued:
     async with up_to_date(copy) as contacts:
         job = job_named(copy, name)
         await say(copy, contacts, Cancelled(job.run, job.attempt))
-        until_s = now_s() + 3 * job.job.lengthened(STOPPING_S) + ORDER_PATIENCE_S
-        while not (job := copy.job(job.run)).is_over:
-            if now_s() > until_s:
-                raise FatalError(
-                    f"Job {name} is cancelled, but has not ended yet. Follow it with `splitledger "
-                    "jobs DIR`."
-                )
-            await asyncio.sleep(LOOK_S)
-            await contacts.compare_with_all()
-        return job
+        return await _until_ended(copy, contacts, job)
+
+
+async def _until_ended(copy: Copy, contacts: Contacts, job: Queued) -> Queued:
+    """Waits for the end of a cancelled attempt, which another may follow at once."""
+    until_s = now_s() + 3 * job.job.lengthened(STOPPING_S) + ORDER_PATIENCE_S
+    while (job := copy.job(job.run)).is_cancelled and not job.is_over:
+        if now_s() > until_s:
+            raise FatalError(
+                f"Job {job.name} is cancelled, but has not ended yet. Follow it with `splitledger "
+                "jobs DIR`."
+            )
+        await asyncio.sleep(LOOK_S)
+        await contacts.compare_with_all()
+    return job
 
 
 async def retry(copy: Copy, name: str) -> Queued:
     async with up_to_date(copy) as contacts:
-        if (job := job_named(copy, name)).is_removed:
+        if (job := await _until_ended(copy, contacts, job_named(copy, name))).is_removed:
             raise BadInputError(f"Job {name} has been removed. Submit it under a new name.")
+        if job.finished and not job.is_over:
+            raise BadInputError(f"Job {name} has finished, so there is nothing to try again.")
         if job.has_final_snapshot and not await _was_closed_by_a_thief(copy, job):
             raise BadInputError(
                 f"Job {name} has ended with a final snapshot. Submit a job that starts from it."
             )
         if job.lacks_its_start:
             raise BadInputError(f"Job {name} cannot run, as {NO_START}. Submit a new job.")
-        if job.has_no_site and (not job.is_first or job.failure == NO_SITE):
+        if not (returning := sorted(job.returning)) and job.has_no_site and job.lacks_sites:
             raise BadInputError(f"No site takes part in job {name}. Submit it under a new name.")
         await say(copy, contacts, job.offer(copy.queue.next_attempt))
+        if returning:
+            log.warning(
+                "A certificate that is now revoked had left the job without sites, so these are no "
+                "longer left out: %s.",
+                ", ".join(returning),
+            )
         return copy.job(job.run)
 
 
@@ -423,12 +484,14 @@ async def remove(copy: Copy, name: str, is_confirmed: bool) -> None:
                 f"disk. Remove job {heirs[0].name} first."
             )
         if is_confirmed:
-            await say(copy, contacts, Removed(job.run, job.attempt))
-            if not copy.job(job.run).is_removed:
+            try:
+                await say(copy, contacts, Removed(job.run, job.attempt))
+            except OvertakenError:
                 raise FatalError(
                     f"Job {name} is kept, as it or a job that starts from it has just been "
                     "offered. See `splitledger jobs DIR`."
-                )
+                ) from None
+            await asyncio.to_thread(removal.at_an_operator, copy, job)
 
 
 async def revoke(place: Path, lists: Revoked) -> dict[str, bool] | None:
@@ -451,14 +514,10 @@ async def revoke(place: Path, lists: Revoked) -> dict[str, bool] | None:
 
 
 async def say(copy: Copy, contacts: Contacts, statement: Statement) -> None:
-    """Returns once the queue has decided the statement. The copy then shows whether it counted."""
+    """Returns only once the queue is as the statement asks, so no caller need check that."""
     if isinstance(statement, Warranted):
         statement = authorities_of(copy).warrant(statement)
-    if copy.serial in copy.queue.revoked or copy.queue.is_spent(copy.serial):
-        raise FatalError(
-            f"The queue takes no more from {copy.config.name}'s certificate, which is revoked or "
-            "has signed too much. Renew the certificate."
-        )
+    require_a_voice(copy)
     until_s = now_s() + QUEUE_PATIENCE_S
     # A server that lies could make up the record, so the others are asked for it too.
     while not (await contacts.say(statement) and await contacts.confirm()):
@@ -468,3 +527,18 @@ async def say(copy: Copy, contacts: Contacts, statement: Statement) -> None:
                 "safe to run the command again."
             )
         await asyncio.sleep(LOOK_S)
+    if not copy.queue.is_in_force(statement, copy.config.name):
+        require_a_voice(copy)
+        job = copy.find(statement.run)
+        state = f" Job {job.name} is {copy.queue.state_of(job)} now." if job else ""
+        raise OvertakenError(
+            f"The queue did not take this change.{state} See `splitledger jobs DIR`."
+        )
+
+
+def require_a_voice(copy: Copy) -> None:
+    if copy.serial in copy.queue.revoked or copy.queue.is_spent(copy.serial):
+        raise FatalError(
+            f"The queue takes no more from {copy.config.name}'s certificate, which is revoked or "
+            "has signed too much. Renew the certificate."
+        )

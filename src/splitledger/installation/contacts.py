@@ -69,7 +69,6 @@ class Contacts(contextlib.ExitStack):
         self.waiting: dict[str, str] = {}  # what each server last said that it waits for
         self.current: set[str] = set()  # the servers that have given this process such an answer
         self.withdrawals: dict[str, list[tuple[str, Answer]]] = {}  # that each server holds
-        self.is_left_open = False  # some server has said so of the first job
         self._copy, self._name = copy, config.name
         self._is_disputed = False  # by half of the servers, when all were last asked
         self._egress = None
@@ -234,7 +233,6 @@ class Contacts(contextlib.ExitStack):
             copy.take(count, records)
             await self._save()
         self.current |= {server} if news.is_current else set()
-        self.is_left_open |= news.is_left_open
         for run in news.saved.keys() & copy.queue.by_run.keys():
             self.saved[run] = max(news.saved[run], self.saved.get(run, 0))
         return None

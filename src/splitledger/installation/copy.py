@@ -120,10 +120,11 @@ class Copy(QueueLog):
         return self.machines.survive_a_loss(staying, among=enrolled)
 
     def is_deserted(self, job: Queued) -> bool:
-        """So many of its own servers have left that it needs those which have kept it."""
+        """It needs other servers, as its own have left, or have since been named as one zone."""
         remaining, enrolled = {*job.roster} - self.queue.gone, self.enrolled
         are_enough = self.machines.survive_a_loss(remaining, among=enrolled)
-        return len(remaining) < len(job.roster) and not are_enough
+        has_changed = len(remaining) < len(job.roster) or bool(self.queue.zones.of)
+        return has_changed and not are_enough
 
     def runs_on(self, job: Queued, server: str) -> bool:
         """Says whether the server has a process for the job while the job is open.

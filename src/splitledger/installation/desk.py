@@ -55,7 +55,6 @@ class Desk:
     ) -> None:
         """`has_log` says whether this server has a process for a job's log, when one is wanted."""
         self.saved: dict[str, int] = {}  # steps, by run, where this server has just counted them
-        self.is_left_open = False  # the first job, which has finished under `start`
         self.waits = waits  # of `serve`, which `splitledger jobs` shows
         self.awaited: dict[str, str] = {}  # by this server's process of each open job, by run
         self._copy, self._scribe, self._has_log = copy, scribe, has_log
@@ -137,7 +136,6 @@ class Desk:
             saved=self.saved,
             waiting=words[:MAX_WAITING_CHARACTERS],
             revoked=copy.revoked,
-            is_left_open=self.is_left_open,
             withdrawals=self._withdrawals_for(channel.peer),
             generation=copy.queue.generation,
             read_to=scribe.position * agrees(),
@@ -204,7 +202,7 @@ class Desk:
 
     async def _move_code(self, channel: Channel, request: FetchCode | StoreCode) -> None:
         job = self._copy.find(request.run)
-        if job is None or job.is_first:
+        if job is None or job.is_first or job.is_removed:
             raise DeclinedError("not-found")
         folder, role = folder_of(self._copy, job).code, role_of(channel.peer)
         is_stranger = role == "hospital" and channel.peer not in job.job.hospitals

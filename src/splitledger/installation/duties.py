@@ -9,7 +9,6 @@ import contextlib
 import logging
 import math
 import random
-import shutil
 from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -28,7 +27,7 @@ from splitledger.config.timing import (
 )
 from splitledger.errors import BadInputError, is_passing
 from splitledger.identity.credentials import Credentials
-from splitledger.installation import code, keeping
+from splitledger.installation import code, keeping, removal
 from splitledger.installation.children import run_command
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
@@ -46,10 +45,10 @@ _ERRORS, _SIGNALS = 2, 10  # so many ends of that kind in a row are a failure
 
 
 class JobEndedError(Exception):
-    """Ends `start` with the exit status of its job's process, which has said why."""
+    """Ends `start` with the exit status of its job's process, which has said why if it began."""
 
-    def __init__(self, status: int) -> None:
-        self.status = status
+    def __init__(self, status: int, refusal: BadInputError | None = None) -> None:
+        self.status, self.refusal = status, refusal
 
 
 class Duty(NamedTuple):
@@ -63,7 +62,7 @@ class Duty(NamedTuple):
 class Node:
     """The part of `serve` that starts and watches the jobs' processes."""
 
-    is_for_one_job = False  # as under `start`, which runs only the job that came with the kit
+    is_for_one_job = False  # as under `start`, which begins no later job, but keeps them all
 
     def __init__(self, copy: Copy, contacts: Contacts, log_format: str) -> None:
         self._copy, self._contacts, self._log_format = copy, contacts, log_format
@@ -71,7 +70,7 @@ class Node:
         self._children: dict[Duty, asyncio.Task[None]] = {}
         self._given_up: set[Duty] = set()
         self._failed_s: dict[str, float] = {}  # when, of the jobs that have ended
-        self._emptied: set[str] = set()  # the jobs that are removed
+        self._emptied_s: dict[str, float] = {}  # when last, of the jobs that are removed
         self._told: dict[str, str] = {}  # the last thing that was logged of each matter
         self._waits = Waits()
         self._lacking: dict[str, float] = {}  # by run: how long its next turn at refilling is
@@ -81,6 +80,7 @@ class Node:
         self._scrubbed_s: dict[Duty, float] = {}
         self._states: dict[str, Path] = {}  # by run, as to lay a job out takes time
         self._glances: dict[str, list[int]] = {}  # the last at each of those folders
+        self._refusal: BadInputError | None = None  # to start the process that `start` ends with
         self._begun = "", -math.inf  # the last job to run here, and since when
 
     async def run(self, *beside: Work) -> None:
@@ -164,7 +164,7 @@ class Node:
     async def _see_to_duties(self) -> None:
         self._copy.read_again()
         jobs, duties = self._copy.queue.jobs, self._duties()
-        duties = [duty for duty in duties if duty not in self._given_up and self._runs(duty.run)]
+        duties = [duty for duty in duties if duty not in self._given_up]
         for duty, child in list(self._children.items()):
             if child.done():
                 del self._children[duty]
@@ -181,24 +181,22 @@ class Node:
         """A job whose folder is damaged or unreadable must not keep the others on the disk."""
         errors = []
         for job in jobs:
-            if job.is_removed and self._role != "hospital" and job.run not in self._emptied:
+            is_due = now_s() > self._emptied_s.get(job.run, -math.inf) + FAILING_APART_S
+            if job.is_removed and self._role != "hospital" and is_due:  # a disk may come back
                 try:
-                    await asyncio.to_thread(keeping.delete, state_of(self._copy, job), job.run)
-                    backups = folder_of(self._copy, job).root / "ledger-backups"  # from 0.2.0
-                    if backups.exists():
-                        await asyncio.to_thread(shutil.rmtree, backups)
-                    self._emptied.add(job.run)
+                    await asyncio.to_thread(removal.at_a_server, self._copy, job)
+                    self._emptied_s[job.run] = now_s()
                 except OSError as error:
                     errors.append(error)
         if errors:
             raise errors[0]
 
-    def _runs(self, run: str) -> bool:
-        return run == self._copy.config.run or not self.is_for_one_job
-
     def _ends_with(self, duty: Duty) -> bool:
-        """A server's process for a closed job ends whenever it is idle."""
-        return self.is_for_one_job and (self._role == "hospital" or not duty.is_closed)
+        """Says whether `start` exits with the status of this duty's process."""
+        return False
+
+    async def _exit(self, duty: Duty, end: JobEndedError) -> None:
+        raise end
 
     def _job(self, duty: Duty) -> Queued:
         return self._copy.job(duty.run)
@@ -230,10 +228,10 @@ class Node:
             if status >= 0 and self._ends_with(duty):
                 if status == 0:
                     await self._finish(duty, is_retired=False)
-                raise JobEndedError(status)
+                return await self._exit(duty, JobEndedError(status, self._refusal))
             if outcome.kind in ("done", "retired"):
                 await self._finish(duty, is_retired=outcome.kind == "retired")
-                return
+                return None
             errors, signals = errors + (status > 0), signals + (status < 0)
             is_lost = duty.is_closed and outcome.kind == "lost start"
             if is_failing := is_lost or errors >= _ERRORS or signals >= _SIGNALS:
@@ -250,7 +248,7 @@ class Node:
             if is_passing(error):
                 raise
             if self._ends_with(duty):
-                raise JobEndedError(2) from error
+                self._refusal = error
             return outcome_of(error, 2, str(error))
         return await self._run_process(duty)
 

@@ -1,6 +1,7 @@
 """`drain` and `retire` for a trunk server of an installation, which leaves all its jobs at once.
 
 Each running job's own log must let the server go first, since that job may be unable to spare it.
+All are asked before any is changed, so a command that is refused has had no effect.
 The queue then says that the server is dismissed. Every closed job makes its replicas again without
 that server, and every later job retires it.
 """
@@ -8,7 +9,7 @@ that server, and every later job retires it.
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator
 from pathlib import Path
 
 from splitledger.concurrency import now_s, race
@@ -49,19 +50,51 @@ async def retire(copy: Copy, server: str) -> None:
     commands.authorities_of(copy)
     async with commands.up_to_date(copy) as contacts:
         _require_known(copy, server)
+        changed: list[str] = []
 
         async def from_the_job(operator: Operator) -> None:
             if (await operator.newest()).roster.stage_of(server) not in (None, "drained"):
                 await orders.retire(operator, server)
+                changed.append(operator.run)
 
-        if copy.queue.open and not _can_spare(copy, server):  # which only a trial allows
+        async def check(operator: Operator) -> None:
+            if (await operator.newest()).roster.counts(server):
+                await orders.check_retire(operator, server)
+
+        is_needed_later = copy.queue.open and not _can_spare(copy, server)  # as a trial allows
+        if not is_needed_later:
+            _require_spared(copy, contacts.waiting, server)
+        await _ask_all(copy, contacts, check)
+        with _naming(copy, changed, f"{server} has already left"):
             await _order(copy, contacts, from_the_job)
-            unit = copy.machines.unit
-            log.warning("%s leaves only this job, as later jobs need a second %s.", server, unit)
-            return
-        _require_spared(copy, contacts.waiting, server)
-        await _order(copy, contacts, from_the_job)
-        await _dismiss(copy, contacts, server, has_left=True)
+            if is_needed_later:
+                unit = copy.machines.unit
+                log.warning(
+                    "%s leaves only this job, as later jobs need a second %s.", server, unit
+                )
+            else:
+                await _dismiss(copy, contacts, server, has_left=True)
+
+
+async def _ask_all(
+    copy: Copy, contacts: Contacts, check: Callable[[Operator], Awaitable[None]]
+) -> None:
+    """Raises if the queue or any running job would refuse. A job that runs alone says so itself."""
+    commands.require_a_voice(copy)
+    if len(copy.queue.open) > 1:
+        await _order(copy, contacts, check, patience_s=2 * ORDER_PATIENCE_S)
+
+
+@contextlib.contextmanager
+def _naming(copy: Copy, changed: Collection[str], effect: str) -> Iterator[None]:
+    """Another command may come between the question and the order. The error then owns up."""
+    try:
+        yield
+    except (BadInputError, FatalError) as error:
+        if not changed:
+            raise
+        names = ", ".join(copy.job(run).name for run in changed)
+        raise FatalError(f"{effect} these running jobs: {names}. {error}") from None
 
 
 async def drain(copy: Copy, server: str, wait_s: float, has_begun: Callable[[], None]) -> None:
@@ -77,6 +110,12 @@ async def drain(copy: Copy, server: str, wait_s: float, has_begun: Callable[[], 
         is_silent = not (has_left or server in contacts.waiting)
         if is_silent and not await _has_drained(copy, contacts, server):
             raise orders.unanswered_drain(server)
+
+        async def check(operator: Operator) -> None:
+            if not has_left and (await operator.newest()).roster.counts(server):
+                await _begin_to_drain(operator, server, only_checks=True)
+
+        await _ask_all(copy, contacts, check)
         awaited: dict[str, str] = {}
         try:
             async with asyncio.timeout(ORDER_PATIENCE_S + wait_s):
@@ -139,7 +178,8 @@ async def _hand_over(
 
     while True:
         before = standing()
-        await _order(copy, contacts, from_the_job, patience_s=None)
+        with _naming(copy, drained_at, f"{server} has already left"):
+            await _order(copy, contacts, from_the_job, patience_s=None)
         if not has_left:
             await _dismiss(copy, contacts, server, has_left=False)
             has_begun()
@@ -149,15 +189,15 @@ async def _hand_over(
             return
 
 
-async def _begin_to_drain(operator: Operator, server: str) -> None:
+async def _begin_to_drain(operator: Operator, server: str, only_checks: bool = False) -> None:
     """A job that has only just begun has yet to start at some of its servers."""
     until_s = now_s() + ORDER_PATIENCE_S
     while now_s() < until_s:
         with contextlib.suppress(FatalError):
-            await orders.drain(operator, server)
+            await orders.drain(operator, server, only_checks)
             return
         await asyncio.sleep(2 * LOOK_S)
-    await orders.drain(operator, server)
+    await orders.drain(operator, server, only_checks)
 
 
 async def _until_whole(copy: Copy, awaited: dict[str, str]) -> None:

@@ -22,6 +22,7 @@ from splitledger.data import sides
 from splitledger.errors import BadInputError
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials, write_private
+from splitledger.installation.consent import started_from
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import lay_out, mirror_of
 from splitledger.protocol.notices import Inheritance
@@ -104,10 +105,14 @@ class Models:
         self._copy, self._with_mirror = copy, with_mirror
         self._name, self._secret = copy.config.name, copy.credentials.secret()
 
-    async def keep_all_of(self, job: Queued) -> None:
-        """Seals the models of a job in which the hospital trains no more, and mends their files."""
+    async def keep_all_of(self, job: Queued, has_left: bool = False) -> None:
+        """Seals the models of a job in which the hospital trains no more, and mends their files.
+
+        No server computes for a hospital that `has_left`, so it then seals every snapshot.
+        """
         shelf = self._shelf(job)
-        wanted = await asyncio.to_thread(_last_part, shelf.state)
+        parts = await asyncio.to_thread(_parts_in, shelf.state)
+        wanted = dict(parts if has_left else parts[-1:])
         for heir in self._copy.queue.heirs_of(job):
             start = heir.plan.start
             if start and self._name in start.parts and heir.is_approved_by(self._name):
@@ -202,16 +207,29 @@ class Models:
         return _Shelf(self._copy, job, self._with_mirror)
 
 
-def _last_part(state: Path) -> dict[int, bytes]:
-    """Returns the digest of the last part by its snapshot. An image leaves the folder as it is."""
+async def seal_start(copy: Copy, job: Queued) -> bool:
+    """Returns whether a backup of the credentials would now have all that the job starts from.
+
+    A hospital that has a mirror relies on no such backup, and nor does a trial.
+    """
+    start, earlier = job.plan.start, started_from(copy, job)
+    if not (start and earlier) or job.is_over or copy.config.mirror:
+        return True
+    digest = start.parts[copy.config.name]
+    model = await Models(copy, with_mirror=False)._model(earlier, start.snapshot, digest)
+    return bool(model) or copy.credentials.is_of_a_trial()
+
+
+def _parts_in(state: Path) -> list[tuple[int, bytes]]:
+    """Returns each part's snapshot and digest, in order. An image leaves the folder as it is."""
     with (
         contextlib.suppress(DamagedError, FileNotFoundError),
         contextlib.closing(RecordImage(state)) as records,
     ):
         if stored := records.read("checkpoint", 0):
             parts = msgspec.msgpack.decode(stored, type=HospitalState).parts
-            return dict(sorted(parts.items())[-1:])
-    return {}
+            return sorted(parts.items())
+    return []
 
 
 def _read(path: Path) -> bytes:

@@ -40,7 +40,7 @@ from splitledger.protocol.notices import (
     Enrolled,
     Inheritance,
     Kept,
-    Revoke,
+    RevokeOnly,
     ServerReport,
     ZonesNamed,
 )
@@ -144,7 +144,7 @@ class Server(Node):
     async def _pass_on_revocations(self) -> None:
         core, edge = self._revocations.core, self._revocations.edge
         if not self._copy.queue.revoked.issuperset([*core.serials, *edge.serials]):
-            await self._scribe.say(Revoke(self._copy.config.run, core.content, edge.content))
+            await self._scribe.say(RevokeOnly(self._copy.config.run, core.content, edge.content))
 
     async def _free_the_ledger(self) -> None:
         """The ledger cannot be trimmed until the servers have read a closed job to its end."""
@@ -158,7 +158,13 @@ class Server(Node):
     def _is_in(self, job: Queued) -> bool:
         """Under `start`, the job's process finds out by itself that it has left, and says how."""
         is_in = self._copy.runs_on(job, self._name) and not self._has_left(job)
-        return is_in or self.is_for_one_job
+        return is_in or self._ends_with(Duty(job.run, job.attempt))
+
+    def _ends_with(self, duty: Duty) -> bool:
+        """A closed job's process ends whenever it is idle, and a later job may need this server."""
+        queue = self._copy.queue
+        has_later_jobs = not all(job.is_first for job in (*queue.open, *queue.closed))
+        return self.is_for_one_job and not (duty.is_closed or has_later_jobs)
 
     def _has_left(self, job: Queued) -> bool:
         return Duty(job.run, job.attempt) in self._given_up or self._name in self._copy.queue.gone
@@ -166,12 +172,11 @@ class Server(Node):
     def _has_log(self, job: Queued) -> bool:
         is_in = self._copy.runs_on(job, self._name) or not job.is_open
         is_spared = self._is_failing(job.run) and not job.turns  # or it would hold `recover` up
-        return is_in and self._runs(job.run) and not (self._has_left(job) or is_spared)
+        return is_in and not (self._has_left(job) or is_spared)
 
     def _kept(self) -> list[Queued]:
         """Also a job that waits to go on, and a job that ran before this server was enrolled."""
-        closed = (job for job in self._copy.queue.closed if self._runs(job.run))
-        return [job for job in closed if not self._has_left(job)]
+        return [job for job in self._copy.queue.closed if not self._has_left(job)]
 
     def _keeping(self, job: Queued) -> Duty:
         """The job is checked again after each turn, and whenever a server comes or goes."""

@@ -1,6 +1,6 @@
 """`splitledger serve` at a hospital or a trunk server. A ledger member knows nothing of jobs.
 
-`splitledger start` is the same for the first job alone, and ends when that job's process does.
+`splitledger start` is the same, but begins no later job, and ends with the first job's process.
 """
 
 from pathlib import Path

@@ -2,6 +2,9 @@
 
 It has a process for the open job in which it takes part, and for one closed job at a time of which
 it may lack something. It also answers jobs by its policy, and keeps its finished models.
+
+Under `start` it trains only the first job. It keeps every job all the same, and exits once it has
+checked and repaired them all.
 """
 
 import asyncio
@@ -22,11 +25,11 @@ from splitledger.config.timing import (
 )
 from splitledger.errors import BadInputError, FatalError, LostStartError
 from splitledger.identity.credentials import Credentials
-from splitledger.installation import consent
+from splitledger.installation import consent, keeping
 from splitledger.installation.children import run_command
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
-from splitledger.installation.duties import Duty, Node, Work
+from splitledger.installation.duties import Duty, JobEndedError, Node, Work
 from splitledger.installation.folders import (
     folder_of,
     is_mirrored,
@@ -36,10 +39,13 @@ from splitledger.installation.folders import (
 )
 from splitledger.installation.twins import Twins
 from splitledger.outcomes import Outcome
+from splitledger.protocol.alliance import Alliance
 from splitledger.protocol.notices import Answer, Inheritance, SiteReport
 from splitledger.protocol.queue import Queued
 
 log = logging.getLogger(__name__)
+
+_OF_START = "start"  # the `share` of the duty with whose status `start` exits
 
 
 class Site(Node):
@@ -54,6 +60,7 @@ class Site(Node):
         self._awaiting: set[str] = set()  # the runs for which the job of their start is refilled
         self._twins = Twins(copy, contacts)
         self._last_outcomes: dict[str, str] = {}  # the kind, of each job's last process
+        self._end: JobEndedError | None = None  # of the process that `start` is for
 
     async def run(self, *beside: Work) -> None:
         self._twins.require_not_replaced()
@@ -65,7 +72,10 @@ class Site(Node):
 
     async def _run_once(self, duty: Duty) -> Outcome:
         self._twins.stop_if_replaced()
-        if (outcome := await super()._run_once(duty)).kind == "replaced":
+        outcome = await super()._run_once(duty)
+        if duty.is_unfinished and outcome.kind == "lost part":  # which takes code and consent
+            outcome = await super()._run_once(duty._replace(is_unfinished=False))
+        if outcome.kind == "replaced":
             self._twins.stop_for_good()
         self._last_outcomes[duty.run] = outcome.kind
         return outcome
@@ -87,8 +97,55 @@ class Site(Node):
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         talking = self._contacts.keep_comparing, self._twins.announce, self._hand_in_answers
-        keeping = self._note_addresses, self._check_mirrors, self._seal_models
-        return [*super()._chores(), *talking, self._answer, *keeping]
+        upkeep = self._note_addresses, self._check_mirrors, self._seal_models
+        return [*super()._chores(), *talking, self._answer, *upkeep, self._exit_once_all_is_kept]
+
+    def _ends_with(self, duty: Duty) -> bool:
+        return duty.share == _OF_START
+
+    async def _exit(self, duty: Duty, end: JobEndedError) -> None:
+        self._end = end
+        if self._last_outcomes[duty.run] == "retired":
+            self._given_up.add(Duty(duty.run, duty.attempt))
+        elif end.status:
+            self._failed_s[duty.run] = now_s()
+
+    def _reason_to_exit(self) -> Exception | None:
+        """Returns what ends `start`, once it has nothing more to train."""
+        if self._end or not self.is_for_one_job:
+            return self._end
+        job = self._copy.queue.first
+        if job.stays_away(self._name):
+            return FatalError("This hospital has declined its job, or has been left out of it.")
+        if job.failure and not job.has_final_snapshot:
+            return FatalError(f"The job has failed, because {job.failure}. Tell the operator.")
+        return JobEndedError(0) if job.is_removed else None
+
+    async def _exit_once_all_is_kept(self) -> None:
+        if not (reason := self._reason_to_exit()):
+            return
+        jobs = [job for job in self._kept() if not (job.is_first and self._has_seen_to_first())]
+        failing = [job.name for job in jobs if self._is_failing(job.run)]
+        if all(job.name in failing or self._is_checked(job) for job in jobs):
+            with contextlib.suppress(TimeoutError):  # as a mirror may hang
+                async with asyncio.timeout(2 * FAILING_APART_S):
+                    for job in filter(self._has_models_in, self._copy.queue.jobs):
+                        await self._seal(job)
+            if failing and isinstance(reason, JobEndedError) and not reason.status:
+                raise FatalError(
+                    f"This hospital could not repair these jobs: {', '.join(failing)}. The lines "
+                    "above say why."
+                )
+            raise reason
+
+    def _has_seen_to_first(self) -> bool:
+        """Says whether the process of `start` has done all for that job that another could."""
+        return bool(self._end) and self._takes_part_in(self._copy.queue.first)
+
+    def _is_checked(self, job: Queued) -> bool:
+        duty = self._keeping(job)
+        needs_a_look = self._copy.config.mirror and not duty.is_unfinished
+        return self._is_whole(duty) and (job.run in self._mirror_due_s or not needs_a_look)
 
     async def _note_addresses(self) -> None:
         """The site's commands look for a closed job's servers in that job's node file."""
@@ -105,30 +162,27 @@ class Site(Node):
         return consents and self._name in job.hospitals and not is_retired
 
     def _kept(self) -> list[Queued]:
-        """Also a job that has failed, or waits to go on, as its history may be pruned."""
-        # An open job may wait long for another site's last part.
-        done = [job for job in self._copy.queue.open if job.site_is(self._name, "done")]
-        # A removed job's model can no longer be rebuilt, so its two copies are all that there is.
-        removed = (job for job in self._copy.queue.jobs if job.has_begun and job.is_removed)
-        jobs = *(removed if self._copy.config.mirror else ()), *self._copy.queue.closed, *done
-        return [job for job in jobs if self._takes_part_in(job) or self._only_keeps(job)]
+        """Every job of which it may have anything and in which it does not train just now.
 
-    def _only_keeps(self, job: Queued) -> bool:
-        """What it has of such a job is still copied, which sends nothing.
-
-        It has declined the job after its end. Or the job has failed by the word of a server that
-        had not read of its admission.
+        So also one that has failed, waits to go on, is removed, or runs on without this site.
         """
-        if self._takes_part_in(job) or job.is_open:
-            return False
-        is_admitted = (name := self._name) in job.job.hospitals and name not in job.job.founding
-        is_unknown = is_admitted and job.takes_part(name) and not job.has_final_snapshot
-        return is_unknown or consent.has_withdrawn_late(job, name)
+        return [job for job in self._copy.queue.jobs if self._was_in(job) and not self._trains(job)]
+
+    def _was_in(self, job: Queued) -> bool:
+        """A job may have failed by the word of a server that had not read of its admission."""
+        known = job.ended.known if job.ended and job.has_final_snapshot else ()
+        is_known = self._name in (known or job.job.hospitals)
+        return job.has_begun and is_known and job.is_approved_by(self._name)
+
+    def _trains(self, job: Queued) -> bool:
+        return job.is_open and self._takes_part_in(job) and not job.site_is(self._name, "done")
 
     def _keeping(self, job: Queued) -> Duty:
+        """A job without a model is looked at again whenever its log may have grown."""
         has_model = job.has_final_snapshot or job.is_open
-        only_copies = not has_model or job.is_removed or self._only_keeps(job)
-        return Duty(job.run, job.attempt, is_unfinished=only_copies)
+        if has_model and self._takes_part_in(job) and not job.is_removed:
+            return Duty(job.run, job.attempt)
+        return Duty(job.run, job.attempt, is_unfinished=True, share=job.end)
 
     def _wants_code_of(self, job: Queued) -> bool:
         """Offers may be many. A person who reviews one fetches its code with `jobs`."""
@@ -137,33 +191,27 @@ class Site(Node):
         is_approved = job.is_approved_by(self._name)
         return is_approved or consent.may_approve(self._copy, job, policy_of(self._copy))
 
-    def _first_duty(self) -> Duty:
-        """Returns what `start` does, even for a finished job: its exit status is the check."""
-        job = self._copy.job(self._copy.config.run)
-        if job.stays_away(self._name):
-            raise FatalError("This hospital has declined its job, or has been left out of it.")
-        if job.failure and not job.has_final_snapshot:
-            raise FatalError(f"The job has failed, because {job.failure}. Tell the operator.")
-        return Duty(job.run, job.attempt, is_closed=job.is_over)
-
     def _duties(self) -> list[Duty]:
-        if self.is_for_one_job:
-            return [self._first_duty()]
-        running = filter(self._takes_part_in, self._copy.queue.open)
-        undone = (job for job in running if not job.site_is(self._name, "done"))
+        """`start` has a process even for a finished job, as its exit status is the check."""
+        queue = self._copy.queue
+        if not self.is_for_one_job:
+            own = [Duty(job.run, job.attempt) for job in filter(self._trains, queue.open)]
+        elif self._reason_to_exit():
+            own = []
+        else:
+            own = [Duty(queue.first.run, queue.first.attempt, queue.first.is_over, share=_OF_START)]
         # A process that refills a job must never pass for one that trains, if the job goes on.
-        refills = (self._keeping(job)._replace(is_closed=True) for job in self._to_refill())
-        return [*(Duty(job.run, job.attempt) for job in undone), *refills]
+        return own + [self._keeping(job)._replace(is_closed=True) for job in self._to_refill()]
 
     async def _prepare(self, duty: Duty) -> str:
         """The site's copy of the queue may have lacked its withdrawal, or its other approvals.
 
         One server's word ends a job, and the site may then still share a score.
         """
-        if duty.is_unfinished:  # it needs neither the code nor consent, as it sends nothing
+        if duty.is_unfinished:  # it needs neither the code nor consent, as it computes nothing
             lay_out(self._copy, self._job(duty))
             return ""
-        if self.is_for_one_job:  # whoever types `start` consents anew, so it waits for no server
+        if self._ends_with(duty):  # whoever types `start` consents anew, so it waits for no server
             return await super()._prepare(duty)
         may_tell = not (job := self._job(duty)).is_over or policy_of(self._copy).share_scores
         if may_tell and not (self._contacts.has_heard_all and self._takes_part_in(job)):
@@ -211,6 +259,8 @@ class Site(Node):
     def _can_refill(self, job: Queued) -> bool:
         """A job that waits for its start gives up its turn until that is mended, or beyond help."""
         run = job.plan.start.run if job.plan.start and job.run in self._awaiting else ""
+        if job.is_first and self.is_for_one_job and not self._reason_to_exit():
+            return False  # as it has a process already
         return super()._can_refill(job) and (run not in self._lacking or self._is_failing(run))
 
     async def _hand_over(self, job: Queued, needs_record: bool = True) -> str:
@@ -229,16 +279,24 @@ class Site(Node):
         """Looks at each job's models daily, and whenever the job is mended or gains an heir."""
         await asyncio.sleep(LOOK_S)
         queue, name = self._copy.queue, self._name
-        for job in queue.jobs:
-            has_left = job.stays_away(name) or Duty(job.run, job.attempt) in self._given_up
-            is_done = has_left or job.has_final_snapshot or job.site_is(name, "done")
-            if is_done and job.has_begun and job.is_approved_by(name):
-                heirs = [each.run for each in queue.heirs_of(job) if each.is_approved_by(name)]
-                is_busy = any(duty.run == job.run for duty in self._children)
-                standing = heirs, is_busy, job.is_over
-                stood, until_s = self._sealed.get(job.run, (None, 0.0))
-                if stood != standing or now_s() > until_s:
-                    self._sealed[job.run] = standing, now_s() + await self._seal(job)
+        for job in filter(self._has_models_in, queue.jobs):
+            heirs = [each.run for each in queue.heirs_of(job) if each.is_approved_by(name)]
+            is_busy = any(duty.run == job.run for duty in self._children)
+            standing = heirs, is_busy, job.is_over, self._has_left(job)
+            stood, until_s = self._sealed.get(job.run, (None, 0.0))
+            if stood != standing or now_s() > until_s:
+                self._sealed[job.run] = standing, now_s() + await self._seal(job)
+
+    def _has_left(self, job: Queued) -> bool:
+        """Says whether it has withdrawn, or has been left out or retired."""
+        is_unnamed = self._name not in job.hospitals and bool(job.ended)
+        is_retired = is_unnamed or Duty(job.run, job.attempt) in self._given_up
+        return is_retired or job.stays_away(self._name)
+
+    def _has_models_in(self, job: Queued) -> bool:
+        has_just_finished = job.is_first and self._end is not None and not self._end.status
+        is_done = job.has_final_snapshot or job.site_is(self._name, "done") or has_just_finished
+        return (is_done or self._has_left(job)) and job.has_begun and job.is_approved_by(self._name)
 
     async def _seal(self, job: Queued) -> float:
         """Returns how soon the job's models are to be looked at again."""
@@ -246,7 +304,7 @@ class Site(Node):
 
         try:
             for with_mirror in False, True:  # a mirror that is away must not cost the first copy
-                await Models(self._copy, with_mirror).keep_all_of(job)
+                await Models(self._copy, with_mirror).keep_all_of(job, self._has_left(job))
         except (OSError, BadInputError) as error:
             words = f"cannot store both copies of its model of job {job.name} yet: {error!r}"
             self._tell(f"model of {job.run}", words)
@@ -256,11 +314,20 @@ class Site(Node):
     def _arguments(self, duty: Duty) -> list[object]:
         self._twins.stop_if_replaced()  # as it may have heard that while it got ready
         if duty.is_unfinished:
-            return ["--unfinished"]
+            return ["--unfinished", *self._questions_about(self._job(duty))]
+        if isinstance(duty.share, int):  # as `_keeping` has it for a job without a model
+            return ["--ended", "--rebuilds"]
         if self._job(duty).is_over:
             return ["--ended"]
         metrics = ["--metrics-file", self._metrics_file] if self._metrics_file else []
         return ["--served", self._twins.serving().turn, *metrics]
+
+    def _questions_about(self, job: Queued) -> list[str]:
+        """Only the log knows whether an empty folder has lost anything."""
+        may_have_trained = job.saved or lay_out(self._copy, job).history_path.exists()
+        if job.is_removed or self._name in job.declined or not may_have_trained:
+            return []
+        return ["--asks", "parts" if self._takes_part_in(job) else "outcomes"]
 
     async def _report(self, duty: Duty, error: str) -> None:
         """The error itself may name a study, and stays here."""
@@ -276,26 +343,31 @@ class Site(Node):
         return await self._contacts.say(SiteReport(job.run, job.attempt, turn, says))
 
     async def _finish(self, duty: Duty, is_retired: bool) -> None:
-        was_refill, duty = duty.is_closed, duty._replace(is_closed=False)
+        was_refill, is_last = duty.is_closed, self._ends_with(duty)
+        duty = duty._replace(is_closed=False, share=None if is_last else duty.share)
         if is_retired:
-            self._given_up.add(duty)
+            self._given_up.add(Duty(duty.run, duty.attempt))
             return
-        if not (was_refill or self.is_for_one_job):
-            await self._share_evaluation(duty)
-        await self._note_whole(duty)
-        while not (was_refill or await self._say(duty, "done") or self.is_for_one_job):
+        await self._note_whole(duty)  # at once, while the folder is as the process has left it
+        if not (was_refill or is_last or await self._share_evaluation(duty)):
+            return  # so that its process starts again
+        while not (was_refill or await self._say(duty, "done") or is_last):
             await asyncio.sleep(2 * LOOK_S)
-        if self.is_for_one_job:  # which now exits
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._seal(self._job(duty)), 2 * FAILING_APART_S)
 
-    async def _share_evaluation(self, duty: Duty) -> None:
-        """The alliance's table of them is in the job's log, which closes when the job ends."""
+    async def _share_evaluation(self, duty: Duty) -> bool:
+        """The alliance's table of them is in the job's log, which closes when the job ends.
+
+        Returns False if the state folder has been harmed meanwhile.
+        """
         while policy_of(self._copy).share_evaluation and not (job := self._job(duty)).is_over:
             folder = folder_of(self._copy, job).root
-            if not (await run_command("evaluate", folder, "--once", is_quiet=True)).status:
+            has_failed = (await run_command("evaluate", folder, "--once", is_quiet=True)).status
+            if not await asyncio.to_thread(keeping.is_whole, self._state_of(job), duty):
+                return False
+            if not has_failed:
                 break
             await asyncio.sleep(10 * LOOK_S)
+        return True
 
     async def _check(self, duty: Duty) -> None:
         """Only an unfinished job's own process can tell whether its mirror is behind."""
@@ -336,9 +408,8 @@ class Site(Node):
                 await asyncio.sleep(10 * LOOK_S)
                 return
 
-    async def _answer_in_turn(self, job: Queued, answer: Answer, why: str) -> None:
+    async def _answer_in_turn(self, job: Queued, answer: Answer, why: str, known: Alliance) -> None:
         """If a command is under way, or has just answered, the policy decides afresh later."""
-        known = self._copy.queue
         with contextlib.suppress(TimeoutError), consent.turn_to_answer(self._copy, waits=False):
             if self._copy.queue is known:
                 log.info("has %s job %s by its policy: %s", answer.says, job.name, why)
@@ -346,7 +417,9 @@ class Site(Node):
 
     async def _answer(self) -> None:
         """One job at a time, as each answer bears on the privacy that is left for the next."""
-        for job in self._copy.queue.jobs:
+        from splitledger.installation.models import seal_start  # which a server must not import
+
+        for job in (known := self._copy.queue).jobs:
             if self._name not in job.unanswered or job.is_over:
                 continue
             words = (
@@ -358,8 +431,10 @@ class Site(Node):
                 if doubt := consent.doubt_about_total(self._contacts, policy):
                     words = f"job {job.name} cannot be approved yet. {doubt}"
                 elif found := consent.automatic_answer(self._copy, job, policy):
-                    await self._answer_in_turn(job, *found)
-                    return
+                    if found[0].says == "declined" or await seal_start(self._copy, job):
+                        await self._answer_in_turn(job, *found, known)
+                        return
+                    words = f"job {job.name} waits for the model that it starts from to be repaired"
             except BadInputError as error:
                 words = str(error)
             self._tell(f"answer to {job.run}", words)

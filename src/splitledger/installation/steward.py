@@ -43,7 +43,7 @@ from splitledger.operations.operator import Operator
 from splitledger.protocol.entries import Add, Order, Retire, Stop, StopWaiting
 from splitledger.protocol.generations import Generation
 from splitledger.protocol.messages import Done, Propose, Status
-from splitledger.protocol.notices import MOST_WORDS, Close, Grown, Open
+from splitledger.protocol.notices import MOST_WORDS, Close, Finished, Grown, Open
 from splitledger.protocol.queue import CANCELLED, NO_SITE, Queued
 
 if TYPE_CHECKING:  # as the desk imports the upgrade, which imports this module
@@ -58,7 +58,7 @@ class Steward:
     _scribe: Scribe
     _desk: "Desk"
     _contacts: Contacts
-    _is_for_one_job: bool  # as under `start`, which knows only the first job, and leaves it open
+    _is_for_one_job: bool  # as under `start`, which opens only the first job, and leaves it open
 
     def __post_init__(self) -> None:
         self._most_jobs: dict[str, int] = {}  # as each open job's process here has said, by run
@@ -68,7 +68,7 @@ class Steward:
         turns = collections.Counter[tuple[str, int]]()  # that each attempt at a job has had
         try:
             while self._copy.config.name not in (queue := self._copy.queue).gone:
-                opened = {(job.run, job.turn): job for job in queue.open if self._knows(job)}
+                opened = {(job.run, job.turn): job for job in queue.open}
                 for key, watch in [*watches.items()]:
                     if watch.done():
                         watches.pop(key).result()
@@ -84,12 +84,12 @@ class Steward:
         finally:
             await stop(*watches.values())
 
-    def _knows(self, job: Queued) -> bool:
-        return job.is_first or not self._is_for_one_job
+    def _leaves_open(self, job: Queued) -> bool:
+        return self._is_for_one_job and job.is_first
 
     def _in_line(self) -> list[Queued]:
         """Returns the jobs that wait only for their turn, and whose code is here."""
-        known = filter(self._knows, self._copy.queue.in_line)
+        known = (e for e in self._copy.queue.in_line if e.is_first or not self._is_for_one_job)
         return [job for job in known if code.is_here(job.plan, folder_of(self._copy, job).code)]
 
     def _next_job(self) -> Queued | None:
@@ -106,11 +106,12 @@ class Steward:
         patience_s = AWAY_S * 2**earlier_turns + QUEUE_HOLD_S * len(copy.servers)
         try:
             with _asking(lay_out(copy, copy.job(run))) as operator:
-                watch = _Watch(copy, operator, run, closes=not self._is_for_one_job)
+                watch = _Watch(copy, operator, run, closes=not self._leaves_open(copy.job(run)))
                 with desk.waits.on(lambda: watch.awaited):
                     stalled = self._until_stalled(watch, patience_s), self._until_in_the_way(run)
                     close = await race(self._keep_telling(watch), *stalled, watch.until_ended())
-            saved = close.saved if watch.last else self._scribe.saved.get(run, 0)
+            is_counted = watch.last or close.has_final_snapshot
+            saved = close.saved if is_counted else self._scribe.saved.get(run, 0)
             # If this does not count, the next watch decides anew.
             await self._scribe.say(replace(close, turn=turn, saved=saved))
         finally:
@@ -128,7 +129,6 @@ class Steward:
                 desk.saved.pop(run, None)
                 continue
             desk.saved[run], saved[run] = status.saved, max(status.saved, saved.get(run, 0))
-            desk.is_left_open = self._is_for_one_job and status.finished and not _failure_in(status)
             job, count = copy.job(run), len(status.roster.places)
             self._most_jobs[run], self._scribe.saved[run] = status.most_jobs, status.saved
             if sum(each.place <= job.place for each in copy.queue.open) > status.most_jobs:
@@ -136,6 +136,18 @@ class Steward:
                 return Close(run, job.turn, saved=status.saved, gives_way=True, runs_alone=True)
             if count > len(job.roster) and not _to_add(copy, job, status):
                 await self._scribe.say(Grown(run, count))
+            if news := self._news_of_its_end(job, status):
+                await self._scribe.say(news)
+
+    def _news_of_its_end(self, job: Queued, status: Status) -> Finished | None:
+        """No `Close` tells the queue of a job that is left open."""
+        if not status.finished:
+            is_doubted = job.finished and job.finished_by in self._copy.queue.revoked
+            return Finished(job.run, job.attempt, 0, None) if is_doubted else None
+        if self._leaves_open(job) and not (job.finished or _failure_in(status)):
+            close = _ended(job, status, "", has_final_snapshot=True)
+            return Finished(job.run, job.attempt, status.position, close)
+        return None
 
     async def _until_in_the_way(self, run: str) -> Close:
         """Returns once the job keeps the ledger from being trimmed, while others fill it.
@@ -338,6 +350,8 @@ def _progress_in(status: Status) -> tuple[int, int]:
 def _ended(
     job: Queued, status: Status | None, failure: str, has_final_snapshot: bool = False
 ) -> Close:
+    if job.finished and job.finished.close and not has_final_snapshot:
+        return replace(job.finished.close, turn=job.turn)  # no later error can fail it
     sites = _unretired(status) if status else job.job.hospitals
     hospitals = tuple(site for site in sites if has_final_snapshot or not job.stays_away(site))
     known, saved = (tuple(status.saved_by_hospital), status.saved) if status else ((), 0)

@@ -31,6 +31,7 @@ from splitledger.protocol.notices import (
     Close,
     Dismissed,
     Enrolled,
+    Finished,
     Grown,
     Holder,
     Imported,
@@ -42,6 +43,7 @@ from splitledger.protocol.notices import (
     Plan,
     Removed,
     Revoke,
+    RevokeOnly,
     ServerReport,
     Serving,
     SiteReport,
@@ -146,7 +148,7 @@ class Alliance:
         return [e for e in kept if e.plan.start and e.plan.start.run == job.run]
 
     def state_of(self, job: Queued) -> JobState:
-        if job.is_over or job.is_left_open:
+        if job.is_over or job.finished:
             return "failed" if job.failure else "finished"
         return "running" if job.is_open else "waiting"
 
@@ -164,6 +166,25 @@ class Alliance:
     def is_spent(self, serial: int) -> bool:
         """Says whether that certificate has signed all that one may, and must be renewed."""
         return self._notices[serial] >= MOST_NOTICES or self._bytes[serial] >= MOST_BYTES
+
+    def is_in_force(self, order: Statement, author: str) -> bool:
+        """Says whether things are as a command's statement asks, by that one or by an earlier."""
+        if not (job := self.by_run.get(order.run)):
+            return False
+        match order:
+            case Offer(attempt=attempt):
+                return job.attempt >= attempt or not (job.is_over or job.is_cancelled)
+            case LeftOut(site=site):
+                return site in job.left_out
+            case Cancelled():
+                return job.is_cancelled or job.is_over
+            case Removed():
+                return job.is_removed
+            case Dismissed(server=server, has_left=has_left):
+                return server in self.gone or (server in self.leaving and not has_left)
+            case Answer():
+                return (author, order) in job.answers
+        raise AssertionError(f"no command says {order}")
 
     # How it is read.
 
@@ -266,6 +287,10 @@ class Alliance:
                 return statement.turn == job.turn + 1 and any(job is each for each in self.ready)
             case Close():
                 return job.is_open and statement.turn == job.turn
+            case Finished(close=None):
+                return bool(job.finished) and job.finished_by in self.revoked
+            case Finished(close=Close(has_final_snapshot=True, failure="", run=run)):
+                return job.is_open and run == job.run and not job.finished
             case Kept(turn=turn, end=end):
                 return bool(job.turns) and (turn, end) == (job.turn, job.turns[-1].end)
         return False
@@ -319,7 +344,8 @@ class Alliance:
             case ZonesNamed():
                 self.zones, self._zoned_by = latest(self.zones, statement.zones), name
             case Revoke():
-                self._revoke(self._serials_in(statement) - self.revoked)
+                self._revoke(serials := self._serials_in(statement) - self.revoked)
+                self._doubt_left_out(serials, at_once=not isinstance(statement, RevokeOnly))
             case Grown():
                 job.grown_to = max(job.grown_to, statement.servers)
             case Open():
@@ -331,6 +357,10 @@ class Alliance:
                 job.runs_alone |= statement.runs_alone
                 job.waits_until_kept = statement.until_kept
                 job.ended, job.closed_by = None if statement.gives_way else statement, signer.serial
+            case Finished():
+                job.finished = statement if statement.close else None
+                job.finished_by = signer.serial
+                job.saved = statement.close.saved if statement.close else 0
             case Kept():
                 job.turns, job.waits_until_kept = [], False
             case Imported():
@@ -340,6 +370,8 @@ class Alliance:
         if not (job := self.by_run.get(offer.run)):
             assert offer.plan
             job = self.by_run[offer.run] = Queued(offer.run, offer.plan.job, offer.plan)
+        job.left_out, job.doubted = job.left_out - job.returning, job.doubted - job.returning
+        job.finished = None
         job.attempt, job.offered_by, job.waits_until_kept = offer.attempt, serial, False
         job.ended, job.is_cancelled, job.sites, job.servers = None, False, {}, {}
         self.jobs = sorted(self.by_run.values(), key=lambda each: each.attempt)
@@ -362,11 +394,18 @@ class Alliance:
                 job.sites.pop(name, None)
                 job.servers.pop(name, None)
                 job.grown_to = min(job.grown_to, len({*self.first.job.servers, *self.enrolled}))
-        # A revoked key leaves no job without sites, as no command could undo that.
-        orders = [each for serial in serials for each in self._left_out[serial]]
+
+    def _doubt_left_out(self, serials: set[int], at_once: bool) -> None:
+        """A revoked key leaves no job without sites for good: `retry` brings them back.
+
+        Release 0.3.0 did so `at_once`, and the later records of its queues count on that.
+        """
         emptied = {job.run for job in self.jobs if all(map(job.stays_away, job.job.founding))}
-        for order in (each for each in orders if each.run in emptied):
-            self.by_run[order.run].left_out.discard(order.site)
+        for order in (each for serial in serials for each in self._left_out[serial]):
+            if not at_once:
+                self.by_run[order.run].doubted.add(order.site)
+            elif order.run in emptied:
+                self.by_run[order.run].left_out.discard(order.site)
 
     def _import(self, imported: Imported) -> None:
         self.is_founded = True
@@ -393,7 +432,10 @@ class Alliance:
         self.generation += 1
         for job in self.jobs:
             if (cut := record.cuts.get(job.label, job.end)) not in (job.end, UNCUT):
-                job.end, job.saved = cut, 0
+                job.finished = (
+                    job.finished if job.finished and job.finished.position <= cut else None
+                )
+                job.end, job.saved = cut, job.saved if job.finished else 0
             job.turns = [Turn(record.position, job.end)] if job.is_open else []
             job.waits_until_kept = False
 

@@ -537,7 +537,6 @@ class QueueNews(Tagged, frozen=True):
     saved: dict[RunId, Number] = {}  # steps, of the jobs whose logs this server has counted
     waiting: Waiting = ""  # its `serve`
     revoked: tuple[Number, Number] = (0, 0)  # certificates, on its core and its edge list
-    is_left_open: bool = False  # the first job has finished, but `start` does not close it
     # With their sites. The ledger has yet to take these, and a hospital is told only of its own.
     withdrawals: Annotated[list[tuple[str, Answer]], msgspec.Meta(max_length=MOST_HELD)] = []
     # These are for the other servers. The positions are 0 if its queue differs from the caller's.

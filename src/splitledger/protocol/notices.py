@@ -189,6 +189,10 @@ class Revoke(Tagged, frozen=True):
     edge: bytes
 
 
+class RevokeOnly(Revoke, frozen=True):
+    """A `Revoke` that brings no site back into a job, as those of release 0.3.0 could."""
+
+
 class Grown(Tagged, frozen=True):
     """Servers have been added to a job's log, and are to start their processes for it."""
 
@@ -224,6 +228,15 @@ class Close(Tagged, frozen=True):
     gives_way: bool = False
     runs_alone: bool = False  # from now on, as it has too little memory beside other jobs
     until_kept: bool = False  # it gives way so that the ledger can be trimmed
+
+
+class Finished(Tagged, frozen=True):
+    """A job has its final snapshot, but its turn goes on, as it does under `start`."""
+
+    run: RunId
+    attempt: Count
+    position: Number  # in its log, by which that was so
+    close: Close | None  # that would end it. None takes back the word of a revoked certificate.
 
 
 class Kept(Tagged, frozen=True):
@@ -267,10 +280,12 @@ Statement = (
     | Enrolled
     | ZonesNamed
     | Revoke
+    | RevokeOnly
     | Grown
     | Open
     | ServerReport
     | Close
+    | Finished
     | Kept
     | Imported
 )
@@ -278,7 +293,19 @@ Statement = (
 _MAY_SAY: dict[str, tuple[type[Statement], ...]] = {
     "operator": (Offer, LeftOut, Cancelled, Removed, Dismissed),
     "hospital": (Answer, SiteReport, Serving),
-    "trunk": (Enrolled, ZonesNamed, Revoke, Grown, Open, ServerReport, Close, Kept, Imported),
+    "trunk": (
+        Enrolled,
+        ZonesNamed,
+        Revoke,
+        RevokeOnly,
+        Grown,
+        Open,
+        ServerReport,
+        Close,
+        Finished,
+        Kept,
+        Imported,
+    ),
 }
 
 

@@ -8,7 +8,15 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from splitledger.config.job import USUAL_MEMORY_MIB, Job
-from splitledger.protocol.notices import Answer, Close, Offer, Plan, ServerReport, SiteReport
+from splitledger.protocol.notices import (
+    Answer,
+    Close,
+    Finished,
+    Offer,
+    Plan,
+    ServerReport,
+    SiteReport,
+)
 from splitledger.protocol.turns import Turn
 
 FIRST = "first"  # the name of the job that was provisioned
@@ -33,10 +41,12 @@ class Queued:
     approved: set[str] = field(default_factory=set)
     declined: set[str] = field(default_factory=set)
     left_out: set[str] = field(default_factory=set)
+    doubted: set[str] = field(default_factory=set)  # those of them that a revoked key left out
     is_cancelled: bool = False
     is_removed: bool = False
     lacks_its_start: bool = False  # which only release 0.2.0 could bring about
-    is_left_open: bool = False  # it has finished under `start`. Only `jobs` asks, to show that.
+    finished: Finished | None = None  # and left open
+    finished_by: int = 0  # the serial number of the certificate that signed that
     grown_to: int = 0  # servers, if some have been added
     sites: dict[str, SiteReport] = field(default_factory=dict)
     servers: dict[str, ServerReport] = field(default_factory=dict)
@@ -121,6 +131,16 @@ class Queued:
     @property
     def has_no_site(self) -> bool:
         return all(map(self.stays_away, self.job.hospitals))
+
+    @property
+    def returning(self) -> set[str]:
+        """The sites that another offer brings back, as a thief may have left the job with none."""
+        return self.doubted - self.declined if self.lacks_sites else set()
+
+    @property
+    def lacks_sites(self) -> bool:
+        """Only its log knows whether the first job has admitted any."""
+        return self.failure == NO_SITE or (self.has_no_site and not self.is_first)
 
     @property
     def hospitals(self) -> list[str]:

@@ -1,0 +1,110 @@
+"""What a hospital has yet to learn of a job in which it has stopped training.
+
+The job's process was killed, perhaps with its machine. So the history may lack its last lines, and
+the outcomes of its last steps. And only the log can say whether an empty state folder has lost a
+snapshot. The feed tells both, and reading it needs neither the job's code nor a study.
+"""
+
+import asyncio
+import random
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import Literal
+
+from splitledger.concurrency import Waits, now_s, race
+from splitledger.config.node import NodeConfig
+from splitledger.config.timing import ANSWER_S, QUEUE_PATIENCE_S
+from splitledger.errors import FatalError, LostPartError
+from splitledger.hospital.boundary import Outlet
+from splitledger.hospital.egress import EgressFile
+from splitledger.hospital.history import History, caught_up
+from splitledger.hospital.history_file import HistoryFile, HistoryWriter, progress_path
+from splitledger.identity.credentials import Credentials
+from splitledger.protocol.entries import Filed, Saved, SettledPart
+from splitledger.protocol.messages import Follow, Item, News
+from splitledger.protocol.ports import LinkError
+from splitledger.protocol.signatures import Signer
+from splitledger.protocol.steps import StepId, first_chain_hash, private_digest
+from splitledger.storage.files import part_path, read_from_disk, settlement_path
+from splitledger.transport.network import TlsNetwork
+
+Asked = Literal["outcomes", "parts"]  # the latter as well as the former
+
+
+def mend_history(config: NodeConfig) -> None:
+    """It makes none where there was none, as a history shows that the job has run here."""
+    if _has_history(config):
+        with closing(HistoryFile(config.history_path, caught_up)) as history:
+            history.resume()
+
+
+async def ask_the_log(config: NodeConfig, asked: Asked) -> None:
+    """Completes the history. Raises `LostPartError` if the log has a part that the disk lacks."""
+    items = await _tell_outcomes(config) if _has_history(config) else None
+    if asked == "parts" and (lost := _lost(config, items or await _read_feed(config))):
+        raise LostPartError(
+            f"This hospital lacks its part of these snapshots: {', '.join(map(str, lost))}. It "
+            "will compute them again."
+        )
+
+
+def _has_history(config: NodeConfig) -> bool:
+    return config.history_path.exists() or progress_path(config.history_path).exists()
+
+
+async def _tell_outcomes(config: NodeConfig) -> list[Item] | None:
+    """Returns the feed, if a step was open."""
+    with closing(HistoryWriter(config.history_path, Waits())) as store:
+        history = History(config.run, store)
+        await history.resume(StepId(config.name, 0, 0))
+        if not history.open:
+            return None
+        for item in (items := await _read_feed(config, history)):
+            history.note_place(item)
+            history.hear(item.fact)
+        await race(history.keep_writing(), history.sync())
+        return items
+
+
+def _lost(config: NodeConfig, items: list[Item]) -> list[int]:
+    state, secret, lost = Path(config.state), Credentials(Path(config.credentials)).secret(), []
+    filed = (item.fact.part for item in items if isinstance(item.fact, Filed))
+    for part in (each for each in filed if each.party == config.name):
+        files = {part_path(state, part.snapshot): part.digest}
+        if isinstance(part, SettledPart):
+            files[settlement_path(state, part.snapshot)] = part.settlement
+        if files != {at: private_digest(secret, read_from_disk(at)) for at in files if at.exists()}:
+            lost.append(part.snapshot)
+    return lost
+
+
+async def _read_feed(config: NodeConfig, history: History | None = None) -> list[Item]:
+    """Returns all of it, from the first server that can tell it and has the history's log."""
+    credentials, until_s = Credentials(Path(config.credentials)), now_s() + QUEUE_PATIENCE_S
+    signer = Signer(secret := credentials.secret(), config.run)
+
+    async def told_by(server: str) -> list[Item]:
+        items, follow, more = list[Item](), Follow(0, 0, first_chain_hash(config.run)), True
+        while more:
+            async with network.dial(server) as channel:
+                asked = history.vouched(follow) if history else follow
+                await Outlet(config.name, channel, egress, {}).send(asked)
+                news = await channel.receive(News)
+            saves = (item.fact.save for item in news.items if isinstance(item.fact, Saved))
+            if ((more := news.more) and not news.items) or not all(map(signer.has_signed, saves)):
+                raise LinkError(f"{server} violates the protocol")
+            for item in news.items:
+                items.append(item)
+                follow = Follow(len(items), item.position, item.chain_hash)
+        return items
+
+    with (
+        closing(TlsNetwork(credentials, config.servers, proxy=config.proxy)) as network,
+        closing(EgressFile(config.egress_path, secret, Waits())) as egress,
+    ):
+        while now_s() < until_s:
+            for server in random.sample([*config.servers], len(config.servers)):
+                with suppress(LinkError):
+                    return await told_by(server)
+            await asyncio.sleep(ANSWER_S)
+    raise FatalError("No trunk server tells this hospital what the job's log says of it.")
