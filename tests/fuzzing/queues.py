@@ -154,6 +154,8 @@ def _examples(run: str, count: int) -> Iterator[tuple[str, Statement]]:
     yield "trunk", said.Enrolled(run, "host-0:1")
     yield "trunk", said.Removed(run, count, is_final=True)
     yield "trunk", said.Revoke(run, b"junk", b"junk")
+    yield "trunk", said.RevokeOnly(run, b"junk", b"junk")
+    yield "trunk", said.Finished(run, count, number, said.Close(run, count, "", (_SITE,), True))
     yield "trunk", said.Grown(run, 1000)
     yield "trunk", said.Open(run, count, count)
     yield "trunk", said.ServerReport(run, 1, count, "broken")

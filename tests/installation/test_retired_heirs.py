@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from splitledger.config.folder import RunFolder
 from splitledger.config.policy import Policy
 from splitledger.data import sides
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.installation import commands, consent
@@ -189,8 +189,15 @@ def test_a_site_needs_a_second_copy_to_approve_a_job_that_starts_from_its_model(
             copy.config = replace(copy.config, mirror="/mnt/share")
         else:
             policy = replace(policy, has_backup=True)
+            with pytest.raises(FatalError, match="a backup would lack that model"):
+                await commands.approve(copy, "another", None)
+            assert not copy.job(heir.run).is_approved_by(SITE)
+            trains(node)
         assert consent.may_approve(copy, heir, policy)
         assert (await commands.approve(copy, "another", None)).is_approved_by(SITE)
+        if has == "a backup":  # which is all that is left, although `serve` has never run
+            loses_the_first_job(node)
+            await assert_starts(node, copy.job(heir.run))
 
 
 @pytest.mark.parametrize("backward", [False, True])

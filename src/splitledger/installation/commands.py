@@ -164,7 +164,8 @@ async def look(copy: Copy, name: str | None = None) -> tuple[dict[str, int], dic
         for site, answer in itertools.chain(*contacts.withdrawals.values()):
             if site != own and answer.run in copy.queue.by_run:  # only to be shown
                 copy.job(answer.run).declined.add(site)
-        return contacts.saved, contacts.waiting
+        finished = {job.run: job.saved for job in copy.queue.jobs if job.finished}
+        return contacts.saved | finished, contacts.waiting
 
 
 async def running_repair(copy: Copy) -> dict[str, str]:

@@ -146,7 +146,8 @@ async def _dismiss(copy: Copy, contacts: Contacts, server: str, has_left: bool) 
     while server not in copy.queue.gone and (has_left or server not in copy.queue.leaving):
         _require_spared(copy, contacts.waiting, server)
         told = Dismissed(copy.config.run, server, has_left, turn=copy.queue.dismissals)
-        await commands.say(copy, contacts, told)
+        with contextlib.suppress(commands.OvertakenError):
+            await commands.say(copy, contacts, told)
 
 
 async def _hand_over(

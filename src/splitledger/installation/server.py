@@ -23,6 +23,7 @@ from splitledger.config.timing import (
     REFILL_TURN_S,
     RETRY_S,
 )
+from splitledger.config.versions import FOLDER_FORMAT
 from splitledger.errors import LostStartError
 from splitledger.identity.credentials import Credentials
 from splitledger.installation import code, upgrade
@@ -179,10 +180,10 @@ class Server(Node):
         return [job for job in self._copy.queue.closed if not self._has_left(job)]
 
     def _keeping(self, job: Queued) -> Duty:
-        """The job is checked again after each turn, and whenever a server comes or goes."""
+        """The job is checked again after each turn or upgrade, and if a server comes or goes."""
         copy = self._copy
         among = tuple(sorted(copy.servers)), self._scribe.absent, tuple(sorted(copy.leaving))
-        share = self._turn_of(job), job.end, *among, copy.machines.zones.named_s
+        share = self._turn_of(job), job.end, *among, copy.machines.zones.named_s, FOLDER_FORMAT
         return Duty(job.run, job.attempt, is_closed=True, share=share)
 
     def _turn_of(self, job: Queued) -> object:

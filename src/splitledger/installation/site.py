@@ -240,7 +240,8 @@ class Site(Node):
         if not (trouble := await self._hand_over(job)):
             return ""
         is_behind = not (earlier and earlier.ended)  # in its copy of the queue
-        may_help = earlier in self._kept() and not (was_refilled or self._is_failing(start.run))
+        is_rebuilt = earlier and earlier in self._kept() and self._name in earlier.hospitals
+        may_help = is_rebuilt and not (was_refilled or self._is_failing(start.run))
         if is_behind or may_help:
             self._awaiting.add(duty.run)
             self._lacking.setdefault(start.run, REFILL_TURN_S)

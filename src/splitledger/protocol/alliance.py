@@ -84,6 +84,7 @@ class Alliance:
         # Each kit has the first job's file, code and servers, so its plan brings none of them.
         plan = Plan(first_run, FIRST, job_file="", code="", files={}, servers={})
         first = Queued(first_run, first_job, plan, opened_attempt=0, turns=[FIRST_TURN])
+        first.note_sites()
         self.first, self.by_run = first, {first_run: first}
         self.jobs = [first]  # in the order of their latest offers
         self.servings: dict[tuple[str, int], Serving] = {}  # by site and serial number
@@ -350,6 +351,7 @@ class Alliance:
                 job.grown_to = max(job.grown_to, statement.servers)
             case Open():
                 job.opened_attempt, job.turn = job.attempt, statement.turn
+                job.zoned_s = self.zones.named_s
                 job.place = 1 + max(each.place for each in self.jobs)
                 job.turns.append(Turn(position, job.end))
             case Close():
@@ -365,6 +367,9 @@ class Alliance:
                 job.turns, job.waits_until_kept = [], False
             case Imported():
                 self._import(statement)
+        if isinstance(statement, Open | Answer | Revoke):
+            for each in self.open:
+                each.note_sites()
 
     def _offer(self, offer: Offer, serial: int) -> None:
         if not (job := self.by_run.get(offer.run)):
@@ -453,6 +458,7 @@ def _rank_of(statement: Statement) -> tuple[int, ...]:
 
 def _adopt(job: Queued, adopted: Adopted, generation: int) -> None:
     job.opened_attempt, job.place = adopted.attempt, adopted.place
+    job.had_a_turn.update(job.job.hospitals)
     job.ended, job.saved = adopted.ended, adopted.saved
     if not job.is_first:
         job.earlier_ends, job.adopted_in = adopted.ends, generation

@@ -54,9 +54,11 @@ class Queued:
     closed_by: int = 0  # the serial number of the certificate that signed that
     # These may be of an earlier attempt.
     opened_attempt: int | None = None  # the last that has had a turn
+    had_a_turn: set[str] = field(default_factory=set)  # the sites that took part while it was open
     place: int = 0  # in the order in which jobs have been opened
     turn: int = 0  # the number of its last
     turns: list[Turn] = field(default_factory=list)  # that the ledger must still keep
+    zoned_s: float = 0  # when the zones were named that the queue had as its last turn began
     end: int = 0  # of its log, when it was last closed
     runs_alone: bool = False  # as it has once had too little memory beside other jobs
     waits_until_kept: bool = False  # as its last turn kept the ledger from being trimmed
@@ -111,6 +113,10 @@ class Queued:
 
     def takes_part(self, site: str) -> bool:
         return self.is_approved_by(site) and not self.stays_away(site)
+
+    def note_sites(self) -> None:
+        if self.is_open:
+            self.had_a_turn.update(filter(self.takes_part, self.job.hospitals))
 
     @property
     def needs_the_servers(self) -> bool:

@@ -1,0 +1,242 @@
+"""Every node keeps all its jobs, whichever command has started it and however the job has ended."""
+
+import asyncio
+import contextlib
+from unittest import mock
+
+import pytest
+
+from splitledger.audit.disks import read_hospital
+from splitledger.concurrency import Waits, race
+from splitledger.config.folder import OPERATOR
+from splitledger.config.policy import Policy
+from splitledger.config.zones import Zones
+from splitledger.errors import FatalError, LostPartError
+from splitledger.hospital import aftermath
+from splitledger.hospital.history import History
+from splitledger.hospital.history_file import HistoryWriter
+from splitledger.hospital.keeping import keep_unfinished, records_of
+from splitledger.hospital.state import HospitalState
+from splitledger.installation import duties, steward
+from splitledger.installation import site as sites
+from splitledger.installation.contacts import Contacts
+from splitledger.installation.copy import Copy
+from splitledger.outcomes import Outcome
+from splitledger.protocol.accounts import Batches
+from splitledger.protocol.entries import Add, Filed, Part, Retired, encode
+from splitledger.protocol.messages import Item
+from splitledger.protocol.notices import Close, LeftOut, Removed, ZonesNamed
+from splitledger.protocol.queue import CANCELLED
+from splitledger.protocol.steps import Step, StepId, private_digest
+from splitledger.storage.files import make_folder, part_path
+from tests.installation.lonely import SERVERS, SITE, alliance, lonely, node, played, ready
+from tests.installation.test_server import server_of
+
+__all__ = ["alliance", "lonely", "node"]  # fixtures
+
+ENDINGS = (
+    "finished",
+    "cancelled",
+    "failed",
+    "gave way",
+    "retried",
+    "left out",
+    "declined",
+    "retired",
+)
+each_command = pytest.mark.parametrize("command", ["start", "serve"])
+each_job = pytest.mark.parametrize("which", ["first", "later"])
+
+
+async def ended(node, which, ending):
+    job = node.copy.queue.first
+    if which == "later":
+        await node.hears_that_first_has_finished()
+        job = await node.hears_of_an_offer()
+        if node.copy.config.name == SITE:
+            await node.answers(job, "approved")
+        job = await node.hears_it_open(job.run)
+    if ending == "gave way":
+        return await node.hears("trunk-0", Close(job.run, job.turn, gives_way=True))
+    if ending == "left out":
+        await node.hears(OPERATOR, LeftOut(job.run, SITE))
+    if ending == "declined" and node.copy.config.name == SITE:
+        await node.answers(job, "declined")
+    failure = {"cancelled": CANCELLED, "failed": "broken", "retried": "broken"}.get(ending, "")
+    stayed = () if ending in ("left out", "declined", "retired") else (SITE,)
+    job = await node.hears_it_end(job.run, failure, stayed, failure != "broken", (SITE,))
+    if ending == "retried":
+        await node.hears(OPERATOR, job.offer(node.copy.queue.next_attempt))
+    if ending == "removed":
+        await node.hears(OPERATOR, Removed(job.run, job.attempt))
+    return node.copy.job(job.run)
+
+
+@each_command
+@each_job
+@pytest.mark.parametrize("ending", ENDINGS[:5])
+def test_a_server_lists_repairs_and_answers_for_every_job(
+    lonely, monkeypatch, command, which, ending
+):
+    monkeypatch.setattr(duties, "LOOK_S", 0)
+
+    @played
+    async def _():
+        job = await ended(node := lonely("trunk-0"), which, ending)
+        server = server_of(node)
+        server.is_for_one_job = command == "start"
+        assert job.name in server._describe_repairs()  # for which `drain` waits
+        assert server._has_log(job)  # so `recover` counts its disk
+        await server._scrub()
+        assert job.run in server._lacking
+
+
+def test_a_server_under_start_holds_its_share_of_a_later_job_that_is_open(lonely):
+    @played
+    async def _():
+        server = server_of(node := lonely("trunk-0"))
+        server.is_for_one_job = True
+        assert all(map(server._ends_with, server._duties()))
+        job = await node.hears_that_a_job_has_begun()
+        [duty] = server._duties()
+        assert duty.run == job.run and server._has_log(job) and not server._ends_with(duty)
+
+
+@pytest.fixture
+def processes(monkeypatch):
+    """Stands in for the jobs' processes at a hospital, each of which ends well at once."""
+    monkeypatch.setattr(duties, "run_command", run := mock.AsyncMock(return_value=Outcome("done")))
+    monkeypatch.setattr(sites, "is_mirrored", mock.AsyncMock(return_value=True))
+    monkeypatch.setattr(sites.Site, "_prepare", mock.AsyncMock(return_value=""))
+    monkeypatch.setattr(Contacts, "has_heard_all", True)
+    monkeypatch.setattr(Contacts, "keep_comparing", mock.AsyncMock())
+    for module, pause in (sites, "LOOK_S"), (duties, "QUEUE_LOOK_S"), (duties, "REFILL_AFTER_S"):
+        monkeypatch.setattr(module, pause, 0.005)
+    return run
+
+
+@each_command
+@each_job
+@pytest.mark.parametrize("ending", [*ENDINGS, "removed"])
+def test_a_hospital_repairs_every_job_before_it_exits(node, processes, command, which, ending):
+    @played
+    async def _():
+        job, site = await ended(node, which, ending), node.as_site()
+        site.is_for_one_job = command == "start"
+        for each in node.copy.queue.jobs:
+            make_folder(site._state_of(each))
+        note = site._state_of(job) / "whole"
+
+        async def until_repaired():
+            while site.is_for_one_job or not note.exists():
+                await asyncio.sleep(0.01)
+
+        with contextlib.suppress(FatalError, duties.JobEndedError):
+            await asyncio.wait_for(race(site.run(), until_repaired()), 60)
+        assert note.exists()
+
+
+@pytest.mark.parametrize("ending", ["failed", "gave way", "left out", "declined"])
+def test_a_hospital_asks_the_log_what_it_lacks_and_then_rebuilds(node, processes, ending):
+    @played
+    async def _():
+        job, site = await ended(node, "first", ending), node.as_site()
+        make_folder((history := node.copy.config.history_path).parent)
+        history.touch()
+        duty = site._keeping(job)._replace(is_closed=True)
+        asks = {"left out": ["--asks", "outcomes"], "declined": []}.get(ending, ["--asks", "parts"])
+        assert site._arguments(duty) == ["--unfinished", *asks]
+        if "parts" in asks:
+            processes.side_effect = Outcome("lost part", 1), Outcome("done")
+            assert (await site._run_once(duty)).kind == "done"
+            assert "--rebuilds" in processes.call_args.args
+
+
+def test_a_history_gets_its_last_lines_and_outcomes_after_a_loss_of_power(node, monkeypatch):
+    config, secret = node.copy.config, node.copy.credentials.secret()
+    facts = Filed(Part(0, SITE, 1, private_digest(secret, b"part")), 0), Retired(SITE)
+    feed = [Item(position=n, chain_hash=bytes(16), fact=each) for n, each in enumerate(facts)]
+    monkeypatch.setattr(aftermath, "_read_feed", mock.AsyncMock(return_value=feed))
+
+    @played
+    async def _():
+        await keep_unfinished(config)
+        assert not config.history_path.exists()  # which would say that the job has run here
+        with contextlib.closing(HistoryWriter(config.history_path, Waits())) as store:
+            await (history := History(config.run, store)).resume(StepId(SITE, 0, 0))
+            history.submitted(Step(StepId(SITE, 1, 0), 0))
+            await race(history.keep_writing(), history.sync())
+        told = config.history_path.read_bytes()
+        config.history_path.write_bytes(b"")
+        assert read_hospital(node.copy.kit, SITE).history == told
+        await keep_unfinished(config)
+        assert config.history_path.read_bytes() == told and not aftermath._read_feed.called
+        with pytest.raises(LostPartError):
+            await keep_unfinished(config, "parts")
+        part_path(node.state, 0).write_bytes(b"part")
+        await keep_unfinished(config, "parts")
+        assert config.history_path.read_bytes().count(b"refused") == 1
+
+
+def test_damage_that_comes_while_an_evaluation_waits_is_not_noted_as_whole(node, monkeypatch):
+    async def evaluate(*_, **__):
+        part.write_bytes(b"pert")
+        return Outcome("done")
+
+    make_folder((part := part_path(node.state, 0)).parent)
+    part.write_bytes(b"part")
+    monkeypatch.setattr(sites, "policy_of", lambda _: Policy(share_evaluation=True))
+    monkeypatch.setattr(sites, "run_command", evaluate)
+
+    @played
+    async def _():
+        [duty] = (site := node.as_site())._duties()
+        await site._finish(duty, is_retired=False)
+        assert site._duties() == [duty]
+        await site._check(duty)
+        assert not site._is_whole(duty)
+
+
+@pytest.mark.parametrize("ending", ["finished", "retired", "left out", "declined"])
+def test_a_hospital_that_no_server_will_help_seals_every_snapshot(lonely, processes, ending):
+    @played
+    async def _():
+        node, weights = lonely(SITE), {0: b"early", 1: b"late"}
+        own = node.copy.credentials
+        parts = {n: private_digest(own.secret(), each) for n, each in weights.items()}
+        async with records_of(node.copy.config, Waits()) as records:
+            state = HospitalState(Batches(2), [b"weights"], b"", parts=parts)
+            await records.write([("checkpoint", 0, encode(state))])
+        for number, content in weights.items():
+            make_folder((path := part_path(node.state, number)).parent)
+            path.write_bytes(content)
+        await ended(node, "first", ending)
+        await node.as_site()._seal_models()
+        assert len([*own.folder.glob("*.model-*")]) == (1 if ending == "finished" else 2)
+
+
+def test_a_waiting_job_whose_servers_become_one_zone_takes_in_the_others(lonely):
+    @played
+    async def _():
+        node = lonely("trunk-2")
+        job = await node.hears_of_an_offer(servers=2)
+        of = {name: "north" if name in job.roster else "south" for name in SERVERS}
+        await node.hears("trunk-2", ZonesNamed(node.first, Zones(of=of, named_s=9)))
+        job = await node.hears_it_open(job.run)
+        assert node.copy.runs_on(job, "trunk-2") and job.zoned_s == 9
+        assert steward._to_add(node.copy, job, ready()) == Add("trunk-2", mock.ANY)
+
+
+def test_a_job_that_has_finished_under_start_stays_finished(lonely):
+    @played
+    async def _():
+        node, status = lonely("trunk-0"), ready(finished=True, cancelled=False, position=30)
+        status.saved, status.saved_by_hospital = 2, {SITE: 2}
+        own = steward.Steward(node.copy, mock.Mock(), mock.Mock(), node.contacts, True)
+        await node.says(own._news_of_its_end(node.copy.queue.first, status))
+        queue = Copy(node.copy.node_file).queue  # as after a restart
+        job = queue.first
+        assert (queue.state_of(job), job.saved, job.is_open) == ("finished", 2, True)
+        assert not own._news_of_its_end(job, ready())  # a server that is behind
+        close = steward._ended(job, None, "its code no longer runs")
+        assert close.has_final_snapshot and not close.failure
