@@ -11,7 +11,11 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from splitledger.audit.log import read_facts
+from splitledger.audit.findings import Findings
+from splitledger.audit.log import Log, read_facts
+from splitledger.audit.verify.archives import check_archives
+from splitledger.audit.verify.blobs import check_blobs
+from splitledger.audit.verify.parts import check_parts
 from splitledger.cluster.logbook import Logbook, logbook_path
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import RunFolder
@@ -116,7 +120,7 @@ def check_finished(job: Job, folder: RunFolder) -> None:
 
 
 def has_lost_a_model(folder: RunFolder) -> bool:
-    """Of a finished run, whose hospitals would otherwise never start again to rebuild theirs."""
+    """Of a finished run, whose nodes would otherwise never start again to repair their parts."""
     log = read_facts(folder)
     kept = (files_in(folder.state(server), "*") for server in log.job.servers)
     if not (log.state.snapshots or any(kept)):
@@ -137,7 +141,24 @@ def has_lost_a_model(folder: RunFolder) -> bool:
         is_scored = any(note.final for note in notes) and shared <= {note.epochs for note in notes}
         return is_scored and all(each.exists() and each.stat().st_size for each in files)
 
-    return not all(map(is_whole, log.remaining(log.job.hospitals)))
+    hospitals = log.remaining(log.job.hospitals)
+    return not all(map(is_whole, hospitals)) or _has_a_harmed_server(folder, log)
+
+
+def _has_a_harmed_server(folder: RunFolder, log: Log) -> bool:
+    """It goes by the checks of `verify`, so `run` repairs whatever that would find there."""
+    findings = Findings()
+    check_archives(folder, log, findings)
+    for server in log.keepers:
+        check_parts(folder, log, server, findings, False)
+    check_blobs(folder, log, findings)
+    for problem in findings.problems:  # for which the servers would wait in vain
+        if problem.startswith("the sum") and problem.endswith("on no trunk server's disk"):
+            raise FatalError(
+                f"The run in {folder.root} has finished, but {problem}, so it cannot be replayed "
+                "or repaired. Restore the trunk servers' state folders."
+            )
+    return bool(findings.problems)
 
 
 def _last_written(folder: RunFolder) -> Job | None:

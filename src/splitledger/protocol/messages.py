@@ -249,6 +249,7 @@ class Snapshots(Tagged, frozen=True):
     # The server follows the ledger, or has the job's result for good. If not, see `retries.py`.
     is_current: bool = False
     keepers: list[str] = []  # as in `Status`
+    is_closed: bool = False  # so the log takes no more, and nothing need be sent for it
 
 
 # Between trunk servers.
