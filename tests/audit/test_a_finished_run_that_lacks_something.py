@@ -58,3 +58,17 @@ def test_nobody_waits_for_trunk_servers_that_have_lost_everything(
             folder.state(server).mkdir()
     with pytest.raises(FatalError, match="trunk servers"):
         has_lost_a_model(folder)
+
+
+@pytest.mark.parametrize("lost", ["records.*", "snapshots/*", "blobs/sum.*"])
+def test_a_trunk_server_that_lacks_anything_is_repaired(folder: RunFolder, lost: str) -> None:
+    for path in folder.state("trunk-1").glob(lost):
+        path.unlink()
+    assert has_lost_a_model(folder)
+
+
+def test_nobody_waits_for_a_sum_that_every_server_has_lost(folder: RunFolder) -> None:
+    for path in folder.root.glob("nodes/trunk-*/blobs/sum.*"):
+        path.unlink()
+    with pytest.raises(FatalError, match="cannot be replayed or repaired"):
+        has_lost_a_model(folder)

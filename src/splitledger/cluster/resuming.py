@@ -13,9 +13,6 @@ from msgspec.structs import replace
 
 from splitledger.audit.findings import Findings
 from splitledger.audit.log import Log, read_facts
-from splitledger.audit.verify.archives import check_archives
-from splitledger.audit.verify.blobs import check_blobs
-from splitledger.audit.verify.parts import check_parts
 from splitledger.cluster.logbook import Logbook, logbook_path
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import RunFolder
@@ -147,6 +144,11 @@ def has_lost_a_model(folder: RunFolder) -> bool:
 
 def _has_a_harmed_server(folder: RunFolder, log: Log) -> bool:
     """It goes by the checks of `verify`, so `run` repairs whatever that would find there."""
+    # These import PyTorch, for which a run that has yet to train must not wait.
+    from splitledger.audit.verify.archives import check_archives
+    from splitledger.audit.verify.blobs import check_blobs
+    from splitledger.audit.verify.parts import check_parts
+
     findings = Findings()
     check_archives(folder, log, findings)
     for server in log.keepers:

@@ -59,7 +59,7 @@ async def retire(copy: Copy, server: str) -> None:
 
         async def check(operator: Operator) -> None:
             if (await operator.newest()).roster.counts(server):
-                await orders.check_retire(operator, server)
+                await orders.retire(operator, server, only_checks=True)
 
         is_needed_later = copy.queue.open and not _can_spare(copy, server)  # as a trial allows
         if not is_needed_later:

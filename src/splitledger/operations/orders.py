@@ -136,15 +136,20 @@ async def admit(operator: Operator, hospital: str, studies: int) -> None:
         raise BadInputError(f"{hospital} is in the run already, with {logged:,} studies.")
 
 
-async def retire(operator: Operator, node: str) -> None:
+async def retire(operator: Operator, node: str, only_checks: bool = False) -> None:
+    """If it `only_checks`, it raises what it otherwise would, and nothing changes."""
     statuses = await operator.survey(but=node)  # a server that is gone would cost a timeout
     if not any(statuses.values()):
         raise FatalError(f"No trunk server other than {node} answers, so {node} is still needed.")
     known = filter(None, statuses.values())
     if not any(node in (*each.saved_by_hospital, *each.roster.places) for each in known):
         raise BadInputError(f"The run has no hospital or trunk server {node}. Check the name.")
-    if not await operator.retire(node):
-        raise BadInputError(in_one_zone(node, (await operator.until(bool)).roster.machines))
+    if only_checks:
+        is_spared = (await operator.newest()).roster.may_retire(node)
+    else:
+        is_spared = await operator.retire(node)
+    if not is_spared:
+        raise BadInputError(in_one_zone(node, (await operator.newest()).roster.machines))
 
 
 def in_one_zone(server: str, machines: Machines) -> str:
@@ -192,8 +197,8 @@ async def add_server(
     return after.roster.addresses.get(server, address)
 
 
-async def drain(operator: Operator, server: str) -> None:
-    """Returns once the server is draining, if not gone."""
+async def drain(operator: Operator, server: str, only_checks: bool = False) -> None:
+    """Returns once the server is draining, if not gone. If it `only_checks`, nothing changes."""
     statuses, roster = await operator.survey(), (await operator.as_of_now()).roster
     if roster.stage_of(server) in ("draining", "drained"):
         return
@@ -216,6 +221,8 @@ async def drain(operator: Operator, server: str) -> None:
     )
     if not roster.would_do([name for name in staying if statuses.get(name)]):
         raise FatalError(too_few)
+    if only_checks:
+        return
     since = roster.places[server].since
     after = await operator.propose(
         Drain(server, since),
