@@ -82,13 +82,24 @@ def lined_up(**sites: str) -> Alliance:
     return queue
 
 
-@pytest.mark.parametrize(("most_jobs", "name"), [(None, None), (1, None), (2, "apart")])
+@pytest.mark.parametrize(("most_jobs", "name"), [(None, "apart"), (1, None), (2, "apart")])
 def test_a_job_opens_beside_another_only_if_that_has_room_and_no_earlier_job_is_held_up(
     monkeypatch: pytest.MonkeyPatch, most_jobs: int | None, name: str | None
 ) -> None:
     own = steward_of(queue := lined_up(one="a", large="ab", small="b", apart="c"), monkeypatch)
     own._most_jobs = {queue.open[0].run: most_jobs} if most_jobs else {}
     assert getattr(own._next_job(), "name", None) == name
+
+
+def test_a_job_makes_way_for_an_earlier_one_that_was_slow_to_say_what_it_needs(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    own = steward_of(queue := lined_up(large="a", other="b"), monkeypatch)
+    say(queue, ("trunk-0", Open(run := own._next_job().run, 2, 1)))
+    own._most_jobs, own._scribe.saved = {queue.open[0].run: 1}, {}
+    close = asyncio.run(own._keep_telling(mock.Mock(run=run, now=None)))
+    assert all(say(queue, ("trunk-0", close))) and not queue.by_run[run].runs_alone
+    assert queue.ready and not steward_of(queue, monkeypatch)._next_job()  # at any other server
 
 
 def test_a_job_whose_share_of_memory_is_too_small_waits_until_it_is_alone(

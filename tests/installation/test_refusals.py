@@ -19,7 +19,7 @@ from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
-from splitledger.installation import code, commands, consent, wishes
+from splitledger.installation import code, commands, consent
 from splitledger.installation.folders import folder_of, lay_out
 from splitledger.protocol.messages import Done, Inspect, Message, Status
 from splitledger.protocol.notices import Answer, CodeFile, Notice, Offer, Statement, signed
@@ -111,21 +111,6 @@ def test_an_offer_holds_only_the_code_that_its_digest_names(kits: Served) -> Non
             code.require_well_formed(replace(job.plan, files={**job.plan.files, name: empty}))
     with pytest.raises(BadInputError, match="claims the code digest stand-in"):
         code.require_as_offered(replace(job.plan, code="stand-in"), folder_of(copy, job).code)
-
-
-def test_no_caller_can_keep_others_from_a_closed_job(monkeypatch: pytest.MonkeyPatch) -> None:
-    now_s = 0
-    monkeypatch.setattr(wishes, "now_s", lambda: now_s)
-    asked, runs = wishes.Wishes(), {*"abcd"}
-    asked.note("operator", "d")
-    for run in "abcabc":
-        now_s += 6
-        asked.note("mercy", run)
-        assert asked.granted(runs) == {"d", run}
-    asked.note("charite", "a")
-    assert asked.granted(runs) == {"d", "c"}
-    now_s += 6  # and "d" has had its turn
-    assert asked.granted(runs) == {"c", "a"}
 
 
 def test_a_command_on_a_bare_job_file_runs_no_unapproved_code(kits: Served) -> None:

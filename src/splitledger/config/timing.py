@@ -130,7 +130,6 @@ QUEUE_PATIENCE_S = 20.0  # a command waits this long for the ledger to show or c
 OPENING_S = 120.0  # for a server to start a closed job again
 CLOSED_WRITE_S = 20.0  # if its disk takes no write for this long, it turns callers away
 PLACE_S = 30.0  # a closed job that is open makes way after this long, if another is waiting
-WISH_S = 5.0  # and after this long, if the same caller asks for another
 CLOSED_IDLE_S = 60.0  # a closed job's process ends when nobody has asked for it this long
 CLOSED_FOR_PEERS_S = 5.0  # or after this, if only other servers have asked for it
 SCORING_S = 120.0  # a finished job waits this long for its hospitals' scores before the next begins

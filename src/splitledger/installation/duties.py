@@ -74,7 +74,7 @@ class Node:
         self._told: dict[str, str] = {}  # the last thing that was logged of each matter
         self._waits = Waits()
         self._lacking: dict[str, float] = {}  # by run: how long its next turn at refilling is
-        self._turn = "", -math.inf, 0  # whose it is, until when, and its replicas at the start
+        self._turn = "", -math.inf, 0  # whose it is, since when, and its replicas at the start
         self._with_code: set[str] = set()  # the runs whose code was here at the last look
         self._with_false_code: set[str] = set()  # and those whose code is not worth fetching again
         self._scrubbed_s: dict[Duty, float] = {}
@@ -341,22 +341,25 @@ class Node:
         return not self._is_failing(job.run)
 
     def _to_refill(self) -> list[Queued]:
-        """One at a time. Each has ever longer turns, so one that is beyond help holds up none.
+        """One at a time. A turn is as long as the shortest that any of them is due.
 
-        A job that has gained replicas keeps its turn, as several processes would start again.
+        A job that is cut short is due twice as much, so each ends at last, and one that is beyond
+        help holds up none. A job that has gained replicas keeps its turn.
         """
         sound = filter(self._can_refill, reversed(self._kept()))
         lacking = {job.run: job for job in sound if job.run in self._lacking}
         for start in (job.plan.start for job in self._copy.queue.open):
             if start and start.run in lacking:
                 return [lacking[start.run]]
-        run, until_s, had = self._turn
-        if run in lacking and now_s() > until_s and (has := self._replicas_of(lacking[run])) > had:
-            self._turn = run, (until_s := now_s() + REFILL_TURN_S), has
-        if lacking and (run not in lacking or now_s() > until_s):
-            run = min(lacking, key=self._lacking.__getitem__)
-            self._turn = run, now_s() + self._lacking[run], self._replicas_of(lacking[run])
-            self._lacking[run] *= 2
+        run, since_s, had = self._turn
+        due = min(filter(run.__ne__, lacking), key=self._lacking.__getitem__, default=None)
+        turn_s = min(map(self._lacking.__getitem__, lacking), default=0.0)
+        if due and (run not in lacking or now_s() > since_s + turn_s):
+            if run not in lacking:
+                run = due
+            elif self._replicas_of(lacking[run]) <= had:
+                self._lacking[run], run = max(self._lacking[run], 2 * turn_s), due
+            self._turn = run, now_s(), self._replicas_of(lacking[run])
         return [lacking[run]] if lacking else []
 
     def _replicas_of(self, job: Queued) -> int:

@@ -95,9 +95,16 @@ class Steward:
     def _next_job(self) -> Queued | None:
         """No job passes one that it would hold up, or small jobs could starve a large one."""
         opened, line = self._copy.queue.open, self._in_line()
-        has_room = all(self._most_jobs.get(job.run, 0) > len(opened) for job in opened)
         free = (job for n, job in enumerate(line) if not any(map(job.excludes, opened + line[:n])))
-        return next(free, None) if has_room else None
+        job = next(free, None)
+
+        def has_room(other: Queued) -> bool:
+            """Until its process says, it is taken to have, unless the job has tried that."""
+            assert job
+            unsaid = math.inf if job.place < other.place else 0
+            return self._most_jobs.get(other.run, unsaid) > len(opened)
+
+        return job if job and all(map(has_room, opened)) else None
 
     async def _see_out(self, run: str, turn: int, earlier_turns: int) -> None:
         copy, desk = self._copy, self._desk
@@ -125,6 +132,9 @@ class Steward:
         while True:
             await asyncio.sleep(LOOK_S)
             desk.awaited[run] = watch.waiting
+            if self._crowds_another(job := copy.job(run)):
+                log.info("job %s would leave an earlier job too little memory, and waits", job.name)
+                return Close(run, job.turn, saved=self._scribe.saved.get(run, 0), gives_way=True)
             if not (status := watch.now):
                 desk.saved.pop(run, None)
                 continue
@@ -138,6 +148,11 @@ class Steward:
                 await self._scribe.say(Grown(run, count))
             if news := self._news_of_its_end(job, status):
                 await self._scribe.say(news)
+
+    def _crowds_another(self, job: Queued) -> bool:
+        """It may have been opened before an earlier job's process could say how much it needs."""
+        earlier = [each for each in self._copy.queue.open if each.place < job.place]
+        return any(self._most_jobs.get(each.run, math.inf) <= len(earlier) for each in earlier)
 
     def _news_of_its_end(self, job: Queued, status: Status) -> Finished | None:
         """No `Close` tells the queue of a job that is left open."""

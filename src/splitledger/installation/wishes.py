@@ -1,44 +1,51 @@
 """Decides which closed jobs a trunk server opens, according to what callers ask for.
 
-Each open job is a process, so only a few are open at once, and they take turns with any others.
-A hospital or an operator has one *wish* at a time, so none of them can take all the places. The
-other servers have places of their own.
+Each open job is a process, so only a few have a *place* at once, and the other *wishes* wait in
+line. A job gives up its place only to one that waits, and never while its process is starting.
+A hospital or an operator can have only a few wishes, so none can make the line long. The other
+servers have places of their own.
 """
-
-import math
 
 from splitledger.concurrency import now_s
 from splitledger.config.node import role_of
-from splitledger.config.timing import PLACE_S, WISH_S
+from splitledger.config.timing import PLACE_S
 
 PLACES = 2
 
 
 class Wishes:
     def __init__(self) -> None:
-        self._of_servers: dict[str, None] = {}  # runs, the oldest first
-        self._of_others: dict[str, tuple[str, float]] = {}  # by caller: the run, and since when
-        self._granted_s: dict[str, float] = {}  # since when
+        self._of_servers: dict[str, str] = {}  # who first asked, by run, the oldest first
+        self._of_others: dict[str, str] = {}
+        self._granted_s: dict[str, float] = {}  # since when each has been answering
+        self._turns_s: dict[str, float] = {}  # of those that were cut short, so that each can end
 
     def note(self, caller: str, run: str) -> None:
+        """The caller has found no process that answers for the job."""
+        if run in self._granted_s:
+            self._granted_s[run] = now_s()
         if role_of(caller) == "trunk":
-            self._of_servers[run] = None
-        elif caller not in self._of_others:
-            self._of_others[caller] = run, now_s()
-        elif (last := self._of_others[caller])[0] != run and now_s() > last[1] + WISH_S:
-            del self._of_others[caller]
-            self._of_others[caller] = run, now_s()
+            self._of_servers.setdefault(run, caller)
+        elif [*self._of_others.values()].count(caller) <= PLACES:
+            self._of_others.setdefault(run, caller)
 
     def forget(self, run: str) -> None:
-        self._of_servers.pop(run, None)
-        self._of_others = {who: its for who, its in self._of_others.items() if its[0] != run}
+        for each in self._of_servers, self._of_others, self._turns_s:
+            each.pop(run, None)
 
     def granted(self, possible: set[str]) -> set[str]:
-        since_s, self._granted_s = self._granted_s, {}
-        others = dict.fromkeys(run for run, _ in self._of_others.values())
-        for wished in [*self._of_servers], [*others]:
-            line = [run for run in wished if run in possible]
-            if line[PLACES:] and now_s() > since_s.get(line[0], math.inf) + PLACE_S:
-                self.forget(line.pop(0))  # whoever still needs it asks again, and is last
-            self._granted_s |= {run: since_s.get(run, now_s()) for run in line[:PLACES]}
+        for run in {*self._of_servers, *self._of_others} - possible:
+            self.forget(run)
+        for line in (lines := (self._of_servers, self._of_others)):
+            self._make_way([*line])
+        placed = (run for line in lines for run in [*line][:PLACES])
+        self._granted_s = {run: self._granted_s.get(run, now_s()) for run in placed}
         return {*self._granted_s}
+
+    def _make_way(self, line: list[str]) -> None:
+        for run in line[:PLACES] if line[PLACES:] else ():
+            turn_s = min(self._turns_s.get(each, PLACE_S) for each in (run, *line[PLACES:]))
+            if now_s() > self._granted_s.get(run, now_s()) + turn_s:
+                self.forget(run)  # whoever still needs it asks again, and is last
+                self._turns_s[run] = 2 * turn_s
+                return

@@ -1,0 +1,66 @@
+"""Closed jobs are opened and repaired in order, and none holds up another."""
+
+from unittest import mock
+
+import pytest
+
+from splitledger.config.timing import PLACE_S, REFILL_TURN_S
+from splitledger.installation import duties, wishes
+from tests.installation.lonely import alliance, lonely, played
+from tests.installation.test_server import server_of
+
+__all__ = ["alliance", "lonely"]  # fixtures
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    clock = mock.Mock(now_s=0)
+    for module in wishes, duties:
+        monkeypatch.setattr(module, "now_s", lambda: clock.now_s)
+    return clock
+
+
+@pytest.mark.parametrize("callers", ["operator operator", "operator " * 4, "a b c", "trunk-1 " * 5])
+@pytest.mark.parametrize("starting_s", [1, 10, 100])
+@pytest.mark.parametrize("working_s", [1, 200])
+def test_every_wish_is_fulfilled_however_long_each_takes(clock, callers, starting_s, working_s):
+    asked, ages = wishes.Wishes(), {}
+    wanted = {f"job-{n}": caller for n, caller in enumerate(callers.split())}
+    while wanted and clock.now_s < 10_000:
+        clock.now_s += 1
+        for run, caller in [*wanted.items()]:
+            if ages.get(run, 0) < starting_s:
+                asked.note(caller, run)
+            elif ages[run] >= starting_s + working_s:
+                del wanted[run], ages[run]
+                asked.forget(run)
+        granted = asked.granted({*wanted})
+        assert len(granted) <= wishes.PLACES
+        assert all(age >= starting_s for run, age in ages.items() if run not in granted)
+        ages = {run: ages.get(run, 0) + 1 for run in granted}
+    assert not wanted
+
+
+def test_no_caller_can_keep_others_from_a_closed_job(clock):
+    asked, runs, granted = wishes.Wishes(), {f"job-{n}" for n in range(50)}, set()
+    while "wanted" not in granted:
+        clock.now_s += 1
+        for run in sorted(runs - granted):
+            asked.note("mercy", run)
+        if clock.now_s > 1000:
+            asked.note("operator", "wanted")
+        granted = asked.granted({"wanted", *runs})
+        assert clock.now_s < 1005 + PLACE_S
+
+
+def test_a_repair_that_never_ends_holds_up_no_other(lonely, clock):
+    @played
+    async def _():
+        server = server_of(node := lonely("trunk-0"))
+        await node.hears_that_first_has_finished()
+        other = await node.hears_it_end((await node.hears_of_an_offer()).run)
+        server._lacking[node.first] = REFILL_TURN_S
+        for clock.now_s in range(0, 86_400, 600):
+            assert server._to_refill() == [node.copy.queue.first]
+        server._lacking[other.run] = REFILL_TURN_S
+        assert server._to_refill() == [other]
