@@ -4,6 +4,7 @@ A hospital reads it from its node file alone, so nobody else can point it at oth
 A job file may have one too, for the commands that play every hospital on one machine.
 """
 
+import json
 import re
 from collections.abc import Callable
 from pathlib import Path
@@ -33,7 +34,9 @@ class Scans(Section, frozen=True, kw_only=True):
     # The headings of the table's columns, where they are not the usual ones.
     file_column: str | None = None
     findings_column: str | None = None  # which names a study's findings, with `|` between them
-    other_findings: tuple[str, ...] = ()  # names in it that only resemble the job's findings
+    other_findings: tuple[str, ...] = ()  # names in it that say nothing of the job's findings
+    unread: tuple[str, ...] = ()  # what a label says if nobody has read its study
+    other_columns: tuple[str, ...] = ()  # which say nothing of labels or sides, and no job may read
     mask_column: str | None = None
     study_column: str | None = None  # which the views of one study share
     patient_column: str | None = None  # or the key in a dataset's items
@@ -85,6 +88,11 @@ class Scans(Section, frozen=True, kw_only=True):
     def with_paths(self, change: Callable[[str], str]) -> "Scans":
         given = {field: getattr(self, field) for field in PATHS}
         return replace(self, **{field: change(path) for field, path in given.items() if path})
+
+
+def line_for(key: str, value: str | list[str]) -> str:
+    """Returns a line of `[scans]` that a message can give ready to paste."""
+    return f"{key} = {json.dumps(value, ensure_ascii=False)}"
 
 
 def check_window(window: Window) -> None:

@@ -4,20 +4,23 @@ A run with arithmetic 1 knew only three ways to say "no value", and took any oth
 ID. It must go on doing so. Any other spelling that it did not know was refused, so no run has it.
 """
 
+import enum
 import functools
 import re
 import unicodedata
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 _FIRST_BLANKS = ("", "na", "nan")
 # These are compared without their punctuation, which covers `#N/A`, `<NA>`, `n.a.` and `(null)`.
-_NO_VALUE = frozenset(
-    {"na", "nan", "nat", "null", "dbnull", "undefined", "missing", "blank", "empty", "nodata"}
-    | {"novalue", "unknown", "unk", "notknown", "notavailable", "unavailable", "notapplicable"}
-    | {"unread", "notread", "unreported", "notreported", "notrecorded", "notassessed", "notdone"}
-    | {"notspecified", "unspecified", "unlabelled", "unlabeled", "pending", "tbd", "tbc"}
-    | {"noreport", "unreviewed", "notreviewed", "notevaluated", "notinterpreted", "nacharacter"}
-    | {"nondiagnostic", "uninterpretable", "unreadable", "todo"}
+_NOT_READ = frozenset(
+    {"unknown", "unk", "notknown", "unread", "notread", "notassessed", "notdone", "unlabelled"}
+    | {"unlabeled", "pending", "tbd", "tbc", "noreport", "unreviewed", "notreviewed", "todo"}
+    | {"notevaluated", "notinterpreted", "nondiagnostic", "uninterpretable", "unreadable"}
+)
+_NO_VALUE = _NOT_READ.union(
+    {"na", "nan", "nat", "null", "dbnull", "undefined", "missing", "blank", "empty", "nodata"},
+    {"novalue", "notavailable", "unavailable", "notapplicable", "unreported", "notreported"},
+    {"notrecorded", "notspecified", "unspecified", "nacharacter"},
 )
 # Dashes and dots, MySQL's `\N`, and spreadsheets' errors in any language, such as `#DIV/0!`.
 _SIGN_OF_NO_VALUE = re.compile(r"[-\u2010-\u2015\u2212?._/ ]*|\\n|#.*[!?]|#\D*|err:\d+")
@@ -51,6 +54,11 @@ def is_blank(cell: str, arithmetic: int) -> bool:
     return bare(cell) in _NO_VALUE or bool(_SIGN_OF_NO_VALUE.fullmatch(folded(cell)))
 
 
+def is_unread(cell: str, unread: Iterable[str], arithmetic: int) -> bool:
+    """Returns whether the cell says that nobody knows the label, whatever an empty cell means."""
+    return arithmetic >= 3 and (bare(cell) in _NOT_READ or folded(cell) in map(folded, unread))
+
+
 @functools.lru_cache(1024)
 def truth(cell: str) -> float | None:
     """Returns 1 for yes, 0 for no and -1 for uncertain, or None if the cell says none of these."""
@@ -68,15 +76,21 @@ def side(cell: str) -> bool | None:
     return _IS_HELD_OUT.get(bare(cell))
 
 
-def says(cell: str, wanted: str) -> bool:
-    """Returns whether the cell is that word, that number, or that yes or no, in any spelling."""
+class Match(enum.IntEnum):
+    """How nearly a cell says what is wanted."""
+
+    NONE, SYNONYM, NUMBER, TEXT = range(4)
+
+
+def match(cell: str, wanted: str) -> Match:
+    """Returns whether the cell is that text, that number, or another word for that yes or no."""
     if folded(cell).rstrip(".").split() == folded(wanted).rstrip(".").split():
-        return True
+        return Match.TEXT
     if number(wanted) is not None and number(cell) == number(wanted):
-        return True
+        return Match.NUMBER
     # A lone F is more often a sex or a frontal view than it is "false".
     is_truth = truth(wanted) is not None and "f" not in (folded(cell), folded(wanted))
-    return is_truth and truth(cell) == truth(wanted)
+    return Match.SYNONYM if is_truth and truth(cell) == truth(wanted) else Match.NONE
 
 
 def has_decimal_commas(column: Iterable[str]) -> bool:
@@ -85,13 +99,24 @@ def has_decimal_commas(column: Iterable[str]) -> bool:
     return any(_DECIMAL_COMMA.fullmatch(each) and not _THOUSANDS.fullmatch(each) for each in texts)
 
 
-def is_ambiguous(cell: str, commas_are_decimal: bool) -> bool:
+def doubtful_marks(column: Collection[str], may_group_by_points: bool) -> str:
+    """Returns the marks that may separate thousands in a column, as it has no such decimals.
+
+    A point may do so only beside decimal commas, in this column or elsewhere in its table.
+    """
+    if has_decimal_commas(column):
+        return "."
+    with_points = (cell.replace(".", ",") for cell in column if "," not in cell)
+    return ",." if may_group_by_points and not has_decimal_commas(with_points) else ","
+
+
+def is_ambiguous(cell: str, marks: str) -> bool:
     """Returns whether the cell, like `1,234`, has a mark that may only separate the thousands."""
-    return ("." if commas_are_decimal else ",") in cell and bool(_THOUSANDS.fullmatch(folded(cell)))
+    return any(mark in cell for mark in marks) and bool(_THOUSANDS.fullmatch(folded(cell)))
 
 
-def require_unambiguous(column: str, cell: str, commas_are_decimal: bool) -> None:
-    if is_ambiguous(cell, commas_are_decimal):
+def require_unambiguous(column: str, cell: str, marks: str) -> None:
+    if is_ambiguous(cell, marks):
         raise ValueError(
             f"`{column}` is {cell!r}, which may have decimals or thousands. Write the column's "
             "numbers with a decimal point, and with nothing between the thousands."

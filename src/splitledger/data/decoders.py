@@ -62,7 +62,7 @@ def from_decoders(
                 # Only with one file at a time is it known which file was to blame.
                 if processes == together == 1:
                     done += 1
-                    yield _unreadable("its decoder crashed")
+                    yield unreadable("its decoder crashed")
                 processes = together = 1
 
 
@@ -92,13 +92,11 @@ def attempt(decode: Decode) -> Floats | str:
         scan = decode()
     except Exception as error:
         raise_if_passing(error)
-        return str(error) if isinstance(error, BadInputError) else _unreadable(why(error))
-    return (
-        scan if np.isfinite(scan).all() else _unreadable("it has pixels that are NaN or infinite")
-    )
+        return str(error) if isinstance(error, BadInputError) else unreadable(why(error))
+    return scan if np.isfinite(scan).all() else unreadable("it has pixels that are NaN or infinite")
 
 
-def _unreadable(cause: str) -> str:
+def unreadable(cause: str) -> str:
     return f"cannot be read ({cause}). Replace it, or leave it out."
 
 

@@ -13,6 +13,7 @@ from pydicom.pixels.utils import pixel_array
 from splitledger.config.scans import Window
 from splitledger.config.versions import NEWEST
 from splitledger.data import dicom_shades
+from splitledger.data.decoders import raise_if_passing, unreadable, why
 from splitledger.data.pictures import Picture, evenly, placed
 from splitledger.errors import BadInputError
 
@@ -52,9 +53,16 @@ def is_clip(path: Path) -> bool:
 
 
 def patient_id(path: Path) -> str:
-    """Of a file, or of the series in a folder. Empty unless it is DICOM and has one."""
-    first = next(filter(is_dicom, sorted(path.iterdir()) if path.is_dir() else [path]), None)
-    return str(_header(first, "PatientID").get("PatientID") or "").strip() if first else ""
+    """Of a file, or of the series in a folder. Empty unless it is DICOM and has one.
+
+    Raises `ValueError`, with the fix, if the header cannot be read.
+    """
+    try:
+        first = next(filter(is_dicom, sorted(path.iterdir()) if path.is_dir() else [path]), None)
+        return str(_header(first, "PatientID").get("PatientID") or "").strip() if first else ""
+    except Exception as error:
+        raise_if_passing(error)
+        raise ValueError(unreadable(why(error))) from None
 
 
 def read_file(

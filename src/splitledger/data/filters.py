@@ -20,7 +20,11 @@ _MOST_LISTED = 10
 
 
 def chosen(
-    sheet: Sheet, rows: list[tuple[int, Row]], only: Mapping[str, Choices], file_column: str
+    sheet: Sheet,
+    rows: list[tuple[int, Row]],
+    only: Mapping[str, Choices],
+    file_column: str,
+    arithmetic: int,
 ) -> list[tuple[int, Row]]:
     """Returns the rows, with their lines, that have one of the choices in each of these columns."""
     every = rows
@@ -29,7 +33,7 @@ def chosen(
             raise sheet.lacks(f"`{name}`", "Change `scans.only`.")
         _fill_in([row for _, row in every], column, file_column)
         choices = [*map(str, given if isinstance(given, tuple) else [given])]
-        rows = _chosen_by(sheet, rows, column, choices)
+        rows = _chosen_by(sheet, rows, column, choices, arithmetic)
     return rows
 
 
@@ -46,13 +50,15 @@ def _fill_in(rows: list[Row], column: str, file_column: str) -> None:
 
 
 def _chosen_by(
-    sheet: Sheet, rows: list[tuple[int, Row]], column: str, choices: list[str]
+    sheet: Sheet, rows: list[tuple[int, Row]], column: str, choices: list[str], arithmetic: int
 ) -> list[tuple[int, Row]]:
-    has_commas = cells.has_decimal_commas(row[column] for _, row in rows)
+    given = {row[column] for _, row in rows}
+    marks = cells.doubtful_marks(given, sheet.may_group_by_points)
+    spellings = {choice: _spellings(choice, given, arithmetic) for choice in choices}
 
     @functools.cache
     def met_by(cell: str) -> set[str]:
-        return {choice for choice in choices if _meets(cell, choice, has_commas)}
+        return {each for each in choices if cell in spellings[each] or _meets(cell, each, marks)}
 
     kept, unmet = [], set(choices)
     for line, row in rows:
@@ -66,7 +72,7 @@ def _chosen_by(
                 f"it is {row[column]!r}. Write a number such as 52.5, or nothing."
             ) from None
     if rows and unmet:
-        has = sorted({row[column] for _, row in rows} - {""})[:_MOST_LISTED]
+        has = sorted(given - {""})[:_MOST_LISTED]
         words = (
             f"{sheet.path}: `scans.only` finds no row whose `{column}` is "
             f"{' or '.join(map(repr, sorted(unmet)))}. Check the spelling. That column has: "
@@ -78,15 +84,31 @@ def _chosen_by(
     return kept
 
 
-def _meets(cell: str, choice: str, has_commas: bool) -> bool:
-    """Returns whether the cell says the choice, or lies within limits such as `>= 18, < 65`."""
-    if cells.says(cell, choice):
-        return True
+def _spellings(choice: str, given: set[str], arithmetic: int) -> set[str]:
+    """Returns those of a column's cells that say the choice."""
+    found = {cell: match for cell in given if (match := cells.match(cell, choice))}
+    exact = {cell for cell in found if found[cell] > cells.Match.SYNONYM}
+    if arithmetic < 3 or not exact or len(exact) == len(found):
+        return set(found)
+    if cells.truth(choice) == -1:  # a laboratory tells `equivocal` from `indeterminate`
+        return exact
+    if all(cells.truth(cell) is not None or cells.is_blank(cell, 2) for cell in given):
+        return set(found)
+    # Among other codes, a letter such as N or T is a code too.
+    return exact | {cell for cell in found if not (_is_letter(cell) or _is_letter(choice))}
+
+
+def _is_letter(cell: str) -> bool:
+    return len(cell) == 1 and cell.isalpha()
+
+
+def _meets(cell: str, choice: str, marks: str) -> bool:
+    """Returns whether the cell is as empty as the choice, or within limits like `>= 18, < 65`."""
     if cells.is_blank(cell, 2):
         return not choice
     limits = [found for each in choice.split(",") if (found := _LIMIT.fullmatch(each))]
     if len(limits) <= choice.count(","):
         return False
-    if cells.is_ambiguous(cell, has_commas) or (number := cells.number(cell)) is None:
+    if cells.is_ambiguous(cell, marks) or (number := cells.number(cell)) is None:
         raise ValueError(cell)
     return all(_COMPARISONS[limit[1]](number, float(limit[2])) for limit in limits)

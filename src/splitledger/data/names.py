@@ -1,8 +1,9 @@
 """Labels that name a study's findings, as NIH's `Effusion|Mass` does.
 
-A finding that a label does not name is absent, and a name that the job does not have is passed
-over. So a slip in the job or in a label would silently teach that a finding is absent. A name that
-resembles one of the job's findings is therefore refused, until the hospital says that it differs.
+A finding that a label does not name is absent. But `Report pending` names no finding either, and
+nothing tells it from a finding that the job lacks. So a label says "absent" only through a name
+that is known: the job's own, `No Finding`, or one that the hospital has listed. A name that
+resembles one of the job's findings may be a slip, and is refused wherever it stands.
 """
 
 import difflib
@@ -14,7 +15,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from splitledger.config.names import plain
-from splitledger.config.scans import Scans
+from splitledger.config.scans import Scans, line_for
 from splitledger.data import cells
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats
@@ -22,17 +23,21 @@ from splitledger.learning.studies import Floats
 MEANINGS = {"unknown": math.nan, "absent": 0.0, "present": 1.0}
 
 _ALIKE = 0.75  # `Mess` is as like `Mass` as this. No two of NIH's or CheXpert's names reach 0.7.
-_MOST_LISTED = 30
+_MOST_LISTED, _MOST_PASTED = 30, 300  # PadChest has under 200 names
 _EITHER = "none", "nil"  # a person writes these for "no finding", and a program for "no value"
 
 
 class Names:
     """Reads one hospital's labels, and remembers the names that it has met."""
 
-    def __init__(self, findings: Sequence[str], scans: Scans, arithmetic: int) -> None:
+    def __init__(
+        self, findings: Sequence[str], scans: Scans, arithmetic: int, is_protected: bool = False
+    ) -> None:
         self._findings, self._scans, self._arithmetic = findings, scans, arithmetic
+        self._is_protected = is_protected
         self._known = set(map(plain, (*findings, *scans.other_findings)))
         self._met: set[str] = set()
+        self._not_understood: set[str] = set()
         self._read = functools.lru_cache(4096)(self._labels)
 
     def labels(self, cell: str) -> Floats:
@@ -41,20 +46,29 @@ class Names:
 
     def _labels(self, cell: str) -> list[float]:
         names = {name.strip() for name in cell.split("|")} - {""}
+        others = {name for name in names if plain(name) not in self._known}
+        unread = {n for n in others if cells.is_unread(n, self._scans.unread, self._arithmetic)}
         if self._arithmetic < 2:
             is_blank, is_uncertain = cells.is_blank(cell, self._arithmetic), False
         else:
-            others = {name for name in names if plain(name) not in self._known}
             doubts = {name for name in others if cells.truth(name) == -1}
-            names -= doubts | {name for name in others if cells.is_blank(name, self._arithmetic)}
+            names -= doubts | unread | {n for n in others if cells.is_blank(n, self._arithmetic)}
             is_blank, is_uncertain = not names, bool(doubts)
         if is_blank:
             if is_uncertain:
                 return [MEANINGS[self._scans.uncertain_of(each)] for each in self._findings]
-            return [MEANINGS[self._scans.blank]] * len(self._findings)
+            return [MEANINGS["unknown" if unread else self._scans.blank]] * len(self._findings)
         self._met |= names
         named = set(map(plain, names))
-        return [float(plain(finding) in named) for finding in self._findings]
+        strange, otherwise = self._strange(names), 0.0
+        # In a protected job, whether one finding is named must decide nothing about another.
+        if self._arithmetic >= 3 and strange and (strange == names or self._is_protected):
+            self._not_understood |= strange
+            otherwise = math.nan
+        return [1.0 if plain(finding) in named else otherwise for finding in self._findings]
+
+    def _strange(self, names: set[str]) -> set[str]:
+        return {n for n in names if plain(n) not in self._known and not says_no_finding(n)}
 
     @property
     def unnamed(self) -> list[str]:
@@ -87,6 +101,15 @@ class Names:
             )
         if len(self.unnamed) == len(self._findings):
             raise BadInputError(f"{origin}: {self.about(self.unnamed)}")
+        if self._not_understood:
+            strange = sorted(self._strange(self._met))
+            listed = [*self._scans.other_findings, *strange[:_MOST_PASTED]]
+            raise BadInputError(
+                f"{origin}: a label such as `{min(self._not_understood)}` may mean that a study "
+                "has none of the job's findings, or that nobody has read the study. Put this line "
+                "under `[scans]`, but move each name that means the latter into a second list, "
+                f"`unread = [...]`:\n  {line_for('other_findings', listed)}"
+            )
 
     def about(self, unnamed: Sequence[str]) -> str:
         return (
@@ -95,14 +118,9 @@ class Names:
         )
 
 
-def require_no_identifier(origin: object, findings: Sequence[str], *identifiers: str) -> None:
-    """A trunk server can solve the gradients for a label, so it could read an ID that was one."""
-    for finding in findings:
-        if plain(finding) in map(plain, identifiers):
-            raise BadInputError(
-                f"{origin}: the job's finding `{finding}` identifies a study or a patient, and "
-                "must not leave the hospital. Ask for a job without it in `data.findings`."
-            )
+def says_no_finding(name: str) -> bool:
+    """Returns whether this is the name that the public sets give a healthy study."""
+    return cells.bare(name).removesuffix("s") == "nofinding"
 
 
 def _resembles(name: str, finding: str) -> bool:

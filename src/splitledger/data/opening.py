@@ -118,7 +118,7 @@ def open_held(
     from splitledger.data.fingerprint import Fingerprint
     from splitledger.learning.hospital import SampleOrder
 
-    own = open_own(job, name, past)
+    own = open_own(job, name, past, is_watched=True)
     studies = own.studies()
     order = SampleOrder(counted(job, name, studies), name, secret)
     fingerprint = Fingerprint(kept, own, secret, order.places_in)
@@ -164,9 +164,11 @@ def open_hospital(
 
 
 @few_full_collections()
-def open_own(job: Job, name: str, past: Past | None = None) -> "OwnStudies":
+def open_own(
+    job: Job, name: str, past: Past | None = None, is_watched: bool = False
+) -> "OwnStudies":
     from splitledger.data.own_studies import OwnStudies
-    from splitledger.data.sources import Wanted
+    from splitledger.data.wanted import Wanted
     from splitledger.learning.network.building import network_of
     from splitledger.learning.network.check import check_last_batch, loss_takes
     from splitledger.learning.network.user_code import code_digest
@@ -182,7 +184,7 @@ def open_own(job: Job, name: str, past: Past | None = None) -> "OwnStudies":
     network = network_of(job, len(job.data.findings))
     shape, code = network.packing.view_shape(network.input_shape), code_digest(job.network)
     wanted = Wanted(job.data.findings, network.task, shape, code, packing=network.packing)
-    own = OwnStudies(job, name, job.scans.of(name), wanted, past)
+    own = OwnStudies(job, name, job.scans.of(name), wanted, past, is_watched)
     has = len(own.training)
     if has != job.counted.get(name, has):
         raise BadInputError(f"{own.origin}: {recount_problem(has, job.counted[name])}")

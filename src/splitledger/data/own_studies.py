@@ -19,7 +19,8 @@ from splitledger.data import channels, patients, sources, split
 from splitledger.data.cache import Cache, Known
 from splitledger.data.decoders import attempt, from_decoders, raise_if_passing, why
 from splitledger.data.sides import Past, Sides
-from splitledger.data.sources import Study, Wanted
+from splitledger.data.sources import Study
+from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import draws
 from splitledger.learning.studies import Batch, Floats, Identity, Indices, Studies
@@ -30,24 +31,44 @@ log = logging.getLogger(__name__)
 _SAY_EVERY_S = 10
 _OVERRULE = "If headers or paths do not tell patients apart, add a column `patient` to the labels."
 _MOST_PROBLEMS_LISTED = 100
+_TRAINS_ON = (
+    "To refuse this job would tell the operator something about the labels. So each label that is "
+    "not understood counts as unknown, in training and in the scores."
+)
 
 
 class OwnStudies:
-    """Raises `BadInputError` with all that is wrong with any of them."""
+    """Raises `BadInputError` with all that is wrong with any of them.
+
+    If the operator would see that failure (`is_watched`), no protected label can cause it.
+    """
 
     def __init__(
-        self, job: Job, hospital: str, scans: Scans, wanted: Wanted, past: Past | None = None
+        self,
+        job: Job,
+        hospital: str,
+        scans: Scans,
+        wanted: Wanted,
+        past: Past | None = None,
+        is_watched: bool = False,
     ) -> None:
-        wanted = wanted._replace(arithmetic=job.versions.arithmetic)
+        wanted = wanted.of(job)
         self._job, self._hospital, self._wanted = job, hospital, wanted
         self._cache = Cache(scans.cache)
         self._window = (scans.window or ()) if scans.folder else None
-        self.origin, listed, problems, self.names, _ = (
+        listing = (
             sources.list_folder(scans, wanted)
             if scans.folder
             else sources.list_dataset(scans, hospital, wanted)
         )
-        self.names.check(self.origin)
+        self.origin, listed, problems, self.names, *_ = listing
+        self.doubt: str | None = None  # what `is_watched` has kept from being a refusal
+        try:
+            require_understood(listing, scans)
+        except BadInputError as error:
+            if not (is_watched and wanted.is_protected):
+                raise
+            self.doubt = str(error)
         self.known: dict[str, Known] = {}  # by the name of a study, or of one of its further views
         views = [view for study in listed for view in study.views]
         problems += self._decode_all(views, in_parallel=scans.folder is not None)
@@ -98,7 +119,8 @@ class OwnStudies:
             )
 
     def warnings(self) -> list[str]:
-        usual = self.patients_warning(), self.names_warning()
+        doubt = self.doubt and f"{_TRAINS_ON} {self.doubt}"
+        usual = doubt, self.patients_warning(), self.names_warning()
         return [*filter(None, usual), *self._division_warnings()]
 
     def _division_warnings(self) -> Iterator[str]:
@@ -107,6 +129,13 @@ class OwnStudies:
                 f"{self.origin}: {linked[0]:,} of {self._hospital}'s studies are linked by their "
                 f"patients and by identical pictures, such as {linked[1].name}. They must all be "
                 "on one side, so fewer studies may be held out. Leave out any placeholder pictures."
+            )
+        if parted := self._relations.parted_spellings(self._division):
+            yield (
+                f"{self.origin}: {len(parted):,} of {self._hospital}'s held-out studies, such as "
+                f"{parted[0][0]}, have nearly the same patient ID as a study that is trained on, "
+                f"such as {parted[0][1]}. If those are one patient, the score will be too good: "
+                "spell the IDs alike, and put the patient on one side."
             )
         if kept_in := self._division.kept_in:
             yield (
@@ -271,6 +300,14 @@ class OwnStudies:
         return f"{self._hospital}/{self._wanted.shape}/{study.name}"
 
 
+def require_understood(listing: sources.Listing, scans: Scans) -> None:
+    """Raises `BadInputError` if a label or a variable could have been misunderstood."""
+    listing.names.check(listing.origin)
+    if listing.doubts:
+        heading = f"{listing.origin}: {len(listing.doubts):,} labels or variables cannot be used."
+        raise BadInputError("\n  ".join([heading, *some_of([*listing.doubts], scans)]))
+
+
 def scan_and_digests(has_masks: bool, arithmetic: int, study: Study) -> tuple[Floats, Known] | str:
     """Returns the scan and the digests that recognise and relate its study, or else its problem."""
     if isinstance(scan := attempt(study.decode), str):
@@ -278,7 +315,8 @@ def scan_and_digests(has_masks: bool, arithmetic: int, study: Study) -> tuple[Fl
     whole, patient = digest(scan.tobytes()), study.read_patient()
     pixels = sources.digest_picture(scan[:-1] if has_masks else scan)
     own = patients.digest_in(arithmetic, patient)
-    return scan, Known(whole, pixels, own, study.digest_file(), patients.digest_as_spelt(patient))
+    spellings = patients.digest_as_spelt(patient), *patients.alike(patient)
+    return scan, Known(whole, pixels, own, study.digest_file(), *spellings)
 
 
 def identities_of(

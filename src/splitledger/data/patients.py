@@ -65,6 +65,33 @@ def digest_of(given: str) -> bytes | None:
     return digest(_standard(given).encode()) if given else None
 
 
+def alike(given: str) -> tuple[bytes | None, bytes | None]:
+    """Returns two digests, of which IDs share one if only their punctuation and zeros differ.
+
+    So do `1-23` and `12-3`. These digests may link patients, but never prove that they are one.
+    """
+    if not given or is_nobody(given, 2):
+        return None, None
+    if _ORDINARY.fullmatch(given):
+        return digest_of(given), None
+    text = _AS_TEXT.sub("", cells.folded(given)).strip()
+    if _SCIENTIFIC.fullmatch(signed := re.sub(r"e\+?", "e+", text)):  # Java writes `1.2345678E7`
+        text = _standard(signed)
+
+    def unpadded(text: str) -> str:
+        return re.sub(r"(?<!\d)0+(?=\d)", "", text)
+
+    text = re.sub(r"(?<=\d)[.,]00?$", "", text)
+    forms = unpadded(cells.bare(text)), unpadded(cells.bare(unpadded(text)))
+    return digest(forms[0].encode()), digest(forms[1].encode())
+
+
+def without_prefix(given: str) -> bytes | None:
+    """Returns the digest of the number in an ID such as `MRN-017`."""
+    found = _NUMBERED.fullmatch(given)
+    return digest_of(found[2]) if found and found[1] else None
+
+
 def padded_digests(given: str) -> Iterator[bytes]:
     """Yields `digest_as_spelt` for each number of leading zeros that the ID may have had."""
     if found := re.fullmatch(r"(\D*)(\d+)", _standard(given)):

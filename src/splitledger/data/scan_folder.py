@@ -5,15 +5,15 @@ A name may lack its suffix, or come from Windows or macOS, which have other sepa
 capitals or spell accents differently. Such a name is taken only if exactly one file fits it.
 """
 
-import re
+import functools
+import os
 from collections import defaultdict
 from pathlib import Path
 from typing import NamedTuple
 
 from splitledger.data.cells import folded
 from splitledger.data.decoders import raise_if_passing
-
-_SUFFIX = re.compile(r"\.(dcm|dicom|ima|png|jpe?g|tiff?|bmp|nii|nii\.gz)$")
+from splitledger.data.suffixes import without_suffix
 
 
 class Found(NamedTuple):
@@ -31,6 +31,7 @@ class ScanFolder:
             parts = []
         self._of_nih = ["images", *(f"{part}/images" for part in parts)]
         self._listings: dict[Path, dict[str, list[str]]] = {}
+        self._resolved = functools.cache(os.path.realpath)
 
     def find(self, name: str) -> Found | None:
         """Returns the file, if it is there. Raises `ValueError` if that cannot be told."""
@@ -39,6 +40,12 @@ class ScanFolder:
         if found or self._arithmetic < 2 or not name:
             return found
         return self.find(name.replace("\\", "/")) if "\\" in name else self._alike(name)
+
+    def identity(self, found: Found) -> object:
+        """Returns what all spellings of one file's path share. A link to a file is another file."""
+        if self._arithmetic < 3:
+            return found.name
+        return self._resolved(found.path.parent), found.path.name
 
     def _places(self, name: str) -> list[str]:
         """CheXpert's paths begin with the set's own folder, and NIH's have no folder at all."""
@@ -72,7 +79,9 @@ class ScanFolder:
                 names = []  # so the name is missing, as it was already found to be as it is spelt
             listing = self._listings[folder] = defaultdict(list)
             for name in names:
-                for key in {folded(name), _SUFFIX.sub("", folded(name))}:
+                # With `scans.skip_missing_files`, arithmetic 2 has left such a row out.
+                is_new = self._arithmetic < 3 and name.lower().endswith(".jp2")
+                for key in {folded(name), folded(name) if is_new else without_suffix(folded(name))}:
                     listing[key].append(name)
         return self._listings[folder]
 

@@ -9,6 +9,7 @@ from pathlib import Path
 from bs4.dammit import UnicodeDammit
 
 from splitledger.config.names import plain
+from splitledger.data.cells import has_decimal_commas
 from splitledger.errors import BadInputError
 
 Row = dict[str, str]
@@ -21,7 +22,13 @@ class Sheet:
 
     def __init__(self, path: Path, arithmetic: int) -> None:
         self.path, self._arithmetic = path, arithmetic
-        self._delimiter, self.columns, self._lines = _read(path)
+        self._delimiter, self.columns, self._lines = _read(path, arithmetic)
+        self._unlike = self._unlike_twins() if arithmetic >= 3 else set()
+        # Spreadsheets save semicolons in the countries that write 1.250,5.
+        self.may_group_by_points = arithmetic >= 3 and (
+            self._delimiter == ";"
+            or has_decimal_commas(cell for _, cells in self._lines for cell in cells)
+        )
 
     def find(self, names: Sequence[str]) -> str:
         """Returns the heading that matches the earliest of these names, or an empty string."""
@@ -32,7 +39,22 @@ class Sheet:
             raise BadInputError(
                 f"{self.path}: its first line has {count} columns called `{found}`. Keep one."
             )
+        if found and plain(found) in self._unlike:
+            raise BadInputError(
+                f"{self.path}: `{first[0]}` and `{first[1]}` are the same heading, but their cells "
+                "differ. Remove or rename the column that does not count."
+            )
         return found
+
+    def _unlike_twins(self) -> set[str]:
+        """Returns the headings that stand, in two spellings, above different cells."""
+        headings, unlike = [*map(plain, self.columns)], set()
+        for place, heading in enumerate(headings):
+            if (first := headings.index(heading)) < place and any(
+                cells[first] != cells[place] for _, cells in self._lines if place < len(cells)
+            ):
+                unlike.add(heading)
+        return unlike
 
     def lacks(self, what: str, fix: str) -> BadInputError:
         """Returns the error for a column that is not there."""
@@ -75,10 +97,10 @@ class Sheet:
         return any(cell.strip().endswith(suffix) for cell in cells)
 
 
-def _read(path: Path) -> tuple[str, list[str], list[tuple[int, list[str]]]]:
+def _read(path: Path, arithmetic: int) -> tuple[str, list[str], list[tuple[int, list[str]]]]:
     """Returns the separator, the headings, and each row's cells after the number of its line."""
     try:
-        text = UnicodeDammit(path.read_bytes(), user_encodings=["utf-8", "windows-1252"])
+        text = UnicodeDammit(content := path.read_bytes(), user_encodings=["utf-8", "windows-1252"])
     except OSError as error:
         raise BadInputError(
             f"{path}: {error.strerror}. Put the scans and their labels there, or say where they "
@@ -87,6 +109,8 @@ def _read(path: Path) -> tuple[str, list[str], list[tuple[int, list[str]]]]:
         ) from None
     if "\0" in (text.unicode_markup or "")[:100]:  # as a workbook has
         raise BadInputError(f"{path}: not CSV in UTF-8. Save the file as CSV in UTF-8.")
+    if arithmetic >= 3 and not str(text.original_encoding).startswith(("utf-16", "utf-32")):
+        _require_one_encoding(path, content)
     file = io.StringIO(text.unicode_markup, newline="")
     heading = next((line for line in file if line.strip()), "")
     named = _SEPARATOR_LINE.fullmatch(heading)
@@ -105,3 +129,16 @@ def _read(path: Path) -> tuple[str, list[str], list[tuple[int, list[str]]]]:
         ) from None
     rows = rows[1:] if named else rows
     return delimiter, rows[0][1] if rows else [], rows[1:]
+
+
+def _require_one_encoding(path: Path, content: bytes) -> None:
+    """Refuses two exports that were joined, since either encoding would garble the other's rows."""
+    first: dict[bool, int] = {}  # line, by whether it is UTF-8
+    for number, line in enumerate(content.splitlines(), 1):
+        if not line.isascii():
+            first.setdefault(line.decode(errors="ignore").encode() == line, number)
+    if len(first) > 1:
+        raise BadInputError(
+            f"{path}: line {first[True]} is in UTF-8, and line {first[False]} is in another "
+            "encoding. Save each part of the table as CSV in UTF-8, and join the parts again."
+        )

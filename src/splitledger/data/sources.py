@@ -17,18 +17,18 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from splitledger.config.scans import Scans
-from splitledger.config.versions import NEWEST
-from splitledger.data import channels, dicom, images, patients, pictures, variables
+from splitledger.data import channels, dicom, identifiers, images, patients, pictures, variables
 from splitledger.data.decoders import Decode, decoded, raise_if_passing, why
-from splitledger.data.names import Names, require_no_identifier
-from splitledger.data.scan_folder import ScanFolder
+from splitledger.data.doubts import Doubts
+from splitledger.data.names import Names
+from splitledger.data.scan_folder import Found, ScanFolder
 from splitledger.data.sheets import Row
 from splitledger.data.tables import Table
+from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
 from splitledger.learning.network.user_code import imported, own_modules
-from splitledger.learning.packing import PLAIN, Packing
+from splitledger.learning.packing import Packing
 from splitledger.learning.studies import Floats, Shape
-from splitledger.learning.tasks.task import Task
 from splitledger.protocol.steps import digest
 
 log = logging.getLogger(__name__)
@@ -37,42 +37,13 @@ _IN_THE_CACHE = np.empty(0, np.float32)  # the labels of a study that has a mask
 _WAY_OF_READING = {1: 6, 2: 7, 3: 8}  # by the arithmetic, so that no run takes another's scans
 _ITEMS_READ_TWICE = 8
 _FEW_FILES = 10  # if more are missing and none is there, the folder is at fault
+_WHOSE_STUDY = (
+    "it has no patient, and other patients' studies may have the same number. Give the row its "
+    "patient, name that column in `scans.patient_column`, or give each study an ID of its own, "
+    "such as its accession number."
+)
 # Several steps may read at once if the cache is gone, and a `Dataset` may share a file's position.
 _reading_an_item = threading.RLock()
-
-
-class Wanted(NamedTuple):
-    """What the job and its network ask of every study."""
-
-    findings: Sequence[str]
-    task: Task
-    shape: Shape  # of one view
-    code: str = ""  # the digest of the network's, which may convert a mask in `Task.label`
-    arithmetic: int = NEWEST.arithmetic  # the job's version
-    is_for_a_test: bool = False  # of an exported model, whose labels the newest rules read
-    by: Sequence[str] = ()  # the columns by which the studies form subgroups
-    packing: Packing = PLAIN
-
-    @property
-    def arithmetic_of_labels(self) -> int:
-        return NEWEST.arithmetic if self.is_for_a_test else self.arithmetic
-
-    @property
-    def has_masks(self) -> bool:
-        return self.task.label_kind == "mask"
-
-    def label(self, given: Floats) -> Floats:
-        try:
-            return np.asarray(self.task.label(given, self.findings), np.float32)
-        except ValueError as error:
-            raise BadInputError(str(error)) from None
-
-    def pair(self, study: "Study", views: Sequence[Floats]) -> tuple[Floats, Floats]:
-        """Returns the network's input and the labels, given the study's decoded views."""
-        views, labels = [view.reshape(-1, *self.shape[1:]) for view in views], study.labels
-        if self.has_masks:
-            views, labels = [views[0][:-1]], views[0][-1:]
-        return self.packing.pack(views, study.variables, self.shape), labels
 
 
 class Study(NamedTuple):
@@ -107,6 +78,8 @@ class Listing(NamedTuple):
     problems: list[str]
     names: Names
     unchosen_rows: int = 0  # which `scans.only` has left out
+    doubts: Sequence[str] = ()  # the problems of a protected job's labels: see `doubts.py`
+    doubtful_marks: Sequence[str] = ()  # in each column of `Wanted.by`: see `cells.doubtful_marks`
 
 
 def packed(
@@ -124,17 +97,24 @@ def packed(
 def list_folder(scans: Scans, wanted: Wanted) -> Listing:
     """In the order of the files' names, so that sorting the rows changes nothing."""
     arithmetic, most = wanted.arithmetic_of_labels, wanted.packing.views
-    table = Table(scans, wanted.findings, wanted.task, arithmetic, wanted.by, wanted.packing)
+    table = Table(scans, wanted)
     folder = ScanFolder(Path(str(scans.folder)), arithmetic)
     files: dict[str, tuple[Path | None, list[Row]]] = {}
     lines: dict[str, int] = {}  # of each file's last row
     studies, problems, skipped = [], list[tuple[int, str]](), 0
+    found: list[tuple[int, Row, Found | None, object]] = []
+    spellings: dict[object, str] = {}  # the first of each file's, in the alphabet
     for line, row in table.rows:
         try:
-            name, path = folder.find(row[table.file_column]) or (row[table.file_column], None)
+            file = folder.find(name := row[table.file_column])
         except ValueError as error:
-            problems.append((line, f"{row[table.file_column]}: {error}"))
+            problems.append((line, f"{name}: {error}"))
             continue
+        key, name = (folder.identity(file), file.name) if file else (name, name)
+        spellings[key] = min(name, spellings.get(key, name))
+        found.append((line, row, file, key))
+    for line, row, file, key in found:
+        name, path = spellings[key], file.path if file else None
         if scans.skip_missing_files and not path:
             skipped += 1
         else:
@@ -147,18 +127,20 @@ def list_folder(scans: Scans, wanted: Wanted) -> Listing:
             "the table in `scans.labels` if it lies elsewhere."
         )
     table.require_names_mean_presence([rows for _, rows in files.values()])
-    by_study: dict[object, dict[str, Row]] = {}
+    by_study: dict[_Key, dict[str, Row]] = {}
     for name in sorted(files):
-        path, rows = files[name]
+        (path, rows), table.doubts.study = files[name], f"line {lines[name]}, {name}"
         try:
             row = table.merged(rows)
-            by_study.setdefault(_key_of(name, path, row, table) if most > 1 else name, {})[name] = (
-                row
-            )
+            study = _key_of(name, path, row, table) if most > 1 else _Key(name)
+            by_study.setdefault(study, {})[name] = row
         except ValueError as error:
             problems.append((lines[name], f"{name}: {error}"))
+    for study in _of_nobody(by_study, table, most) if arithmetic >= 3 and most > 1 else ():
+        problems += [(lines[name], f"{name}: {_WHOSE_STUDY}") for name in by_study.pop(study)]
     for own in by_study.values():
         name, views = min(own), []
+        table.doubts.study = f"line {lines[name]}, {name}"
         try:
             row = table.merged([*own.values()], "study")
             for name in own:
@@ -176,15 +158,35 @@ def list_folder(scans: Scans, wanted: Wanted) -> Listing:
         log.info("%s: skipped %d rows, whose files are missing", table.path, skipped)
     by_line = [f"line {line}, {problem}" for line, problem in sorted(problems)]
     every = [*table.problems, *by_line]
-    return Listing(str(table.path), studies, every, table.names, table.unchosen_rows)
+    doubts = [*dict.fromkeys(table.doubts.noted)]
+    marks = [*map(table.doubtful_marks, table.subgroup_columns)]
+    return Listing(str(table.path), studies, every, table.names, table.unchosen_rows, doubts, marks)
 
 
-def _key_of(name: str, path: Path | None, row: Row, table: Table) -> object:
-    """Returns what the views of one study share. Each patient's studies may be numbered from 1."""
+class _Key(NamedTuple):
+    """What the views of one study share. Each patient's studies may be numbered from 1."""
+
+    study: bytes | str
+    patient: bytes | None = None
+
+
+def _key_of(name: str, path: Path | None, row: Row, table: Table) -> _Key:
     if not (study := table.study(row, name)):
-        return name
+        return _Key(name)
     cell, in_path = table.patient(row, name)
-    return patients.digest_of(cell or in_path or (dicom.patient_id(path) if path else "")), study
+    return _Key(study, table.whose(cell or in_path or (dicom.patient_id(path) if path else "")))
+
+
+def _of_nobody(by_study: dict[_Key, dict[str, Row]], table: Table, most: int) -> list[_Key]:
+    """Returns the studies without a patient whose views may be those of several patients."""
+    joined = [key for key, own in by_study.items() if not key.patient and len(own) > 1]
+    of_patients = [key.study for key in by_study if key.patient]
+    if len(set(of_patients)) < len(of_patients):  # so an ID alone does not tell studies apart
+        return joined
+    counted = [key for key in joined if any(map(table.counts_studies, by_study[key].values()))]
+    # A table that has no patients at all may count its studies through.
+    is_in_doubt = table.patient_column or any(len(by_study[key]) > most for key in counted)
+    return counted if is_in_doubt else []
 
 
 def _study_in(
@@ -261,26 +263,33 @@ def _files_at(path: Path) -> list[Path]:
 
 def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
     origin = f"`scans.dataset` ({scans.dataset})"
-    require_no_identifier(origin, wanted.findings, scans.patient_column or "patient")
-    studies, problems, names = [], [], Names(wanted.findings, scans, wanted.arithmetic_of_labels)
+    identifiers.require_none(origin, wanted.findings, scans)
+    names = Names(wanted.findings, scans, wanted.arithmetic_of_labels, wanted.is_protected)
+    studies, problems, doubts = [], [], Doubts(wanted.is_protected)
     for kind, is_held_out, dataset in datasets(scans, hospital, origin):
         for index in range(len(dataset)):
-            name = f"{kind} {index}"
+            name = doubts.study = f"{kind} {index}"
             try:
                 item = dataset[index]
-                labels, is_by_place = _labels_of(item, wanted, names)
+                labels, is_by_place = _labels_of(item, wanted, names, doubts)
                 study, *further = _views_in(name, dataset, index, item, wanted)
                 patient = _patient_of(item, scans.patient_column, wanted.arithmetic_of_labels)
                 cells = tuple(str(np.asarray(_field(item, key)).item()) for key in wanted.by)
                 study = study._replace(labels=labels, is_by_place=is_by_place, subgroups=cells)
-                study = study._replace(further=tuple(further), variables=_variables(item, wanted))
+                study = study._replace(
+                    further=tuple(further), variables=_variables(item, wanted, doubts)
+                )
                 studies.append(study._replace(is_held_out=is_held_out, patient=patient))
             except BadInputError as error:
                 problems.append(f"{name}: {error}")
             except Exception as error:
                 raise_if_passing(error)
                 problems.append(f"{name}: {why(error)}. Fix it, or leave it out.")
-    return Listing(origin, studies, problems, names)
+    for place, finding in enumerate(wanted.findings if wanted.may_reveal_numbers else ()):
+        whole = (each for each in studies if each.labels.shape == (len(wanted.findings),))
+        said = ((str(float(each.labels[place])), each.patient or each.name) for each in whole)
+        identifiers.require_no_serial_numbers(origin, finding, said)
+    return Listing(origin, studies, problems, names, doubts=doubts.noted)
 
 
 def _views_in(name: str, dataset: Any, index: int, item: Any, wanted: Wanted) -> list[Study]:
@@ -324,10 +333,10 @@ class _OneView:
         return {"image": _field(self.dataset[index], "image")[self.place]}
 
 
-def _variables(item: Any, wanted: Wanted) -> tuple[float, ...]:
+def _variables(item: Any, wanted: Wanted, doubts: Doubts) -> tuple[float, ...]:
     given = {name: np.asarray(_field(item, name)).item() for name in wanted.packing.variables}
     try:
-        return variables.values_of(wanted.packing, given)
+        return variables.values_of(wanted.packing, given, wanted.arithmetic, doubts=doubts)
     except ValueError as error:
         raise BadInputError(str(error)) from None
 
@@ -442,16 +451,21 @@ def _with_four_axes(item: Any, field: str, shape: Shape) -> Floats:
     return values if len(shape) == 4 else values[:, None]
 
 
-def _labels_of(item: Any, wanted: Wanted, names: Names) -> tuple[Floats, bool]:
+def _labels_of(item: Any, wanted: Wanted, names: Names, doubts: Doubts) -> tuple[Floats, bool]:
     """Also whether they are known only by their places."""
     if wanted.has_masks:
         return _IN_THE_CACHE, False
     if isinstance(item, Mapping) and all(finding in item for finding in wanted.findings):
-        given = [float(item[finding]) for finding in wanted.findings]
-        return wanted.label(np.asarray(given, np.float32)), False
-    if isinstance(label := _field(item, "label"), str):
-        return wanted.label(names.labels(label)), False
-    return wanted.label(np.asarray(label, np.float32)), True
+        given, is_by_place = [float(item[finding]) for finding in wanted.findings], False
+    elif isinstance(label := _field(item, "label"), str):
+        given, is_by_place = names.labels(label).tolist(), False
+    else:
+        given, is_by_place = label, True
+    numbers = np.asarray(given, np.float32)
+    try:
+        return doubts.label(wanted.task, numbers, wanted.findings), is_by_place
+    except ValueError as error:
+        raise BadInputError(str(error)) from None
 
 
 def _patient_of(item: Any, key: str | None, arithmetic: int) -> str:

@@ -13,7 +13,7 @@ something such as a placeholder picture links the patients of most studies, thos
 
 import functools
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 from splitledger.data import patients
@@ -52,8 +52,11 @@ class Relations:
         self._marks = _telling(self._ids, arithmetic)
         for study in studies:
             self._marks[study.name][:0] = self._content(study)
+        drawn = {s.name: self._ids[s.name] for s in studies if s.is_held_out is None}
+        self._alike = [*self._near_spellings()] if arithmetic >= 3 else []
+        self._link((name, mark) for name, mark in self._alike if name in drawn)
         if arithmetic >= 2:
-            self._link_the_doubtful()
+            self._link(_doubtful(drawn))
         self.groups = self._grouped(self._marks)  # in the order of each group's first study
 
     def divide(self, share: float, past: Past) -> Division:
@@ -83,6 +86,17 @@ class Relations:
             if mark := next((mark for mark in self._marks[study.name] if mark in trained), None):
                 same = _IN_WORDS.get(mark[0], "patient")
                 yield f"{study.name} is held out, and has the same {same} as {trained[mark]}."
+
+    def parted_spellings(self, division: Division) -> list[tuple[str, str]]:
+        """Returns each held-out study with a trained one whose patient's ID is nearly the same."""
+        if not self._alike:
+            return []
+        marks = {name: [("patient", ids[0][1])] if ids else [] for name, ids in self._ids.items()}
+        for name, mark in self._alike:
+            marks[name].append(mark)
+        trained = {mark: each.name for each in division.training for mark in marks[each.name]}
+        held_out = (each.name for each in division.held_out)
+        return [*{n: trained[m] for n in held_out for m in marks[n] if m in trained}.items()]
 
     def seen(self, division: Division, inherited: Sides) -> list[str]:
         """The held-out studies that are related to one that trained the starting weights."""
@@ -171,14 +185,29 @@ class Relations:
             for each in group
         ]
 
-    def _link_the_doubtful(self) -> None:
+    def _near_spellings(self) -> Iterator[tuple[str, Mark]]:
+        """Yields each study's name with each other ID that its patient's may be a spelling of."""
+        every = {ids[0][1] for ids in self._ids.values() if ids}
+
+        @functools.cache
+        def forms_of(given: str) -> tuple[bytes | None, ...]:
+            number = patients.without_prefix(given)  # which alone must not link `A17` to `B17`
+            return *patients.alike(given), number if number in every else None
+
+        for study in self._studies:
+            scan, given = self._known[study.name], study.patient or study.in_path
+            forms = forms_of(given) if given else (scan.alike, scan.also_alike)
+            for form in filter(None, dict.fromkeys(forms)):
+                if ("patient", form) not in self._marks[study.name]:
+                    yield study.name, ("patient", form)
+
+    def _link(self, doubtful: Iterable[tuple[str, Mark]]) -> None:
         """Keeps together the drawn studies that may be one patient's, unless they are the most.
 
         A wrong link costs the draw nothing. But it would refuse a hospital's own division.
         """
-        drawn = {s.name: self._ids[s.name] for s in self._studies if s.is_held_out is None}
         wider = dict(self._marks)
-        for name, mark in _doubtful(drawn):
+        for name, mark in doubtful:
             if mark not in wider[name]:
                 wider[name] = [*wider[name], mark]
         if wider != self._marks:

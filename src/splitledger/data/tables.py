@@ -9,66 +9,49 @@ several views, so are the files that have the same patient and the same study.
 import functools
 import math
 import re
-from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from pathlib import Path
 from typing import Literal
 
 import numpy as np
 
-from splitledger.config.scans import Scans
-from splitledger.data import cells, filters, patients, variables
-from splitledger.data.names import MEANINGS, Names, require_no_identifier
+from splitledger.config.scans import Scans, line_for
+from splitledger.data import cells, filters, identifiers, patients, variables
+from splitledger.data.doubts import Doubts
+from splitledger.data.headings import OF_CLASSES, USUAL, Headings
+from splitledger.data.names import MEANINGS, Names
+from splitledger.data.presence import Mentions
 from splitledger.data.sheets import Row, Sheet
 from splitledger.data.spreadsheets import restored
+from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
-from splitledger.learning.packing import PLAIN, Packing
 from splitledger.learning.studies import Floats
-from splitledger.learning.tasks.task import Task
+from splitledger.learning.tasks.classes import Classes
 
 YES_OR_NO = "1, 0, -1 for uncertain,"  # as a message lists them
-# What each column of `[scans]` is taken to be called unless the hospital says.
-_USUAL = {
-    "file_column": (
-        *("file", "path", "image index", "image", "filename", "file name"),
-        *("image id", "dicom id"),
-    ),
-    "findings_column": (
-        *("finding labels", "findings", "class", "label", "labels"),
-        *("class name", "finding"),
-    ),
-    "mask_column": ("mask", "label"),
-    "patient_column": ("patient", "patient id", "patientid", "subject id", "subjectid"),
-    "study_column": (
-        *("study", "study id", "studyid", "study instance uid", "studyinstanceuid"),
-        *("accession", "accession number", "accessionnumber"),
-    ),
-}
 _HELD_OUT = "held_out", "held-out", "heldout"
 _ALSO_HELD_OUT = "holdout", "hold out", "is held out", "is holdout", "is test"
 _MOST_OTHER_WORDS = 3  # in a column of sides, such as `tune` and `exclude`. Notes have many more.
-_PRESENCE = "present", "presence", "value"  # headings beside a column that names one finding
+_UNKNOWN = "not known"  # for a cell whose rows disagree, as an empty one may mean "absent"
 _PATIENT_FOLDER = re.compile(r"(?:^|/)(patient[_-]?\d+)/", re.IGNORECASE)  # as in CheXpert
+_DIGITS_OF_A_COUNT = 3
+_UID = re.compile(r"\d+(\.\d+){4,}")
 _STUDY_FOLDER = re.compile(r"(?:.*/)?study[_-]?\d+/", re.IGNORECASE)  # likewise
 
 
 class Table:
     """Raises `BadInputError` if it lacks a column. A bad cell raises `ValueError`, with its fix."""
 
-    def __init__(
-        self,
-        scans: Scans,
-        findings: Sequence[str],
-        task: Task,
-        arithmetic: int,
-        by: Sequence[str] = (),
-        packing: Packing = PLAIN,
-    ) -> None:
+    def __init__(self, scans: Scans, wanted: Wanted) -> None:
+        findings, task, by, packing = wanted.findings, wanted.task, wanted.by, wanted.packing
+        arithmetic = wanted.arithmetic_of_labels
         self.path = Path(scans.labels or Path(str(scans.folder), "labels.csv"))
-        self._scans, self._findings, self._task = scans, findings, task
+        self._scans, self._findings, self._task, self._wanted = scans, findings, task, wanted
         self._arithmetic, self._sheet = arithmetic, Sheet(self.path, arithmetic)
-        self.names = Names(findings, scans, arithmetic)
-        self.file_column = self._required("file_column", "names each study's file")
+        self._headings = Headings(self._sheet, scans, arithmetic)
+        self.names = Names(findings, scans, arithmetic, wanted.is_protected)
+        self.doubts = Doubts(wanted.is_protected)
+        self.file_column = self._headings.required("file_column", "names each study's file")
         self.rows, self.problems = list[tuple[int, Row]](), list[str]()
         for line, row in self._sheet.take_rows(self.file_column):
             if isinstance(row, str):
@@ -76,18 +59,27 @@ class Table:
             else:
                 self.rows.append((line, row))
         every = self.rows
-        self.rows = filters.chosen(self._sheet, every, scans.only or {}, self.file_column)
+        only = scans.only or {}
+        self.rows = filters.chosen(self._sheet, every, only, self.file_column, arithmetic)
         self.unchosen_rows = len(every) - len(self.rows)
-        self._patient_column = self._column("patient_column")
-        identifiers = self.file_column, self._patient_column, *_USUAL["patient_column"]
-        require_no_identifier(self.path, findings, *identifiers)
+        self._cells = [row for _, row in self.rows]
+        self._headings.column("file_column", self._cells)  # as only the rows can show a rival
+        self.patient_column = self._headings.column("patient_column", self._cells)
+        identifiers.require_none(self.path, findings, scans, self.file_column)
         self.mask_column = self._names_column = self._split_column = ""
         self._own_columns = [self._sheet.find([finding]) for finding in findings]
         if task.label_kind == "mask":
-            self.mask_column = self._required("mask_column", "names each study's mask")
-        elif scans.findings_column or not all(self._own_columns):
+            self.mask_column = self._headings.required(
+                "mask_column", "names each study's mask", self._cells
+            )
+        elif findings and (scans.findings_column or not all(self._own_columns)):
             self._names_column = self._column_of_names()
-        if isinstance(scans.uncertain, dict) and not self._names_column:
+        elif wanted.may_reveal_numbers:
+            whose = self.patient_column or self.file_column
+            for column in self._own_columns:
+                said = ((row[column], row[whose]) for row in self._cells)
+                identifiers.require_no_serial_numbers(self.path, column, said)
+        if findings and isinstance(scans.uncertain, dict) and not self._names_column:
             # A node file serves many jobs, so it may name findings that this job does not have.
             for name in (name for name in scans.uncertain if not self._sheet.find([name])):
                 raise self._sheet.lacks(f"`{name}`", "Change `scans.uncertain`.")
@@ -101,15 +93,16 @@ class Table:
         for name in (name for name, found in self._variable_columns.items() if not found):
             fix = "Give each of the job's `network.variables` a column, which may be empty."
             raise self._sheet.lacks(f"`{name}`", fix)
-        self._held_out_column = self._sheet.find(_HELD_OUT)
-        if arithmetic >= 2:  # before which these columns were passed over
-            if not self._held_out_column and self._sheet.find(_ALSO_HELD_OUT) in self._spare():
-                self._held_out_column = self._sheet.find(_ALSO_HELD_OUT)
-            self._split_column = self._column_of_sides()
-            self._restore_text(self.file_column, self._patient_column, self.mask_column)
+        self._held_out_column = ""
+        if not wanted.is_for_a_test:  # which scores every row
+            self._find_sides()
+        if arithmetic >= 2:
+            self._restore_text(self.file_column, self.patient_column, self.mask_column)
         self._number = functools.lru_cache(4096)(self._number_in)
-        self._has_decimal_commas = functools.cache(
-            lambda column: cells.has_decimal_commas(row[column] for _, row in self.rows)
+        self.doubtful_marks = functools.cache(
+            lambda column: cells.doubtful_marks(
+                {row[column] for row in self._cells}, self._sheet.may_group_by_points
+            )
         )
 
     def labels(self, row: Row) -> Floats:
@@ -117,19 +110,28 @@ class Table:
         if self._names_column:
             given = self.names.labels(row[self._names_column])
         else:
-            numbers = [self._number(row[each], each) for each in self._own_columns]
-            given = np.array(numbers, np.float32)
-        return np.asarray(self._task.label(given, self._findings), np.float32)
+            given = np.full(len(self._findings), np.nan, np.float32)
+            for place, column in enumerate(self._own_columns):
+                try:
+                    given[place] = self._number(row[column], column)
+                except ValueError as problem:
+                    self.doubts.note(problem)
+        return self.doubts.label(self._task, given, self._findings)
 
     def is_held_out(self, row: Row) -> bool | None:
         """Returns the study's side, or None if the table leaves that to `scans.held_out_share`."""
-        split = cells.side(row[self._split_column]) if self._split_column else None
-        if not (column := self._held_out_column):
-            if self._split_column and split is None:
+        column, word = self._held_out_column, row[self._split_column] if self._split_column else ""
+        if (split := cells.side(word)) is None and self._split_column:
+            # Beside `held_out`, the column may number the folds of a cross-validation.
+            is_harmless = cells.is_blank(word, 2) or cells.number(word) is not None
+            if not column or (self._arithmetic >= 3 and not is_harmless):
+                others = [*self._scans.other_columns, self._split_column]
                 raise ValueError(
-                    f"`{self._split_column}` cannot be {row[self._split_column]!r}. Write train, "
-                    "validate or test. If that column means something else, rename it."
+                    f"`{self._split_column}` cannot be {word!r}. Write train, validate or test, or "
+                    "leave such rows out with `scans.only`. If that column means something else, "
+                    f"rename it, or set `{line_for('other_columns', others)}`."
                 )
+        if not column:
             return split
         if (is_held_out := self._is_marked(row[column])) is None:
             raise ValueError(f"`{column}` cannot be {row[column]!r}. Write 1, 0 or nothing.")
@@ -142,7 +144,7 @@ class Table:
 
     def patient(self, row: Row, name: str) -> tuple[str, str]:
         """Returns the IDs in the row's cell and in the path of its file. Either may be empty."""
-        cell = row[self._patient_column] if self._patient_column else ""
+        cell = row[self.patient_column] if self.patient_column else ""
         if self._arithmetic >= 2:
             patients.require_whole(cell)
         cell = "" if patients.is_nobody(cell, self._arithmetic) else cell
@@ -154,13 +156,28 @@ class Table:
         if not self._study_column:
             return (folder := _STUDY_FOLDER.match(name.replace("\\", "/"))) and folder[0]
         patients.require_whole(cell := row[self._study_column], "study")
+        if self._arithmetic >= 3 and _UID.fullmatch(cell):  # in which every point counts
+            return cell
         return patients.digest_in(self._arithmetic, cell)
+
+    def counts_studies(self, row: Row) -> bool:
+        """Returns whether the row's study has so short an ID that another patient's may have it."""
+        cell = row[self._study_column] if self._study_column else ""
+        return bool(cell) and sum(map(str.isdigit, cell.lstrip("0"))) <= _DIGITS_OF_A_COUNT
+
+    def whose(self, given: str) -> bytes | None:
+        """Returns the patient of a view. Before arithmetic 3, `anonymous` in a header was one."""
+        return patients.digest_in(2, given) if self._arithmetic >= 3 else patients.digest_of(given)
 
     def variables(self, row: Row) -> tuple[float, ...]:
         columns = self._variable_columns
         given = {name: row[column] for name, column in columns.items()}
         return variables.values_of(
-            self._packing, given, lambda name: self._has_decimal_commas(columns[name])
+            self._packing,
+            given,
+            self._wanted.arithmetic,
+            lambda name: self.doubtful_marks(columns[name]),
+            self.doubts,
         )
 
     def merged(self, rows: list[Row], of: Literal["file", "study"] = "file") -> Row:
@@ -170,7 +187,7 @@ class Table:
         meanings: dict[str, Callable[[str], object]] = {
             **dict.fromkeys(self._variable_columns.values(), _number_or_word),
             self._study_column: patients.digest_of,
-            self._patient_column: patients.digest_of,
+            self.patient_column: patients.digest_of,
             self._held_out_column: self._is_marked,
             self._split_column: cells.side,
             self.mask_column: str,
@@ -178,57 +195,44 @@ class Table:
         merged = dict(rows[0])
         if column := self._names_column:
             merged[column] = "|".join(filter(None, (row[column] for row in rows)))
+            if of == "study" and self._arithmetic >= 3:
+                meanings[column] = lambda cell: self.names.labels(cell).tobytes()
         elif not self.mask_column:
             meanings |= {c: functools.partial(self._compared, column=c) for c in self._own_columns}
         for column in filter(None, dict.fromkeys([*self.subgroup_columns, *meanings])):
+            unread = [row[column] for row in rows if self._is_unread(row[column])]
             given = (row[column] for row in rows if not cells.is_blank(row[column], 2))
+            given = (cell for cell in given if cell not in unread)
             said = [*{meanings.get(column, cells.folded)(cell): cell for cell in given}.values()]
             if of == "study" and column not in meanings:  # such as each view's own projection
                 said = [" + ".join(sorted(said, key=cells.folded))]
-            if len(said) > 1 and of == "study":
-                raise ValueError(
-                    f"`{column}` is both {said[0]!r} and {said[1]!r} in the views of its study. "
-                    "Make their rows agree, or give the views different studies."
-                )
             if len(said) > 1:
-                raise ValueError(
-                    f"an earlier row has this file too, and `{column}` is both {said[0]!r} and "
-                    f"{said[1]!r}. Correct the file's name, or combine its rows into one row."
-                )
-            merged[column] = said[0] if said else ""
+                problem = _disagreement(column, said[0], said[1], of)
+                of_values = self._names_column, *self._own_columns, *self._variable_columns.values()
+                if column not in of_values:
+                    raise problem
+                self.doubts.note(problem)
+                said = [_UNKNOWN]
+            # A word for no value may be one of the job's own classes or categories.
+            words = sorted(row[column] for row in rows if row[column] and self._arithmetic >= 3)
+            merged[column] = next(iter(said or unread or words), "")
         return merged
 
     def require_names_mean_presence(self, files: list[list[Row]]) -> None:
         """Refuses rows such as `1.png,mass,0`, where another column says if a finding is there."""
-        if not (names := self._names_column):
+        if not self._names_column:
             return
-        fix = "Give each file one row, with a column for each finding."
-        several = [rows for rows in files if len(rows) > 1]
-        for column in self._spare():
-            is_of_rows = any(len({row[column] for row in rows}) > 1 for rows in several)
-            is_so_named = self._arithmetic >= 2 and cells.bare(column) in _PRESENCE
-            if not (is_of_rows or is_so_named):  # as a column such as `sex` is neither
-                continue
-            said = defaultdict[str, set[float | None]](set)  # by finding
-            for row in (row for rows in files for row in rows):
-                if (truth := cells.truth(row[column])) is None and cells.is_blank(row[column], 2):
-                    continue
-                said[row[names]].add(truth)
-            says_both = any(1 in each and len(each) > 1 for each in said.values())
-            if says_both and not any(None in each for each in said.values()):
-                raise BadInputError(
-                    f"{self.path}: a file has a row for each of its `{names}`, and `{column}` "
-                    f"seems to say whether that is present. {fix} Remove `{column}` if it means "
-                    "anything else."
-                )
-        # Such a column may have any words. But then the rows name every finding, present or not.
-        every = {row[names] for rows in files for row in rows}
-        complete = sum({row[names] for row in rows} == every for rows in several)
-        if len(every) > 1 and complete > max(len(files) / 2, 1):
-            raise BadInputError(
-                f"{self.path}: most files have a row for every `{names}`, so they would be trained "
-                f"as having all of those. {fix}"
-            )
+        mentions, is_new = Mentions(self.path, files, self._names_column), self._arithmetic >= 3
+        known = self._study_column, *self._variable_columns.values(), *self.subgroup_columns
+        are_classes = isinstance(self._task, Classes)
+        if not (found := [c for c in self._spare() if mentions.plainly_says(c, self._arithmetic)]):
+            mentions.require_some_left_out()
+        unknown = [each for each in self._spare() if is_new and each not in (*known, *found)]
+        if found := found + [each for each in unknown if mentions.may_say(each, are_classes)]:
+            raise mentions.refusal(found, self._scans.other_columns if is_new else None)
+
+    def _is_unread(self, cell: str) -> bool:
+        return cells.is_unread(cell, self._scans.unread, self._arithmetic)
 
     def _is_marked(self, cell: str) -> bool | None:
         if (truth := cells.truth(cell)) in (0, 1):
@@ -236,18 +240,23 @@ class Table:
         return False if cells.is_blank(cell, 2) else cells.side(cell)
 
     def _compared(self, cell: str, column: str) -> str:
-        return str(self._number(cell, column))  # as NaN does not equal itself
+        try:
+            return str(self._number(cell, column))  # as NaN does not equal itself
+        except ValueError:  # which `labels` raises again, unless the rows disagree
+            return cell
 
     def _number_in(self, cell: str, column: str) -> float:
         is_yes_or_no = self._task.label_kind == "yes or no"
+        if self._is_unread(cell):
+            return math.nan
         if cells.is_blank(cell, 2):  # for arithmetic 1 too, which refused the words it did not know
             return MEANINGS[self._scans.blank] if is_yes_or_no else math.nan
         if is_yes_or_no:
             if (truth := cells.truth(cell)) is not None:
                 return MEANINGS[self._scans.uncertain_of(column)] if truth < 0 else truth
         else:
-            has_commas = self._arithmetic >= 2 and self._has_decimal_commas(column)
-            cells.require_unambiguous(column, cell, has_commas)
+            marks = self.doubtful_marks(column) if self._arithmetic >= 2 else ","
+            cells.require_unambiguous(column, cell, marks)
             if (number := cells.number(cell)) is not None and math.isfinite(number):
                 return number
         allowed = YES_OR_NO if is_yes_or_no else "a number such as 52.5,"
@@ -260,16 +269,35 @@ class Table:
 
     def _spare(self) -> list[str]:
         """Returns the columns that are not read for anything else."""
-        read = [self.file_column, self._patient_column, self.mask_column, self._names_column]
+        read = [self.file_column, self.patient_column, self.mask_column, self._names_column]
         read += self._held_out_column, self._split_column, *self._own_columns
-        return [column for column in self._sheet.columns if column and column not in read]
+        unread = (column for column in self._sheet.columns if column and column not in read)
+        return [column for column in unread if not self._headings.is_other(column)]
+
+    def _find_sides(self) -> None:
+        self._held_out_column = self._sheet.find(_HELD_OUT)
+        if self._arithmetic < 2:  # which passed the other columns over
+            return
+        if not self._held_out_column and self._sheet.find(_ALSO_HELD_OUT) in self._spare():
+            self._held_out_column = self._sheet.find(_ALSO_HELD_OUT)
+        usual = set(map(cells.bare, _HELD_OUT + _ALSO_HELD_OUT)) if self._arithmetic >= 3 else ()
+        for rival in [column for column in self._spare() if cells.bare(column) in usual]:
+            first = self._held_out_column = self._held_out_column or rival
+            if any(
+                self._is_marked(r[rival]) and not self._is_marked(r[first]) for r in self._cells
+            ):
+                raise BadInputError(
+                    f"{self.path}: `{rival}` holds out studies that `{first}` would have trained "
+                    "on. Make the two columns agree, or remove one."
+                )
+        self._split_column = self._column_of_sides()
 
     def _column_of_sides(self) -> str:
         """Returns the column `split`, or one of any name that says `train` and `test` as it does.
 
         A column that says only `train` holds nothing out, and so leaves that to the share.
         """
-        named, found = self._sheet.find(["split"]), []
+        named, found, halves = self._sheet.find(["split"]), [], []
         for column in self._spare():
             sides, others = set[bool | None](), set[str]()
             for _, row in self.rows:
@@ -281,6 +309,10 @@ class Table:
             else:
                 if sides >= {True, False} or (column == named and sides - {False}):
                     found.append(column)
+                elif self._arithmetic >= 3 and len(sides) > 1 and (others or True in sides):
+                    halves.append(column)
+        if not found:  # `train_val` and `test`, for example. But `valid` may go with `invalid`.
+            found = [c for c in halves if all(cells.bare(r[c]) != "valid" for r in self._cells)]
         if len(found) > 1 and named not in found:
             raise BadInputError(
                 f"{self.path}: `{found[0]}` and `{found[1]}` both say which studies to hold out. "
@@ -290,15 +322,28 @@ class Table:
 
     def _column_of_studies(self) -> str:
         """Returns that column, which a table does not need if its paths name the studies."""
+        # A patient's studies may be numbered from 1, so an ID is compared with its patient's.
+        columns = self._headings.among(USUAL["study_column"]) if self._arithmetic >= 3 else []
+        rows = [self._with_patient(row, columns) for row in self._cells if len(columns) > 1]
         if all(self.study(row, row[self.file_column]) for _, row in self.rows):
-            return self._column("study_column")
-        return self._required("study_column", "the views of one study share")
+            return self._headings.column("study_column", rows)
+        return self._headings.required("study_column", "the views of one study share", rows)
+
+    def _with_patient(self, row: Row, columns: list[str]) -> Row:
+        whose = (
+            patients.digest_of(row[self.patient_column] if self.patient_column else "") or b""
+        ).hex()
+        ids = {column: patients.digest_in(2, row[column]) for column in columns}
+        return {column: whose + own.hex() if own else "" for column, own in ids.items()}
 
     def _column_of_names(self) -> str:
         """A table that has a column for some findings was meant to have one for each."""
         may_name = self._task.label_kind == "yes or no"
         is_meant = self._scans.findings_column or not any(self._own_columns)
-        if not (column := self._column("findings_column") if may_name and is_meant else ""):
+        column, preferred = "", OF_CLASSES if isinstance(self._task, Classes) else ()
+        if may_name and is_meant:
+            column = self._headings.column("findings_column", self._cells, preferred)
+        if not column:
             lacking = [f"`{each}`" for each in self._findings if not self._sheet.find([each])]
             fix = "Give each of the job's `data.findings` a column, which may be empty"
             if may_name:
@@ -306,19 +351,17 @@ class Table:
             raise self._sheet.lacks(", ".join(lacking) or "nothing", f"{fix}.")
         return column
 
-    def _column(self, key: str) -> str:
-        """Returns the heading that this key of `[scans]` stands for, if the table has one."""
-        if not (given := getattr(self._scans, key)):
-            return self._sheet.find(_USUAL[key])
-        if not (found := self._sheet.find([given])):
-            raise self._sheet.lacks(f"`{given}`", f"Change `scans.{key}`.")
-        return found
 
-    def _required(self, key: str, purpose: str) -> str:
-        if not (found := self._column(key)):
-            fix = f"Add it, or name the column that {purpose} in `scans.{key}`."
-            raise self._sheet.lacks(f"`{_USUAL[key][0]}`", fix)
-        return found
+def _disagreement(column: str, one: str, other: str, of: str) -> ValueError:
+    if of == "study":
+        return ValueError(
+            f"`{column}` is both {one!r} and {other!r} in the views of its study. Make their rows "
+            "agree, or give the views different studies."
+        )
+    return ValueError(
+        f"an earlier row has this file too, and `{column}` is both {one!r} and {other!r}. Correct "
+        "the file's name, or combine its rows into one row."
+    )
 
 
 def _number_or_word(cell: str) -> float | str:

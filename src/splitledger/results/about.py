@@ -97,7 +97,7 @@ def read_scans(
         try:
             if not 1 <= len(views) <= packing.views:
                 raise ValueError(f"it has {len(views)} views. Give 1 to {packing.views}.")
-            values = values_of(packing, own)
+            values = values_of(packing, own, about.reading.version)
         except ValueError as error:
             raise BadInputError(f"{', '.join(map(str, views)) or 'A study'}: {error}") from None
         reading = {str(file): functools.partial(read_scan, Path(file), *how) for file in views}

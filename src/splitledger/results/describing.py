@@ -16,6 +16,7 @@ from splitledger.config.scans import Scans
 from splitledger.data import patients, sources, variables
 from splitledger.data.own_studies import some_of
 from splitledger.data.tables import YES_OR_NO
+from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
 from splitledger.learning.packing import Packing, packing_of
 from splitledger.learning.studies import Floats
@@ -35,17 +36,21 @@ def describe(job: Job, name: str, scans: Scans | None, are_numbers: bool) -> dic
             "`data.findings`, and a `[scans]` with a `folder`."
         )
     scans, task = scans.of(name), _ANY_NUMBERS if are_numbers else Findings()
-    wanted = sources.Wanted(job.data.findings, task, _ANY_SHAPE, "", job.versions.arithmetic)
-    wanted = wanted._replace(packing=packing_of(job.network))
-    origin, studies, problems, names, unchosen_rows = sources.list_folder(scans, wanted)
+    wanted = Wanted(job.data.findings, task, _ANY_SHAPE, packing=packing_of(job.network)).of(job)
+    origin, studies, problems, names, unchosen_rows, doubts, _ = sources.list_folder(scans, wanted)
     names.check(origin)
+    problems, by_patient = [*problems, *doubts], Counter[bytes | None]()
+    for study in studies:
+        try:
+            given = study.patient or study.in_path or study.read_patient()
+            by_patient[patients.digest_in(wanted.arithmetic, given)] += 1
+        except ValueError as error:
+            problems.append(f"{study.name}: {error}")
     if problems:
         may_be_numbers = any(YES_OR_NO in each for each in problems)
         hint = " If the findings are numbers, add `--numbers`." if may_be_numbers else ""
         heading = f"{origin}: {len(problems):,} of {name}'s studies cannot be used.{hint}"
         raise BadInputError("\n  ".join([heading, *some_of(problems, scans)]))
-    given = (study.patient or study.in_path or study.read_patient() for study in studies)
-    by_patient = Counter(patients.digest_in(wanted.arithmetic, each) for each in given)
     labels = np.array([study.labels for study in studies]).reshape(-1, len(wanted.findings))
     summed_up = _of_numbers if are_numbers else _of_answers
     return {

@@ -33,5 +33,5 @@ def held_out_in(place: Path, name: str | None) -> list[Identity]:
         past = with_secret(past_at(RunFolder(place), config, job), Path(config.credentials))
     if not job.data.findings:
         return open_studies(job, name, past).held_out_identities()
-    (own := open_own(job, name, past)).require_untrained()
+    (own := open_own(job, name, past, is_watched=place.is_dir())).require_untrained()
     return own.identify(own.held_out)

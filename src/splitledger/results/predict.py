@@ -16,6 +16,7 @@ from splitledger.config.scans import Scans, scans_named
 from splitledger.data import images, sources
 from splitledger.data.decoders import Decode, decoded
 from splitledger.data.own_studies import some_of
+from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import privacy, settling, untrained
 from splitledger.learning.studies import Floats, Shape
@@ -77,10 +78,10 @@ def _in_table(paths: list[Path], model: Model) -> NewScans:
 
 
 def _listed(
-    listing_of: Callable[[sources.Wanted], sources.Listing], scans: Scans, model: Model
+    listing_of: Callable[[Wanted], sources.Listing], scans: Scans, model: Model
 ) -> NewScans:
     packing = model.network.packing
-    wanted = sources.Wanted((), Findings(), packing.view_shape(model.network.input_shape))._replace(
+    wanted = Wanted((), Findings(), packing.view_shape(model.network.input_shape))._replace(
         arithmetic=model.reading.version, is_for_a_test=True, packing=packing
     )
     origin, studies, problems, *_ = listing_of(wanted)

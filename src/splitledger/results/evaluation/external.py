@@ -20,6 +20,7 @@ from splitledger.data.cache import Known
 from splitledger.data.decoders import from_decoders
 from splitledger.data.own_studies import identities_of, scan_and_digests, some_of
 from splitledger.data.sides import Past
+from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
 from splitledger.learning.intervals import Result, estimate
 from splitledger.learning.studies import Floats, Identity, Indices
@@ -84,7 +85,7 @@ def evaluate(
     if twice := [each for each in columns if columns.count(each) > 1]:
         raise BadInputError(f"`--by` names `{twice[0]}` twice. Give it once, with all its limits.")
     packing = model.network.packing
-    wanted = sources.Wanted(findings, task, packing.view_shape(model.network.input_shape))._replace(
+    wanted = Wanted(findings, task, packing.view_shape(model.network.input_shape))._replace(
         arithmetic=model.reading.version, is_for_a_test=True, by=columns, packing=packing
     )
     scans = replace(scans, window=scans.window or model.reading.window)
@@ -95,8 +96,11 @@ def evaluate(
     )
     listing.names.check(listing.origin)
     studies, known = listing.studies, dict[str, Known]()
+    marks = listing.doubtful_marks or [","] * len(groupings)
     members = {
-        grouping.column: grouping.members([study.subgroups[place] for study in studies])
+        grouping.column: grouping.members(
+            [study.subgroups[place] for study in studies], marks[place]
+        )
         for place, grouping in enumerate(groupings)
     }
     predictions, labels = _scored(model, listing, scans, wanted, known, tell)
@@ -129,7 +133,7 @@ def _scored(
     model: ExportedModel,
     listing: sources.Listing,
     scans: Scans,
-    wanted: sources.Wanted,
+    wanted: Wanted,
     known: dict[str, Known],
     tell: Callable[[str], None],
 ) -> tuple[Floats, Floats]:

@@ -31,11 +31,14 @@ class Grouping(NamedTuple):
         numbers = {each for each in cuts if each is not None and math.isfinite(each)}
         return cls(column, tuple(sorted(numbers))) if column and None not in cuts else cls(option)
 
-    def members(self, given: Sequence[str]) -> dict[str, Indices]:
-        """Returns the numbers of each subgroup's studies, given every study's cell."""
+    def members(self, given: Sequence[str], marks: str = ",") -> dict[str, Indices]:
+        """Returns the numbers of each subgroup's studies, given every study's cell.
+
+        `marks` are those that may separate thousands in this column.
+        """
         found, names = defaultdict[_Key, list[int]](list), dict[_Key, str]()
         for number, cell in enumerate(given):
-            key, name = self._subgroup_of(cell)
+            key, name = self._subgroup_of(cell, marks)
             found[key].append(number)
             names.setdefault(key, name)
         if len(found) > _MOST_SUBGROUPS:
@@ -45,20 +48,22 @@ class Grouping(NamedTuple):
             )
         return {names[key]: np.array(found[key]) for key in sorted(found)}
 
-    def _subgroup_of(self, cell: str) -> tuple[_Key, str]:
+    def _subgroup_of(self, cell: str, marks: str) -> tuple[_Key, str]:
         """Returns a key, which all spellings of a value share and by which it sorts, and a name."""
         if cells.is_blank(cell, 2):
             return (math.inf, "\U0010ffff"), UNKNOWN
-        number = cells.number(cell)
+        number = None if cells.is_ambiguous(cell, marks) else cells.number(cell)
         if number is None or not math.isfinite(number):
             if self.cuts:
                 raise BadInputError(
                     f"`--by` divides `{self.column}` into ranges, but one of its cells is "
-                    f"{cell!r}. Write a number there, or nothing."
+                    f"{cell!r}. Write a number there, with a decimal point and with nothing "
+                    "between the thousands, or leave the cell empty."
                 )
             return (math.inf, cells.folded(cell)), cell.strip()
         if not self.cuts:
             return (number, ""), cell.strip()
-        between = (f"{low:g} to under {high:g}" for low, high in itertools.pairwise(self.cuts))
-        names = [f"under {self.cuts[0]:g}", *between, f"{self.cuts[-1]:g} and over"]
+        cuts = [np.format_float_positional(each, trim="-") for each in self.cuts]
+        between = (f"{low} to under {high}" for low, high in itertools.pairwise(cuts))
+        names = [f"under {cuts[0]}", *between, f"{cuts[-1]} and over"]
         return (place := bisect.bisect_right(self.cuts, number), ""), names[place]
