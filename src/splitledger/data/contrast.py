@@ -14,6 +14,7 @@ from splitledger.errors import BadInputError
 
 _FAINT = 0.1  # of the range from black to white. Twelve bits in a window of sixteen fill 0.06.
 _FAT_HU, _SHARE_BELOW_FAT = -100, 0.01
+_SHADES, _WIDE_GAP, _STRAY_SHARE = 100, 0.75, 0.001  # so few pixels lie so far from all others
 _PIXELS_LOOKED_AT = 100_000
 _NEARLY_ALL = 0.5, 99.5  # percentiles
 
@@ -46,6 +47,29 @@ def require_visible(
             f"most of its pixels run from {low:g} to {high:g}, and a few others from {darkest:g} "
             f"to {brightest:g}, so the patient would be in nearly one shade. Set `scans.window` to "
             "the values of black and white, or give the file a window that fits."
+        )
+
+
+def require_fair_stretch(shown: NDArray[Any], may_be_x_ray: bool) -> None:
+    """Refuses a stretched scan in which a marker or a dead pixel has set every other shade."""
+    values = shown.ravel()[:: shown.size // _PIXELS_LOOKED_AT | 1]
+    between = values[(values > 0) & (values < 1)]
+    if not between.size or between.min() == between.max():
+        return
+    dark, bright = np.percentile(between, _NEARLY_ALL)
+    is_hidden = may_be_x_ray and bright - dark < _FAINT
+    if not is_hidden and bright - dark < 1 - _WIDE_GAP:
+        # A tracer or an implant is rightly bright, but it fades into its surroundings.
+        counts, _ = np.histogram(shown, _SHADES, (0, 1))
+        gaps = np.diff(filled := np.flatnonzero(counts))
+        below = counts[: filled[gaps.argmax()] + 1].sum()
+        are_few = min(below, shown.size - below) <= max(_STRAY_SHARE * shown.size, 1)
+        is_hidden = are_few and gaps.max() > _WIDE_GAP * _SHADES
+    if is_hidden:
+        raise BadInputError(
+            "a few extreme pixels, such as a marker, leave the rest of the picture only "
+            f"{bright - dark:.0%} of the shades. Remove those pixels, or set `scans.window` to the "
+            'values of black and white. To accept such pictures, set it to "stretch".'
         )
 
 

@@ -1,7 +1,9 @@
 """Reads DICOM as a viewer shows it: a picture, a cine loop in one file, or a series in a folder."""
 
+import itertools
 import re
 import warnings
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -11,7 +13,6 @@ from numpy.typing import NDArray
 from pydicom.pixels.utils import pixel_array
 
 from splitledger.config.scans import Window
-from splitledger.config.versions import NEWEST
 from splitledger.data import dicom_shades
 from splitledger.data.decoders import raise_if_passing, unreadable, why
 from splitledger.data.pictures import Picture, evenly, placed
@@ -20,6 +21,10 @@ from splitledger.errors import BadInputError
 _SAME_PLACE_MM = 0.01
 _WIDEST_GAP = 1.5  # times the narrowest, between the slices of a series that lacks none
 _PREAMBLE_BYTES = 128
+_POSITION, _DIRECTIONS, _SPACING = "ImagePositionPatient", "ImageOrientationPatient", "PixelSpacing"
+_COUNTS = {_POSITION: 3, _DIRECTIONS: 6, _SPACING: 2}
+_OF_SLICES = "CT", "MR", "PT"  # modalities whose every picture has a place in the patient
+_PLACES_OF_FRAMES = "SliceVector", "SliceLocationVector", "GridFrameOffsetVector"
 
 _GROUPS = (  # in which an enhanced file keeps what any other has at its top level
     *("PixelValueTransformationSequence", "FrameVOILUTSequence", "PixelMeasuresSequence"),
@@ -40,12 +45,21 @@ def is_dicom(path: Path) -> bool:
         )
 
 
+def may_be_dicom(path: Path) -> bool:
+    """Also says so of a file without the preamble, which begins with a tag of group 2 or 8."""
+    if (is_known := is_dicom(path)) or not path.is_file() or _is_bookkeeping(path):
+        return is_known
+    with path.open("rb") as file:
+        return file.read(2) in (b"\x02\0", b"\x08\0", b"\0\x08")
+
+
 def _is_bookkeeping(path: Path) -> bool:
     return path.name.startswith(".") or path.name == "DICOMDIR"
 
 
 def files_in(folder: Path) -> list[Path]:
-    return sorted(filter(is_dicom, folder.iterdir()))
+    paths = sorted(folder.iterdir())
+    return [*filter(is_dicom, paths)] or [*filter(may_be_dicom, paths)]
 
 
 def is_clip(path: Path) -> bool:
@@ -58,61 +72,92 @@ def patient_id(path: Path) -> str:
     Raises `ValueError`, with the fix, if the header cannot be read.
     """
     try:
-        first = next(filter(is_dicom, sorted(path.iterdir()) if path.is_dir() else [path]), None)
+        paths = sorted(path.iterdir()) if path.is_dir() else [path]
+        first = next(itertools.chain(filter(is_dicom, paths), filter(may_be_dicom, paths)), None)
         return str(_header(first, "PatientID").get("PatientID") or "").strip() if first else ""
     except Exception as error:
         raise_if_passing(error)
         raise ValueError(unreadable(why(error))) from None
 
 
-def read_file(
-    path: Path, frames: int, window: Window, arithmetic: int = NEWEST.arithmetic
-) -> Picture:
+def read_file(path: Path, frames: int, window: Window, arithmetic: int, mends: bool) -> Picture:
     """Of a clip it takes so many frames, evenly. To average them would blur what moves."""
-    study = _read(path, arithmetic)
-    is_enhanced = "Enhanced" in pydicom.uid.UID(study.get("SOPClassUID") or "").name
-    if _frames(study) > 1 and (is_enhanced or "PerFrameFunctionalGroupsSequence" in study):
-        raise BadInputError(
-            "it is an enhanced multi-frame file, whose geometry is not read. Convert it to NIfTI, "
-            "for example with dcm2niix."
-        )
-    stored = study.pixel_array[None] if _frames(study) == 1 else _some_frames(study, frames)
-    values = dicom_shades.shown([(stored, study)], window, arithmetic)
+    study = _read(path, mends)
+    if arithmetic >= 2:
+        dicom_shades.mend(study, path.name)
+    if _frames(study) > 1:
+        _require_clip(study, arithmetic)
+    stored = _stored(study, frames, mends)
+    picture = dicom_shades.shown([(stored, study)], window, arithmetic)
+    if arithmetic >= 3 and not _has(study, _POSITION):  # its directions alone say how to turn it
+        study.ImagePositionPatient = [0, 0, 0]
     plane = _affine(study, np.zeros(3)) if _frames(study) == 1 and _is_placed(study) else None
-    return Picture(values, (_frames(study), *values.shape[2:]), plane=plane)
+    return picture._replace(size=(_frames(study), study.Rows, study.Columns), plane=plane)
 
 
-def read_series(
-    folder: Path, frames: int, window: Window, arithmetic: int = NEWEST.arithmetic
-) -> Picture:
+def read_series(folder: Path, frames: int, window: Window, arithmetic: int, mends: bool) -> Picture:
     """Slices are ordered by their positions. If all have the same, they are a clip's frames."""
     paths = files_in(folder)
-    if arithmetic >= 2:
-        _require_none_broken(folder, paths)
-    slices = [_read(path, arithmetic) for path in paths]
+    # A slice that is lost at either end of a series leaves no gap, so nothing else would notice.
+    for path in broken_among(sorted(folder.iterdir()), paths) if arithmetic >= 2 else ():
+        raise BadInputError(
+            f"{path.name} lies among its slices, but is empty or is not DICOM. Export the "
+            "whole series again. If that file is no slice, take it out of the folder."
+        )
+    slices = [_read(path, mends) for path in paths]
+    if mends:
+        _require_same_tags(slices)
+    for each in slices if arithmetic >= 2 else ():
+        dicom_shades.mend(each, _name(each))
     _require_one_series(slices)
     affine = _sort_by_position(slices)
     size = (len(slices), slices[0].Rows, slices[0].Columns)
     if affine is None:
+        # A model of an earlier arithmetic may have learned from series that have no place at all.
+        if arithmetic >= 3 or (mends and any(map(_is_placed, slices))):
+            _require_one_place(slices)
         _sort_by_number(slices)
         slices = [slices[frame] for frame in evenly(frames, len(slices))]
-    stored = [(pixel_array(each)[None], each) for each in slices]
-    picture = Picture(dicom_shades.shown(stored, window, arithmetic), size)
+    stored = [(_stored(each, 1, mends), each) for each in slices]
+    picture = dicom_shades.shown(stored, window, arithmetic)._replace(size=size)
     return picture if affine is None else picture.upright(affine)
 
 
-def _read(path: Path, arithmetic: int = NEWEST.arithmetic) -> pydicom.FileDataset:
+def _read(path: Path, mends: bool) -> pydicom.FileDataset:
     study = pydicom.dcmread(path, force=True)
     if "PixelData" not in study:
         raise ValueError(f"{path.name} contains no image")
-    # Files from before the standard had a header are of this syntax.
-    if "TransferSyntaxUID" not in study.file_meta:
-        study.file_meta.TransferSyntaxUID = pydicom.uid.ImplicitVRLittleEndian
+    if "TransferSyntaxUID" not in study.file_meta:  # as before the standard had a header
+        if mends and study["PixelData"].is_undefined_length:
+            raise ValueError(f"{path.name} is compressed, and does not say how")
+        is_big = (
+            mends and study.original_encoding[1] is False
+        )  # as pydicom has found its tags to be
+        study.file_meta.TransferSyntaxUID = (
+            pydicom.uid.ExplicitVRBigEndian if is_big else pydicom.uid.ImplicitVRLittleEndian
+        )
     if _frames(study) == 1:
         _lift_groups(study)
-    if arithmetic >= 2:
-        dicom_shades.mend(study, path.name)
     return study
+
+
+def _require_clip(study: pydicom.Dataset, arithmetic: int) -> None:
+    """Refuses a file whose frames may lie side by side, and not follow each other in time."""
+    is_enhanced = "Enhanced" in pydicom.uid.UID(study.get("SOPClassUID") or "").name
+    if is_enhanced or "PerFrameFunctionalGroupsSequence" in study:
+        kind = "an enhanced multi-frame file"
+    elif arithmetic >= 3 and (
+        study.get("SpacingBetweenSlices")
+        or "RECON" in str(study.get("ImageType"))
+        or dicom_shades.modality_of(study) in _OF_SLICES
+        or any(len(set(np.ravel(study.get(tag) or 0))) > 1 for tag in _PLACES_OF_FRAMES)
+    ):
+        kind = "a volume in one file"
+    else:
+        return
+    raise BadInputError(
+        f"it is {kind}, whose geometry is not read. Convert it to NIfTI, for example with dcm2niix."
+    )
 
 
 def _lift_groups(study: pydicom.Dataset) -> None:
@@ -130,28 +175,45 @@ def _frames(study: pydicom.Dataset) -> int:
     return int(study.get("NumberOfFrames") or 1)
 
 
-def _some_frames(study: pydicom.Dataset, count: int) -> NDArray[Any]:
-    indices = evenly(count, _frames(study)).tolist()
-    return np.stack([pixel_array(study, index=index) for index in indices])
+def _stored(study: pydicom.Dataset, frames: int, mends: bool) -> NDArray[Any]:
+    """Returns the stored numbers of a picture, or of so many frames of a clip."""
+    bits, top = study.get("BitsStored") or 0, (study.get("HighBit") or 0) + 1
+    if not (mends and 0 < bits < top <= (study.get("BitsAllocated") or 0)):
+        return _decoded(study, frames)
+    if study.file_meta.TransferSyntaxUID.is_compressed:
+        raise BadInputError(
+            f"it is compressed, and has {bits} bits with the HighBit {top - 1}, on which decoders "
+            "disagree. Decompress it, or correct the HighBit."
+        )
+    study.BitsStored = top  # or pydicom would keep the lowest bits, and not the highest
+    wide, study.BitsStored = _decoded(study, frames), bits
+    # Some machines state a HighBit of 15 for every picture, and fill the lowest bits all the same.
+    lowest = -(2 ** (bits - 1)) if study.PixelRepresentation else 0
+    is_low = lowest <= wide.min() and wide.max() < lowest + 2**bits
+    return wide if is_low and (wide % 2 ** (top - bits)).any() else wide >> (top - bits)
+
+
+def _decoded(study: pydicom.Dataset, frames: int) -> NDArray[Any]:
+    if _frames(study) > 1:
+        indices = evenly(frames, _frames(study)).tolist()
+        return np.stack([pixel_array(study, index=index) for index in indices])
+    stored = pixel_array(study)
+    if stored.ndim > 2 + (study.SamplesPerPixel > 1):
+        raise ValueError(f"a file holds {len(stored)} frames, and its header speaks of one")
+    return stored[None]
 
 
 # The order of a series.
 
 
-def _require_none_broken(folder: Path, slices: list[Path]) -> None:
-    """Refuses a folder in which a file seems to be a slice, but is not DICOM.
-
-    A slice that is lost at either end of a series leaves no gap, so nothing else would notice.
-    """
-    patterns, suffixes = set(map(_pattern, slices)), set(map(_suffix, slices))
-    for path in sorted({*folder.iterdir()} - {*slices}):
-        if _is_bookkeeping(path) or path.is_dir() or _suffix(path) not in suffixes:
+def broken_among(paths: Iterable[Path], scans: Collection[Path]) -> Iterator[Path]:
+    """Yields the files that are not among the scans, but are named like those or are empty."""
+    patterns, suffixes, known = set(map(_pattern, scans)), set(map(_suffix, scans)), set(scans)
+    for path in paths:
+        if path in known or _is_bookkeeping(path) or path.is_dir() or _suffix(path) not in suffixes:
             continue
         if _pattern(path) in patterns or _is_blank(path):
-            raise BadInputError(
-                f"{path.name} lies among its slices, but is empty or is not DICOM. Export the "
-                "whole series again. If that file is no slice, take it out of the folder."
-            )
+            yield path
 
 
 def _pattern(path: Path) -> str:
@@ -184,7 +246,10 @@ def _require_one_series(slices: list[pydicom.FileDataset]) -> None:
             raise BadInputError(
                 f"{_name(each)} is a clip by itself. Name that file, and not its folder."
             )
-        facing = [own.get("ImageOrientationPatient") or [0] * 6 for own in (each, slices[0])]
+        facing = [
+            _numbers(own, _DIRECTIONS) if own.get(_DIRECTIONS) else np.zeros(6)
+            for own in (each, slices[0])
+        ]
         is_as_large = (each.Rows, each.Columns) == (slices[0].Rows, slices[0].Columns)
         if not (is_as_large and np.allclose(facing[0], facing[1], atol=0.01)):
             raise BadInputError(
@@ -193,14 +258,42 @@ def _require_one_series(slices: list[pydicom.FileDataset]) -> None:
             )
 
 
+def _require_same_tags(slices: list[pydicom.FileDataset]) -> None:
+    """Refuses a series in which a slice has lost its rescale, and so would be in another unit."""
+    for tag, default in ("RescaleSlope", 1), ("RescaleIntercept", 0):
+        lacking = [each for each in slices if each.get(tag) in (None, "")]
+        if lacking and any(each.get(tag) not in (None, "", default) for each in slices):
+            raise BadInputError(
+                f"{_name(lacking[0])} lacks the {tag} that other slices have. Export the whole "
+                "series again, or take that file out of the folder if it does not belong."
+            )
+
+
+def _require_one_place(slices: list[pydicom.FileDataset]) -> None:
+    """Refuses to take a volume for a clip. Its numbers may run from the head or from the feet."""
+    if not (lacking := [each for each in slices if not _is_placed(each)]):
+        return
+    places = (
+        {str(each.get(tag)) for each in slices if each.get(tag) is not None}
+        for tag in (_POSITION, "SliceLocation")
+    )
+    count = max(map(len, places))
+    if count > 1 or (not count and dicom_shades.modality_of(slices[0]) in _OF_SLICES):
+        tag = _DIRECTIONS if _has(lacking[0], _POSITION) else _POSITION
+        raise BadInputError(
+            f"{_name(lacking[0])} lacks its {tag}, so the position of the slices in the patient "
+            "is not known. Export the whole series again with that tag, or convert it to NIfTI."
+        )
+
+
 def _sort_by_position(slices: list[pydicom.FileDataset]) -> NDArray[Any] | None:
     """Returns where the volume lies, or None if the files do not make one."""
     if not all(map(_is_placed, slices)):
         return None
-    across, down = np.array(slices[0].ImageOrientationPatient, float).reshape(2, 3)
+    across, down = _numbers(slices[0], _DIRECTIONS).reshape(2, 3)
     normal = np.cross(across, down)
-    slices.sort(key=lambda each: float(np.array(each.ImagePositionPatient, float) @ normal))
-    corners = np.array([each.ImagePositionPatient for each in slices], float)
+    slices.sort(key=lambda each: float(_numbers(each, _POSITION) @ normal))
+    corners = np.array([_numbers(each, _POSITION) for each in slices])
     gaps_mm = np.diff(corners @ normal)
     if gaps_mm.max() < _SAME_PLACE_MM:
         return None
@@ -219,14 +312,21 @@ def _sort_by_position(slices: list[pydicom.FileDataset]) -> NDArray[Any] | None:
 
 
 def _is_placed(study: pydicom.Dataset) -> bool:
-    tags = {"ImagePositionPatient": 3, "ImageOrientationPatient": 6}
-    return all(tag in study and count == study[tag].VM for tag, count in tags.items())
+    return _has(study, _POSITION) and _has(study, _DIRECTIONS)
+
+
+def _has(study: pydicom.Dataset, tag: str) -> bool:
+    return tag in study and _COUNTS[tag] == study[tag].VM
+
+
+def _numbers(study: pydicom.Dataset, tag: str) -> NDArray[Any]:
+    return dicom_shades.numbers(study, tag, _COUNTS[tag])
 
 
 def _affine(first: pydicom.Dataset, step: NDArray[Any]) -> NDArray[Any]:
-    across, down = np.array(first.ImageOrientationPatient, float).reshape(2, 3)
-    row_mm, column_mm = np.broadcast_to(np.array(first.get("PixelSpacing") or 1, float), 2)
-    corner = np.array(first.ImagePositionPatient, float)
+    across, down = _numbers(first, _DIRECTIONS).reshape(2, 3)
+    row_mm, column_mm = np.broadcast_to(_numbers(first, _SPACING) if first.get(_SPACING) else 1, 2)
+    corner = _numbers(first, _POSITION)
     return placed(step, down * row_mm, across * column_mm, corner)
 
 

@@ -15,7 +15,7 @@ from pydicom.pixels import processing
 
 from splitledger.config.scans import Window
 from splitledger.data import contrast
-from splitledger.data.pictures import shades, windowed
+from splitledger.data.pictures import Picture, shades, windowed
 from splitledger.errors import BadInputError
 
 _COLOURS = ("Red", "Green", "Blue")
@@ -24,13 +24,18 @@ _OPTIONAL = (
     *("PixelPaddingValue", "PixelPaddingRangeLimit", "NumberOfFrames", "PixelSpacing"),
     *("ImagePositionPatient", "ImageOrientationPatient"),
 )
+_OF_TRACERS = "PT", "NM"
 _SHAPE_OF = {"MONOCHROME1": "INVERSE", "MONOCHROME2": "IDENTITY"}
 
 
 def mend(study: pydicom.Dataset, name: str) -> None:
     """Corrects the header in memory, or refuses it if it could mean two pictures."""
     for tag in _OPTIONAL:
-        if tag in study and all(each in (None, "") for each in np.ravel(study.get(tag)).tolist()):
+        try:
+            given = np.ravel(study.get(tag)).tolist()
+        except ValueError:
+            raise _no_numbers(tag) from None
+        if tag in study and all(each in (None, "") for each in given):
             del study[tag]
     for tag in "ModalityLUTSequence", "VOILUTSequence":
         if tables := study.get(tag):
@@ -43,6 +48,21 @@ def mend(study: pydicom.Dataset, name: str) -> None:
             f"{shape}, so some viewers show it as a negative and others do not. Correct the tag "
             "that is wrong: MONOCHROME1 goes with INVERSE, and MONOCHROME2 with IDENTITY."
         )
+
+
+def numbers(study: pydicom.Dataset, tag: str, count: int) -> NDArray[Any]:
+    """Returns the first so many numbers of a tag, or refuses the file with the tag's name."""
+    try:
+        return np.array([float(each) for each in np.ravel(study.get(tag))[:count]])
+    except (TypeError, ValueError):
+        raise _no_numbers(tag) from None
+
+
+def _no_numbers(tag: str) -> BadInputError:
+    return BadInputError(
+        f"its {tag} has a part that is empty or is not a number with a decimal point. Correct "
+        "that tag, or leave the study out."
+    )
 
 
 def _is_filled(table: pydicom.Dataset) -> bool:
@@ -85,7 +105,7 @@ def padding(stored: NDArray[Any], study: pydicom.Dataset) -> NDArray[np.bool_]:
 
 def shown(
     frames: Sequence[tuple[NDArray[Any], pydicom.Dataset]], window: Window, arithmetic: int
-) -> NDArray[Any]:
+) -> Picture:
     """Returns shades from 0 to 1, with the channels first, for each file's stored pixels.
 
     All use the middle file's window, or a tissue would change its shade from slice to slice.
@@ -96,16 +116,19 @@ def shown(
     if kind == "PALETTE COLOR":
         values, bits = _coloured(values, study), 8
     if values.ndim == 4:
-        return np.moveaxis(shades(values, bits, window), -1, 0)
+        coloured = Picture.of(np.moveaxis(shades(values, bits, window), -1, 0))
+        return coloured._replace(is_stretched=bits > 8 and not window)
     grey = None if window else _by_its_own_window(values, study, arithmetic)
     if grey is None and bits <= 8:
         window = window or _whole_range(study)
+    is_stretched = grey is None and not window and modality_of(study) not in _OF_TRACERS
     if arithmetic >= 2:
         is_real = ~np.concatenate([padding(*each) for each in frames])
         window = _checked(values, grey, is_real, study, window)
     if grey is None:
         grey = windowed(values, window)
-    return (1 - grey if kind == "MONOCHROME1" else grey)[None]
+    picture = Picture.of((1 - grey if kind == "MONOCHROME1" else grey)[None])
+    return picture._replace(is_stretched=is_stretched)
 
 
 def _checked(
@@ -118,11 +141,11 @@ def _checked(
     """Refuses shades that would hide the picture. Returns the window, if the header's is unused."""
     if not is_real.any():
         return window
-    real, modality = values if is_real.all() else values[is_real], _modality(study)
+    real, modality = values if is_real.all() else values[is_real], modality_of(study)
     is_x_ray = modality in ("CR", "DX", "MG")
     if by_header is not None:
         # A slice may lie beside the patient, and a scan of a tracer is dark but for a few spots.
-        may_be_dark = modality in ("PT", "NM") or (modality in ("CT", "MR") and len(values) == 1)
+        may_be_dark = modality in _OF_TRACERS or (modality in ("CT", "MR") and len(values) == 1)
         contrast.require_visible(real, by_header[is_real], may_be_dark, is_x_ray)
     elif isinstance(window, tuple):
         contrast.require_within(real, window, is_flat=len(values) == 1)
@@ -135,7 +158,7 @@ def _checked(
     return window
 
 
-def _modality(study: pydicom.Dataset) -> str:
+def modality_of(study: pydicom.Dataset) -> str:
     is_ct = "CT Image Storage" in pydicom.uid.UID(study.get("SOPClassUID") or "").name
     return "CT" if is_ct else str(study.get("Modality") or "")
 
@@ -147,9 +170,10 @@ def _by_its_own_window(
     centre, width = study.get("WindowCenter"), study.get("WindowWidth")
     function = study.get("VOILUTFunction")
     narrowest = 0 if function in ("SIGMOID", "LINEAR_EXACT") else 1
-    if not (centre is not None and width and (width := float(np.ravel(width)[0])) > narrowest):
+    width = centre is not None and width and float(numbers(study, "WindowWidth", 1)[0])
+    if not (width and width > narrowest):
         return _by_its_own_table(values, study, arithmetic) if study.get("VOILUTSequence") else None
-    offsets = values - float(np.ravel(centre)[0])
+    offsets = values - float(numbers(study, "WindowCenter", 1)[0])
     match function:
         case "SIGMOID":
             grey: NDArray[Any] = 0.5 + 0.5 * np.tanh(2 * offsets.astype(np.float64) / width)

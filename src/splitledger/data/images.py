@@ -6,10 +6,13 @@ for CT. The picture is then resized to the network's input, without keeping its 
 grey unless the network takes three channels and the file has colour.
 
 `arithmetic` is the run's version of it. A run must read its files in one way from start to end.
+A *new* scan, which a finished model only scores, is turned and shaded as that model has learned. But
+it is never misread as an earlier arithmetic misread such files.
 
 A bad file may raise anything. A `BadInputError` names a fix that is better than replacing the file.
 """
 
+import logging
 import stat
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -17,29 +20,38 @@ from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
-from PIL import Image
 
 from splitledger.config.scans import Window
 from splitledger.config.versions import NEWEST
-from splitledger.data import channels, contrast, dicom, flat, nifti
+from splitledger.data import channels, contrast, dicom, flat, nifti, suffixes
 from splitledger.data.decoders import raise_if_passing
 from splitledger.data.pictures import Picture, Turn, prepared, resized, sampled, spelt, windowed
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats, Shape
 
-_SUFFIXES = (".png", ".jpg", ".jpeg", ".jp2", ".tif", ".tiff")
+log = logging.getLogger(__name__)
+
+_MOST_NAMED = 5
 _LUMA = (0.299, 0.587, 0.114)
 
 
 def scans_in(folder: Path, shape: Shape) -> Iterator[Path]:
     """What is meant to be a scan, in it or below it. For volumes, each series is its folder."""
-    found: dict[Path, None] = {}
-    for path in sorted(_files_below(folder)):
-        if path.suffix.lower() in _SUFFIXES or nifti.is_nifti(path) or not _may_be_read(path):
-            found[path] = None
-        elif dicom.is_dicom(path):  # a clip may lie among single pictures
-            found[path.parent if len(shape) == 4 and not _may_be_clip(path) else path] = None
-    return iter(found)
+    paths, scans = sorted(_files_below(folder)), dict[Path, Path]()
+    for path in paths:
+        if nifti.is_nifti(path) or not _may_be_read(path):
+            scans[path] = path
+        elif dicom.may_be_dicom(path):  # a clip may lie among single pictures
+            scans[path] = path.parent if len(shape) == 4 and not _may_be_clip(path) else path
+        elif suffixes.without_suffix(path.name) != path.name or flat.is_picture(path):
+            scans[path] = path
+    scans |= {path: path for path in dicom.broken_among(paths, scans)}
+    if others := [path for path in paths if path not in scans and path.suffix != ".csv"]:
+        names = ", ".join(str(path.relative_to(folder)) for path in others[:_MOST_NAMED])
+        log.warning(
+            "%s: passing over %d files that are no scans, such as %s.", folder, len(others), names
+        )
+    return iter(dict.fromkeys(scans[path] for path in paths if path in scans))
 
 
 def _files_below(folder: Path, above: frozenset[Path] = frozenset()) -> Iterator[Path]:
@@ -76,10 +88,14 @@ def _may_be_read(path: Path) -> bool:
 
 
 def read_scan(
-    path: Path, shape: Shape, window: Window = None, arithmetic: int = NEWEST.arithmetic
+    path: Path,
+    shape: Shape,
+    window: Window = None,
+    arithmetic: int = NEWEST.arithmetic,
+    is_new: bool = False,
 ) -> Floats:
     """Returns the scan as a network takes it, with one channel or all of `shape`'s."""
-    picture = _read(path, shape, window, arithmetic)
+    picture = _read(path, shape, window, arithmetic, is_new)
     return _scan_of(_upright(picture, arithmetic).of(picture.values), shape)
 
 
@@ -90,13 +106,16 @@ def read_with_mask(
     window: Window,
     label: Callable[[Floats], Floats],
     arithmetic: int = NEWEST.arithmetic,
+    is_new: bool = False,
 ) -> Floats:
     """Returns the scan, and its mask as the last channel. `label` converts the full-size mask."""
-    picture = _read(path, shape, window, arithmetic)
+    picture = _read(path, shape, window, arithmetic, is_new)
     if nifti.is_nifti(mask_path):
         mask = nifti.read_mask(mask_path, arithmetic, may_turn=picture.affine is not None)
     else:
         mask = flat.read_mask(mask_path)
+    if arithmetic >= 3 or is_new:
+        mask = _with_its_scans_tag(mask, picture, mask_path)
     mask = _turned_onto(mask, picture, mask_path)
     _require_fit(mask, picture, mask_path)
     turn = _upright(picture, arithmetic)
@@ -117,7 +136,7 @@ def write_mask(
     """
     chances = chances.reshape(len(chances), *(1, *shape[1:])[-3:])
     if isinstance(source, Path):  # whose shades are not needed, and no check refuses a stretch
-        picture = _read(source, shape, "stretch", arithmetic)
+        picture = _read(source, shape, "stretch", arithmetic, is_new=True)
     else:
         picture = Picture.of(source)
     chances = _upright(picture, arithmetic).back().of(chances)
@@ -128,7 +147,7 @@ def write_mask(
     narrow = mask.astype(np.min_scalar_type(len(chances) - 1))
     path = stem.with_name(f"{stem.name}.{'png' if len(shape) == 3 else 'nii.gz'}")
     if len(shape) == 3:
-        Image.fromarray(narrow[0]).save(path)
+        flat.write_mask(path, narrow[0], picture.exif)
     else:
         nifti.write(path, narrow, picture.affine, source if isinstance(source, Path) else stem)
     return path
@@ -141,20 +160,35 @@ def has_separate_channels(path: Path) -> bool:
 
 def _upright(picture: Picture, arithmetic: int) -> Turn:
     """Returns how a flat picture is turned for the network. A volume has been turned already."""
+    if arithmetic >= 3 and picture.is_bare:  # back, as its affine served only to fit a mask to it
+        return Turn(flips_rows=True, flips_columns=True)
     return Turn.upright(picture.plane) if arithmetic >= 2 and picture.plane is not None else Turn()
 
 
-def _read(path: Path, shape: Shape, window: Window, arithmetic: int) -> Picture:
+def _read(path: Path, shape: Shape, window: Window, arithmetic: int, is_new: bool) -> Picture:
     """From 0 to 1, with the channels and the kind of size that the network takes."""
-    frames = shape[1] if len(shape) == 4 else 1
-    if nifti.is_nifti(path):
+    frames, mends = shape[1] if len(shape) == 4 else 1, arithmetic >= 3 or is_new
+    is_dicom = not nifti.is_nifti(path) and (path.is_dir() or dicom.may_be_dicom(path))
+    if is_dicom:
+        read = dicom.read_series if path.is_dir() else dicom.read_file
+        picture = read(path, frames, window, arithmetic, mends)
+    elif nifti.is_nifti(path):
         picture = _read_nifti(path, shape, window, arithmetic)
-    elif path.is_dir():
-        picture = dicom.read_series(path, frames, window, arithmetic)
-    elif dicom.is_dicom(path):
-        picture = dicom.read_file(path, frames, window, arithmetic)
     else:
-        picture = flat.read(path, window, arithmetic)
+        picture = flat.read(path, window, arithmetic, mends)
+    _require_shape(picture, shape, arithmetic)
+    if mends and picture.is_stretched:
+        # Only DICOM says what it shows. And only NIfTI's channels are stretched one by one.
+        for values in picture.values if nifti.is_nifti(path) else [picture.values]:
+            contrast.require_fair_stretch(values, may_be_x_ray=not is_dicom and frames == 1)
+    return picture
+
+
+def _require_shape(picture: Picture, shape: Shape, arithmetic: int) -> None:
+    """Checks what any decoder has made, against its file's header and against the network."""
+    made = picture.values.shape
+    if made[2:] != picture.size[1:] or made[0] not in (1, channels.COLOURS, shape[0]):
+        raise ValueError(f"its pixels have the shape {made}, and its header says {picture.size}")
     if arithmetic >= 2:
         channels.require_enough(len(picture.values), shape)
     if len(shape) == 3 and picture.size[0] > 1:
@@ -167,7 +201,6 @@ def _read(path: Path, shape: Shape, window: Window, arithmetic: int) -> Picture:
             "it is a single 2D image, and the network takes volumes or clips. Name the folder of "
             "its series, a cine file or a NIfTI file."
         )
-    return picture
 
 
 def _read_nifti(path: Path, shape: Shape, window: Window, arithmetic: int) -> Picture:
@@ -184,7 +217,8 @@ def _read_nifti(path: Path, shape: Shape, window: Window, arithmetic: int) -> Pi
             nifti.require_known_top(path)
         for channel in picture.values:
             contrast.require_fitting(channel, window, is_flat)
-    return picture._replace(values=np.stack([windowed(each, window) for each in picture.values]))
+    values = np.stack([windowed(each, window) for each in picture.values])
+    return picture._replace(values=values, is_stretched=not window)
 
 
 def _scan_of(values: NDArray[Any], shape: Shape) -> Floats:
@@ -200,6 +234,22 @@ def _may_be_clip(path: Path) -> bool:
     except Exception as error:
         raise_if_passing(error)
         return True
+
+
+def _with_its_scans_tag(mask: Picture, scan: Picture, path: Path) -> Picture:
+    """Some tools draw a mask on the picture as it is stored, and others as its EXIF tag shows it."""
+    if scan.exif == 1 or mask.exif != 1:
+        return mask
+    turned = Picture.of(Turn.of_exif(scan.exif).of(mask.values))
+    if turned.size != mask.size:  # so only one of the two can fit
+        return turned if turned.size == scan.size else mask
+    if np.array_equal(turned.values, mask.values):
+        return mask
+    raise BadInputError(
+        f"its EXIF orientation of {scan.exif} turns it, and nothing says whether its mask "
+        f"{path.name} was drawn before or after that turn. If before, give the mask the same EXIF "
+        "orientation. If after, save the scan upright and without the tag."
+    )
 
 
 def _turned_onto(mask: Picture, scan: Picture, path: Path) -> Picture:

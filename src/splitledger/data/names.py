@@ -17,8 +17,10 @@ import numpy as np
 from splitledger.config.names import plain
 from splitledger.config.scans import Scans, line_for
 from splitledger.data import cells
+from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats
+from splitledger.learning.tasks.classes import Classes
 
 MEANINGS = {"unknown": math.nan, "absent": 0.0, "present": 1.0}
 
@@ -30,11 +32,17 @@ _EITHER = "none", "nil"  # a person writes these for "no finding", and a program
 class Names:
     """Reads one hospital's labels, and remembers the names that it has met."""
 
-    def __init__(
-        self, findings: Sequence[str], scans: Scans, arithmetic: int, is_protected: bool = False
-    ) -> None:
-        self._findings, self._scans, self._arithmetic = findings, scans, arithmetic
-        self._is_protected = is_protected
+    def __init__(self, scans: Scans, wanted: Wanted) -> None:
+        findings, self._scans, self._arithmetic = (
+            wanted.findings,
+            scans,
+            wanted.arithmetic_of_labels,
+        )
+        self._findings, self._is_protected = findings, wanted.is_protected
+        # A task of classes itself refuses a label that names none of them.
+        self._are_classes = isinstance(wanted.task, Classes)
+        numbered = findings if self._arithmetic >= 3 else ()  # as pandas writes the class 1 as 1.0
+        self._numbered = {f"{each}.0": each for each in numbered if f"{each}.0" not in findings}
         self._known = set(map(plain, (*findings, *scans.other_findings)))
         self._met: set[str] = set()
         self._not_understood: set[str] = set()
@@ -45,7 +53,7 @@ class Names:
         return np.array(self._read(cell), np.float32)
 
     def _labels(self, cell: str) -> list[float]:
-        names = {name.strip() for name in cell.split("|")} - {""}
+        names = {self._numbered.get(name, name) for name in map(str.strip, cell.split("|"))} - {""}
         others = {name for name in names if plain(name) not in self._known}
         unread = {n for n in others if cells.is_unread(n, self._scans.unread, self._arithmetic)}
         if self._arithmetic < 2:
@@ -62,7 +70,8 @@ class Names:
         named = set(map(plain, names))
         strange, otherwise = self._strange(names), 0.0
         # In a protected job, whether one finding is named must decide nothing about another.
-        if self._arithmetic >= 3 and strange and (strange == names or self._is_protected):
+        is_in_doubt = strange and (strange == names or self._is_protected)
+        if self._arithmetic >= 3 and is_in_doubt and not self._are_classes:
             self._not_understood |= strange
             otherwise = math.nan
         return [1.0 if plain(finding) in named else otherwise for finding in self._findings]

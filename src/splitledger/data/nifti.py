@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from splitledger.config.scans import Window
 from splitledger.config.versions import NEWEST
+from splitledger.data import suffixes
 from splitledger.data.pictures import Picture
 from splitledger.errors import BadInputError
 
@@ -20,17 +21,19 @@ _MIRROR, _REVERSED = np.diag([-1.0, -1.0, 1.0, 1.0]), [2, 1, 0, 3]
 
 
 def is_nifti(path: Path) -> bool:
-    return path.name.lower().endswith((".nii", ".nii.gz"))
+    return path.name.lower().endswith(suffixes.NIFTI)
 
 
 def read(path: Path, arithmetic: int = NEWEST.arithmetic, may_turn: bool = True) -> Picture:
-    """With the file's own values. A fourth axis is taken for channels."""
+    """With the file's own values. A fourth or a fifth axis is taken for channels."""
     image = _load(path)
     pixel_bytes = image.get_data_dtype().itemsize
     # Or a damaged header would look like a shortage of memory, which is waited for.
     if not _holds(path, image.dataobj.offset + math.prod(image.shape) * pixel_bytes):
         raise ValueError("its header claims more pixels than the file can hold")
     values = image.get_fdata(dtype=np.float32)
+    if values.ndim == 5 and values.shape[3] == 1:  # the format's own place for a vector, as in ITK
+        values = values[:, :, :, 0]
     if values.ndim > 4:
         raise ValueError(f"it has {values.ndim} axes")
     picture = Picture.of(values.reshape(*values.shape, *[1] * (4 - values.ndim)).T)
@@ -42,10 +45,11 @@ def read(path: Path, arithmetic: int = NEWEST.arithmetic, may_turn: bool = True)
         order = [thin, *(axis for axis in range(3) if axis != thin)]
         picture = Picture.of(picture.values.transpose(0, *np.add(order, 1)))
         affine = affine[:, [*order, 3]]
+    is_bare = np.array_equal(image.affine, np.eye(4))
     if picture.size[0] > 1:
-        return picture.upright(affine) if may_turn and is_placed else picture
-    is_made_up = np.array_equal(image.affine, np.eye(4))  # as a script writes a bare array
-    return picture._replace(plane=affine) if is_placed and not is_made_up else picture
+        is_turned = may_turn and is_placed
+        return picture.upright(affine)._replace(is_bare=is_bare) if is_turned else picture
+    return picture._replace(plane=affine) if is_placed and not is_bare else picture
 
 
 def channels_in(path: Path) -> int:

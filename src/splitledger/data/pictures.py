@@ -39,6 +39,11 @@ class Turn(NamedTuple):
         return [cls(*each) for each in itertools.product((False, True), repeat=3)]
 
     @classmethod
+    def of_exif(cls, orientation: int) -> "Turn":
+        """Returns the turn from how a picture with this EXIF tag is stored to how it is shown."""
+        return cls(orientation > 4, orientation in (3, 4, 6, 7), orientation in (2, 3, 7, 8))
+
+    @classmethod
     def upright(cls, plane: NDArray[Any]) -> "Turn":
         """Returns the turn that brings a picture in this plane nearest to a usual view."""
         steps = plane[:3, 1:3].T
@@ -67,6 +72,9 @@ class Picture(NamedTuple):
     # From a slice, row and column to millimetres in DICOM's coordinates, as a 4×4 matrix.
     affine: NDArray[Any] | None = None
     plane: NDArray[Any] | None = None  # the same for a flat picture, whose values are as stored
+    is_bare: bool = False  # its affine is the identity, as a script writes a bare array
+    is_stretched: bool = False  # from its darkest pixel to its brightest, for want of a window
+    exif: int = 1  # the orientation by which the values have been turned since they were stored
 
     @classmethod
     def of(cls, values: NDArray[Any]) -> "Picture":
@@ -83,7 +91,7 @@ class Picture(NamedTuple):
                 affine[:, 3] += affine[:, axis] * (values.shape[axis + 1] - 1)
                 affine[:, axis] *= -1
                 values = np.flip(values, axis + 1)
-        return Picture(values, values.shape[1:], affine)
+        return self._replace(values=values, size=values.shape[1:], affine=affine)
 
 
 def placed(step: Any, down: Any, across: Any, corner: Any) -> NDArray[Any]:

@@ -34,7 +34,7 @@ from splitledger.protocol.steps import digest
 log = logging.getLogger(__name__)
 
 _IN_THE_CACHE = np.empty(0, np.float32)  # the labels of a study that has a mask
-_WAY_OF_READING = {1: 6, 2: 7, 3: 8}  # by the arithmetic, so that no run takes another's scans
+_WAY_OF_READING = {1: 6, 2: 7, 3: 9}  # by the arithmetic, so that no run takes another's scans
 _ITEMS_READ_TWICE = 8
 _FEW_FILES = 10  # if more are missing and none is there, the folder is at fault
 _WHOSE_STUDY = (
@@ -205,7 +205,8 @@ def _study_in(
             "the row."
         )
     paths, reading = [path], (wanted.shape, scans.window)
-    decode = functools.partial(images.read_scan, path, *reading, wanted.arithmetic)
+    rules = wanted.arithmetic, wanted.is_for_a_test
+    decode = functools.partial(images.read_scan, path, *reading, *rules)
     if wanted.has_masks:
         if not (mask := folder.find(row[table.mask_column])):
             raise ValueError(
@@ -214,7 +215,7 @@ def _study_in(
             )
         paths.append(mask.path)
         decode = functools.partial(
-            images.read_with_mask, path, mask.path, *reading, wanted.label, wanted.arithmetic
+            images.read_with_mask, path, mask.path, *reading, wanted.label, *rules
         )
     # Whether a mask's values are allowed depends on the findings.
     asked = wanted.shape, scans.window, (wanted.findings, wanted.code) if wanted.has_masks else ()
@@ -264,7 +265,7 @@ def _files_at(path: Path) -> list[Path]:
 def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
     origin = f"`scans.dataset` ({scans.dataset})"
     identifiers.require_none(origin, wanted.findings, scans)
-    names = Names(wanted.findings, scans, wanted.arithmetic_of_labels, wanted.is_protected)
+    names = Names(scans, wanted)
     studies, problems, doubts = [], [], Doubts(wanted.is_protected)
     for kind, is_held_out, dataset in datasets(scans, hospital, origin):
         for index in range(len(dataset)):

@@ -1,8 +1,7 @@
 """The suffixes by which a file is meant to be a scan."""
 
-DICOM = ".dcm", ".dicom", ".ima"
 NIFTI = ".nii", ".nii.gz"
-_EVERY = *DICOM, *NIFTI, ".png", ".jpg", ".jpeg", ".jp2", ".tif", ".tiff", ".bmp"
+_EVERY = *NIFTI, ".dcm", ".dicom", ".ima", ".png", ".jpg", ".jpeg", ".jp2", ".tif", ".tiff", ".bmp"
 
 
 def without_suffix(name: str) -> str:

@@ -6,9 +6,12 @@ Several rows with one file are one study, as VinDr has a row for each finding. I
 several views, so are the files that have the same patient and the same study.
 """
 
+import contextlib
 import functools
+import itertools
 import math
 import re
+from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 from typing import Literal
@@ -49,7 +52,7 @@ class Table:
         self._scans, self._findings, self._task, self._wanted = scans, findings, task, wanted
         self._arithmetic, self._sheet = arithmetic, Sheet(self.path, arithmetic)
         self._headings = Headings(self._sheet, scans, arithmetic)
-        self.names = Names(findings, scans, arithmetic, wanted.is_protected)
+        self.names = Names(scans, wanted)
         self.doubts = Doubts(wanted.is_protected)
         self.file_column = self._headings.required("file_column", "names each study's file")
         self.rows, self.problems = list[tuple[int, Row]](), list[str]()
@@ -93,6 +96,8 @@ class Table:
         for name in (name for name, found in self._variable_columns.items() if not found):
             fix = "Give each of the job's `network.variables` a column, which may be empty."
             raise self._sheet.lacks(f"`{name}`", fix)
+        if arithmetic >= 3 and packing.views > 1 and self.unchosen_rows:
+            self._fill_in_from([row for _, row in every])
         self._held_out_column = ""
         if not wanted.is_for_a_test:  # which scores every row
             self._find_sides()
@@ -261,6 +266,21 @@ class Table:
                 return number
         allowed = YES_OR_NO if is_yes_or_no else "a number such as 52.5,"
         raise ValueError(f"`{column}` cannot be {cell!r}. Write {allowed} or nothing.")
+
+    def _fill_in_from(self, every: list[Row]) -> None:
+        """`scans.only` may have left out the one view whose row has the study's labels."""
+        columns = self._names_column, *self._own_columns, *self._variable_columns.values()
+        by_study = defaultdict[object, list[Row]](list)
+        for row in every:
+            with contextlib.suppress(ValueError):  # which is raised again for a chosen row
+                name = row[self.file_column]
+                cell, in_path = self.patient(row, name)
+                if (cell or in_path or not self.counts_studies(row)) and self.study(row, name):
+                    by_study[self.whose(cell or in_path), self.study(row, name)].append(row)
+        for rows, column in itertools.product(by_study.values(), filter(None, columns)):
+            if len(said := {row[column] for row in rows} - {""}) == 1:
+                for row in rows:
+                    [row[column]] = said
 
     def _restore_text(self, *columns: str) -> None:
         for column in filter(None, columns):

@@ -100,7 +100,9 @@ def read_scans(
             values = values_of(packing, own, about.reading.version)
         except ValueError as error:
             raise BadInputError(f"{', '.join(map(str, views)) or 'A study'}: {error}") from None
-        reading = {str(file): functools.partial(read_scan, Path(file), *how) for file in views}
+        reading = {
+            str(file): functools.partial(read_scan, Path(file), *how, True) for file in views
+        }
         scans.append(packed(reading, values, packing, how[0]))
         if not about.takes_grey and packing.has_grey_view(scans[-1]):
             raise BadInputError(f"{' or '.join(reading)}: {ONLY_GREY}")

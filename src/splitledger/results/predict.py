@@ -13,9 +13,10 @@ import torch
 from msgspec.structs import replace
 
 from splitledger.config.scans import Scans, scans_named
+from splitledger.config.versions import NEWEST
 from splitledger.data import images, sources
 from splitledger.data.decoders import Decode, decoded
-from splitledger.data.own_studies import some_of
+from splitledger.data.sheets import Sheet
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import privacy, settling, untrained
@@ -51,7 +52,10 @@ def in_files(paths: list[Path], model: Model) -> NewScans:
                 )
             yield from found
 
-    return {str(path): functools.partial(images.read_scan, path, *reading) for path in files()}
+    return {
+        str(path): functools.partial(images.read_scan, path, *reading, is_new=True)
+        for path in files()
+    }
 
 
 def are_listed(paths: list[Path]) -> bool:
@@ -73,24 +77,36 @@ def _in_table(paths: list[Path], model: Model) -> NewScans:
             "columns as in training, which needs no labels: see docs/how-to/views.md."
         )
     scans = scans_named(str(place.parent), place) if is_table else scans_named(str(place), None)
+    if is_table and not isinstance(model, ExportedModel) and model.config.scans:
+        scans = _with_columns_of(model.config.scans, scans, place)
     scans = replace(scans, window=scans.window or model.reading.window)
-    return _listed(functools.partial(sources.list_folder, scans), scans, model)
+    return _listed(functools.partial(sources.list_folder, scans), model)
 
 
-def _listed(
-    listing_of: Callable[[Wanted], sources.Listing], scans: Scans, model: Model
-) -> NewScans:
+def _with_columns_of(own: Scans, scans: Scans, table: Path) -> Scans:
+    """Reads the table by the headings that the hospital has trained with, where it has those."""
+    sheet = Sheet(table, NEWEST.arithmetic)
+    given = {key: getattr(own, key) for key in ("file_column", "patient_column", "study_column")}
+    return replace(
+        scans, **{key: each for key, each in given.items() if each and sheet.find([each])}
+    )
+
+
+def _listed(listing_of: Callable[[Wanted], sources.Listing], model: Model) -> NewScans:
     packing = model.network.packing
     wanted = Wanted((), Findings(), packing.view_shape(model.network.input_shape))._replace(
         arithmetic=model.reading.version, is_for_a_test=True, packing=packing
     )
     origin, studies, problems, *_ = listing_of(wanted)
-    if problems:
-        heading = f"{origin}: {len(problems):,} studies cannot be used."
-        raise BadInputError("\n  ".join([heading, *some_of(problems, scans)]))
-    if not studies:
+    if not (studies or problems):
         raise BadInputError(f"{origin} lists no study. Add a row for each scan.")
-    return {study.name: study.decode_whole(wanted) for study in studies}
+    unusable = (problem.partition(": ") for problem in problems)
+    refused: NewScans = {name: functools.partial(_refuse, why) for name, _, why in unusable}
+    return refused | {study.name: study.decode_whole(wanted) for study in studies}
+
+
+def _refuse(problem: str) -> Floats:
+    raise BadInputError(problem)
 
 
 def in_dataset(function: str, model: Model) -> NewScans:
@@ -99,7 +115,7 @@ def in_dataset(function: str, model: Model) -> NewScans:
     hospital = config.name if config else EXTERNAL
     scans = Scans(dataset=function, path=(own and own.path) or str(Path.cwd()))
     if not model.network.packing.is_plain:
-        return _listed(functools.partial(sources.list_dataset, scans, hospital), scans, model)
+        return _listed(functools.partial(sources.list_dataset, scans, hospital), model)
     return {
         f"{kind} {index}": sources.Item(dataset, index, shape)
         for kind, _, dataset in sources.datasets(scans, hospital, function)
