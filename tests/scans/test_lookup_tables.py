@@ -19,7 +19,7 @@ def shown(path: Path, stored: np.ndarray, *elements: tuple, kind: str = "MONOCHR
     for element in elements:
         study.add_new(*element)
     study.save_as(path / "a.dcm", enforce_file_format=True)
-    return dicom.read_file(path / "a.dcm", 1, None).values[0, 0]
+    return dicom.read_file(path / "a.dcm", 1, None, 3, True).values[0, 0]
 
 
 def ramp_table(name: str, first: int, count: int) -> tuple:

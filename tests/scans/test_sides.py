@@ -15,6 +15,7 @@ from PIL import Image
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Data, Job
 from splitledger.config.scans import Scans
+from splitledger.config.versions import SECOND
 from splitledger.data.opening import open_held, open_own
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials
@@ -84,6 +85,8 @@ def test_the_case_of_a_heading_does_not_decide_which_names_the_patient(tmp_path:
     rows = "file,Patient,subject id,mass,held_out\n000.dcm,Smith,1,1,0\n001.dcm,Smith,2,1,1"
     (tmp_path / "labels.csv").write_text(rows)
     with pytest.raises(BadInputError, match="has the same patient"):
+        open_own(job_on(tmp_path).with_versions(SECOND), NAME)
+    with pytest.raises(BadInputError, match='patient_column = "Patient"'):
         open_own(job_on(tmp_path), NAME)
 
 

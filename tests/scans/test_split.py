@@ -71,10 +71,11 @@ def test_a_patient_on_both_sides_is_refused(tmp_path: Path, known_by: str) -> No
     open_studies(site(tmp_path, known_by, held_out=range(3, 21, 7), studies=18), NAME)
 
 
-@pytest.mark.parametrize("again", ["copy.png", "./3.png"])
+@pytest.mark.parametrize("again", ["copy.png", "link.png"])
 def test_a_picture_on_both_sides_is_refused(tmp_path: Path, again: str) -> None:
     job, folder = small_site(tmp_path, studies=1), tmp_path / "scans"
     Image.open(folder / "3.png").save(folder / "copy.png", compress_level=0)
+    (folder / "link.png").symlink_to("3.png")
     (folder / "labels.csv").write_text(f"file,held_out,effusion,mass\n3.png,0,1,1\n{again},1,1,1")
     with pytest.raises(BadInputError, match=rf"{again} is held out, .* same pixels as 3\.png"):
         open_studies(job, NAME)

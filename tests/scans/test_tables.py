@@ -38,6 +38,8 @@ def site(home: Path, table: str, findings, task="findings", place=str, **scans):
             (home / name).parent.mkdir(parents=True, exist_ok=True)
             Image.new("L", (8, 8), 40 * number).save(home / name)
     scans = {"held_out_share": 0.5, "one_study_per_patient": True} | scans
+    if table.startswith("Image Index") and not any("ardiomeg" in each for each in findings):
+        scans["other_findings"] = (*scans.get("other_findings", ()), "Cardiomegaly")
     return job_of(findings, Scans(folder=str(home), **scans), task=task)
 
 

@@ -205,6 +205,7 @@ def test_a_mask_that_a_saved_step_has_read_may_not_change(tmp_path: Path) -> Non
 
 def test_a_copy_with_another_mask_is_not_held_out(tmp_path: Path) -> None:
     job = site(tmp_path)
-    (tmp_path / "labels.csv").write_text("file,mask,held_out\nb.nii,a.nii,0\n./b.nii,b-mask.nii,1")
+    shutil.copy(tmp_path / "b.nii", tmp_path / "c.nii")
+    (tmp_path / "labels.csv").write_text("file,mask,held_out\nb.nii,a.nii,0\nc.nii,b-mask.nii,1")
     with pytest.raises(BadInputError, match="has the same pixels"):
         open_studies(job, NAME)

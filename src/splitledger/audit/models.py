@@ -1,6 +1,5 @@
 """A run's bottom, trunk and head, joined in one process with no network between them."""
 
-import contextlib
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
@@ -45,15 +44,27 @@ def open_trunk(folder: RunFolder, log: Log) -> TrunkModel:
 
 
 def open_hospital(
-    kind: type[H], job: Job, name: str, credentials: Credentials, trained: "Trained | None" = None
+    kind: type[H],
+    job: Job,
+    name: str,
+    credentials: Credentials,
+    trained: "Trained | None" = None,
+    is_for_scores: bool = False,
 ) -> H:
     """Raises `BadInputError` if its secret is gone, or its studies are not those of the run."""
     secret = credentials.secret()
-    studies = open_unchanged(job, name, secret, credentials.studies, trained)
+    studies = open_unchanged(job, name, secret, credentials.studies, trained, is_for_scores)
     return kind(counted(job, name, studies), name, secret, studies, credentials.starting_weights())
 
 
-def open_as_trained(kind: type[H], job: Job, name: str, credentials: Credentials, state: Path) -> H:
+def open_as_trained(
+    kind: type[H],
+    job: Job,
+    name: str,
+    credentials: Credentials,
+    state: Path,
+    is_for_scores: bool = False,
+) -> H:
     """Opens a hospital whose held-out studies are to be used, so none may have been trained on.
 
     Its fingerprint may be lost, or be from a backup. So its checkpoint is asked as well.
@@ -62,17 +73,23 @@ def open_as_trained(kind: type[H], job: Job, name: str, credentials: Credentials
         return open_hospital(kind, job, name, credentials)
     from splitledger.data.fingerprint import Trained  # which needs the hospital's extra
 
+    try:
+        kept = read_hospital_state(state)
+    except OSError as error:
+        raise BadInputError(
+            f"{state}: the checkpoint cannot be read ({error}). It must confirm which studies were "
+            "trained on. Check the disk and this user's permissions, and try again."
+        ) from None
     trained = None
-    with contextlib.suppress(OSError):  # SQLite cannot open it on a read-only disk
-        if isinstance(kept := read_hospital_state(state), HospitalState) and kept.fingerprint:
-            trained = Trained(kept.fingerprint, kept.batches, kept.trained)
+    if isinstance(kept, HospitalState) and kept.fingerprint:
+        trained = Trained(kept.fingerprint, kept.batches, kept.trained)
     if not (trained or credentials.studies.exists()):
         raise BadInputError(
             f"{credentials.studies} is missing, and {name}'s checkpoint is missing or cannot be "
             "read. One of them must say which studies were trained on. Restore that file from a "
             "backup."
         )
-    return open_hospital(kind, job, name, credentials, trained)
+    return open_hospital(kind, job, name, credentials, trained, is_for_scores)
 
 
 def train_step(

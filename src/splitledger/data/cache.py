@@ -23,7 +23,7 @@ from splitledger.learning.studies import Floats
 from splitledger.protocol.steps import digest
 
 _DIGEST_BYTES = 16
-_HEADER = struct.Struct(8 * f"{_DIGEST_BYTES}s")
+_HEADER = struct.Struct(9 * f"{_DIGEST_BYTES}s")
 _NOBODY = bytes(_DIGEST_BYTES)
 
 
@@ -33,8 +33,9 @@ class Known(NamedTuple):
     patient: bytes | None  # the digest of the ID in its file's header
     file: bytes | None  # of the scan as it is stored, or as a `Dataset` gives it
     patient_as_spelt: bytes | None  # by which the records of arithmetic 1 know that patient
-    alike: bytes | None = None  # the two digests of `patients.alike`
+    alike: bytes | None = None  # the three digests of `patients.alike`
     also_alike: bytes | None = None
+    without_prefix: bytes | None = None
 
 
 class Cache:

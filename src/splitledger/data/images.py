@@ -6,8 +6,8 @@ for CT. The picture is then resized to the network's input, without keeping its 
 grey unless the network takes three channels and the file has colour.
 
 `arithmetic` is the run's version of it. A run must read its files in one way from start to end.
-A *new* scan, which a finished model only scores, is turned and shaded as that model has learned. But
-it is never misread as an earlier arithmetic misread such files.
+A *new* scan, which a finished model only scores, is turned and shaded as that model has learned.
+But it is never misread as an earlier arithmetic misread such files.
 
 A bad file may raise anything. A `BadInputError` names a fix that is better than replacing the file.
 """
@@ -237,7 +237,7 @@ def _may_be_clip(path: Path) -> bool:
 
 
 def _with_its_scans_tag(mask: Picture, scan: Picture, path: Path) -> Picture:
-    """Some tools draw a mask on the picture as it is stored, and others as its EXIF tag shows it."""
+    """Some tools draw a mask on the picture as it is stored, and others as EXIF turns it."""
     if scan.exif == 1 or mask.exif != 1:
         return mask
     turned = Picture.of(Turn.of_exif(scan.exif).of(mask.values))

@@ -108,7 +108,8 @@ class Names:
                 "labels and in `data.findings`, with `|` between two findings. If the labels' name "
                 "means something else, list it in `scans.other_findings`."
             )
-        if len(self.unnamed) == len(self._findings):
+        # Whether a hospital has any case of a finding is just what a protected job must not learn.
+        if len(self.unnamed) == len(self._findings) and not self._is_protected:
             raise BadInputError(f"{origin}: {self.about(self.unnamed)}")
         if self._not_understood:
             strange = sorted(self._strange(self._met))

@@ -11,6 +11,7 @@ from splitledger.collector import few_full_collections
 from splitledger.config.folder import OPERATOR, STARTING_WEIGHTS, RunFolder
 from splitledger.config.job import Job
 from splitledger.config.scans import Scans, Window
+from splitledger.config.versions import NEWEST
 from splitledger.data import medmnist, sides, synthetic
 from splitledger.data.sides import Past, Sides
 from splitledger.errors import BadInputError
@@ -118,11 +119,23 @@ def open_held(
     from splitledger.data.fingerprint import Fingerprint
     from splitledger.learning.hospital import SampleOrder
 
-    own = open_own(job, name, past, is_watched=True)
-    studies = own.studies()
-    order = SampleOrder(counted(job, name, studies), name, secret)
-    fingerprint = Fingerprint(kept, own, secret, order.places_in)
+    try:
+        own = open_own(job, name, past, is_watched=True)
+        studies = own.studies()
+        order = SampleOrder(counted(job, name, studies), name, secret)
+        fingerprint = Fingerprint(kept, own, secret, order.places_in)
+        if fingerprint.changes:
+            _require_some_record(job, past, kept)
+    except BadInputError:
+        _require_some_record(job, past, kept)
+        raise
     return fingerprint.guarding(studies), fingerprint
+
+
+def _require_some_record(job: Job, past: Past, kept: Path) -> None:
+    """Without its records, a job with `[start]` divides its studies anew. They are not to blame."""
+    if job.start and kept.exists() and past.own == past.inherited == Sides():
+        raise sides.lost(sides.own_path(kept.parent)) from None
 
 
 def as_trained(job: Job, credentials: Path) -> Job:
@@ -134,7 +147,12 @@ def as_trained(job: Job, credentials: Path) -> Job:
 
 
 def open_unchanged(
-    job: Job, name: str, secret: bytes, kept: Path, trained: "Trained | None" = None
+    job: Job,
+    name: str,
+    secret: bytes,
+    kept: Path,
+    trained: "Trained | None" = None,
+    is_for_scores: bool = False,
 ) -> Studies:
     """For those who check a run, and cannot accept a correction.
 
@@ -151,6 +169,9 @@ def open_unchanged(
         raise BadInputError(fingerprint.listed(heading, fingerprint.changes))
     if fingerprint and trained and trained.digest != fingerprint.digest:
         fingerprint.require_as_trained(trained.saved, trained.stamps)
+    if fingerprint and is_for_scores and job.versions.arithmetic < NEWEST.arithmetic:
+        fingerprint.own.read_held_out_anew()
+        return fingerprint.guarding(fingerprint.own.studies())
     return studies
 
 

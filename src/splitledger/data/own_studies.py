@@ -56,11 +56,7 @@ class OwnStudies:
         self._job, self._hospital, self._wanted = job, hospital, wanted
         self._cache = Cache(scans.cache)
         self._window = (scans.window or ()) if scans.folder else None
-        listing = (
-            sources.list_folder(scans, wanted)
-            if scans.folder
-            else sources.list_dataset(scans, hospital, wanted)
-        )
+        self._scans, listing = scans, sources.list_studies(scans, hospital, wanted)
         self.origin, listed, problems, self.names, *_ = listing
         self.doubt: str | None = None  # what `is_watched` has kept from being a refusal
         try:
@@ -100,6 +96,26 @@ class OwnStudies:
             identify_held_out=functools.partial(self.identify, self.held_out),
             is_by_place=any(each.is_by_place for each in self.training),
         )
+
+    def read_held_out_anew(self) -> None:
+        """Reads the held-out labels by the newest rules, which a job of an earlier release lacks.
+
+        Such a job keeps the labels that it trained on, but need not be scored on misread ones.
+        """
+        newest = self._wanted._replace(is_for_a_test=True)
+        try:
+            listing = sources.list_studies(self._scans, self._hospital, newest)
+            require_understood(listing, self._scans)
+            labels = {_views_of(study): study.labels for study in listing.studies}
+            if lost := [each.name for each in self.held_out if _views_of(each) not in labels]:
+                other = f"{lost[0]}: its rows now make another study. Spell each file in one way."
+                raise BadInputError("\n  ".join(some_of(listing.problems, self._scans) or [other]))
+        except BadInputError as error:
+            raise BadInputError(
+                "An earlier release began this job, and may have misread the held-out labels. "
+                f"Correct them, or `[scans]` in the node file of {self._hospital}.\n  {error}"
+            ) from None
+        self.held_out = [each._replace(labels=labels[_views_of(each)]) for each in self.held_out]
 
     def identify(self, studies: list[Study]) -> list[Identity]:
         return identities_of(studies, self._relations, self.known)
@@ -298,6 +314,10 @@ class OwnStudies:
     def _key(self, study: Study) -> str:
         """Jobs share the cache, and one whose scans have another shape must not displace them."""
         return f"{self._hospital}/{self._wanted.shape}/{study.name}"
+
+
+def _views_of(study: Study) -> tuple[str, ...]:
+    return tuple(view.name for view in study.views)
 
 
 def require_understood(listing: sources.Listing, scans: Scans) -> None:

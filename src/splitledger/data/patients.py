@@ -65,15 +65,17 @@ def digest_of(given: str) -> bytes | None:
     return digest(_standard(given).encode()) if given else None
 
 
-def alike(given: str) -> tuple[bytes | None, bytes | None]:
+def alike(given: str) -> tuple[bytes | None, bytes | None, bytes | None]:
     """Returns two digests, of which IDs share one if only their punctuation and zeros differ.
 
     So do `1-23` and `12-3`. These digests may link patients, but never prove that they are one.
+    The third is that of the number alone in an ID such as `MRN-017`.
     """
     if not given or is_nobody(given, 2):
-        return None, None
+        return None, None, None
+    number = digest_of(found[2]) if (found := _NUMBERED.fullmatch(given)) and found[1] else None
     if _ORDINARY.fullmatch(given):
-        return digest_of(given), None
+        return digest_of(given), None, number
     text = _AS_TEXT.sub("", cells.folded(given)).strip()
     if _SCIENTIFIC.fullmatch(signed := re.sub(r"e\+?", "e+", text)):  # Java writes `1.2345678E7`
         text = _standard(signed)
@@ -83,13 +85,7 @@ def alike(given: str) -> tuple[bytes | None, bytes | None]:
 
     text = re.sub(r"(?<=\d)[.,]00?$", "", text)
     forms = unpadded(cells.bare(text)), unpadded(cells.bare(unpadded(text)))
-    return digest(forms[0].encode()), digest(forms[1].encode())
-
-
-def without_prefix(given: str) -> bytes | None:
-    """Returns the digest of the number in an ID such as `MRN-017`."""
-    found = _NUMBERED.fullmatch(given)
-    return digest_of(found[2]) if found and found[1] else None
+    return digest(forms[0].encode()), digest(forms[1].encode()), number
 
 
 def padded_digests(given: str) -> Iterator[bytes]:

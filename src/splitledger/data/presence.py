@@ -87,10 +87,11 @@ class Mentions:
             )
 
     def _are_answers(self, values: set[str], says_both: bool) -> bool:
-        """They are a few words, a few small codes, or chances. Ages and remarks are not."""
+        """They are a few words, a few small codes, or chances. Ages, sides and remarks are not."""
         numbers = [cells.number(each) for each in values if not cells.is_blank(each, 2)]
         if None in numbers:
-            return says_both or len(values) <= max(2, min(_MOST_VALUES, len(self._rows) // 2))
+            most = min(_MOST_VALUES, (len(self._rows) + 1) // 2)
+            return says_both or (len(values) <= most and not any(map(cells.side, values)))
         return all(not n or 0 <= n <= 1 or (n.is_integer() and abs(n) <= 9) for n in numbers)
 
     def _is_of_rows(self, column: str) -> bool:

@@ -94,6 +94,10 @@ def packed(
     return packing.pack(scans, values, shape)
 
 
+def list_studies(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
+    return list_folder(scans, wanted) if scans.folder else list_dataset(scans, hospital, wanted)
+
+
 def list_folder(scans: Scans, wanted: Wanted) -> Listing:
     """In the order of the files' names, so that sorting the rows changes nothing."""
     arithmetic, most = wanted.arithmetic_of_labels, wanted.packing.views

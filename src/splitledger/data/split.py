@@ -188,15 +188,12 @@ class Relations:
     def _near_spellings(self) -> Iterator[tuple[str, Mark]]:
         """Yields each study's name with each other ID that its patient's may be a spelling of."""
         every = {ids[0][1] for ids in self._ids.values() if ids}
-
-        @functools.cache
-        def forms_of(given: str) -> tuple[bytes | None, ...]:
-            number = patients.without_prefix(given)  # which alone must not link `A17` to `B17`
-            return *patients.alike(given), number if number in every else None
-
+        alike = functools.cache(patients.alike)
         for study in self._studies:
             scan, given = self._known[study.name], study.patient or study.in_path
-            forms = forms_of(given) if given else (scan.alike, scan.also_alike)
+            in_header = scan.alike, scan.also_alike, scan.without_prefix
+            *forms, number = alike(given) if given else in_header
+            forms += [number] if number in every else []  # or it would link `A17` to `B17`
             for form in filter(None, dict.fromkeys(forms)):
                 if ("patient", form) not in self._marks[study.name]:
                     yield study.name, ("patient", form)

@@ -161,8 +161,11 @@ class Table:
         if not self._study_column:
             return (folder := _STUDY_FOLDER.match(name.replace("\\", "/"))) and folder[0]
         patients.require_whole(cell := row[self._study_column], "study")
+        return self._study_in(cell)
+
+    def _study_in(self, cell: str) -> bytes | None:
         if self._arithmetic >= 3 and _UID.fullmatch(cell):  # in which every point counts
-            return cell
+            return cell.encode()
         return patients.digest_in(self._arithmetic, cell)
 
     def counts_studies(self, row: Row) -> bool:
@@ -232,7 +235,11 @@ class Table:
         are_classes = isinstance(self._task, Classes)
         if not (found := [c for c in self._spare() if mentions.plainly_says(c, self._arithmetic)]):
             mentions.require_some_left_out()
+        usual = {
+            *map(cells.bare, itertools.chain(_HELD_OUT, _ALSO_HELD_OUT, USUAL["study_column"]))
+        }
         unknown = [each for each in self._spare() if is_new and each not in (*known, *found)]
+        unknown = [each for each in unknown if cells.bare(each) not in usual]
         if found := found + [each for each in unknown if mentions.may_say(each, are_classes)]:
             raise mentions.refusal(found, self._scans.other_columns if is_new else None)
 
@@ -353,7 +360,7 @@ class Table:
         whose = (
             patients.digest_of(row[self.patient_column] if self.patient_column else "") or b""
         ).hex()
-        ids = {column: patients.digest_in(2, row[column]) for column in columns}
+        ids = {column: self._study_in(row[column]) for column in columns}
         return {column: whose + own.hex() if own else "" for column, own in ids.items()}
 
     def _column_of_names(self) -> str:

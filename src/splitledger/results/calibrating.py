@@ -43,9 +43,10 @@ def prevalences_in(given: Sequence[str], model: ExportedModel) -> dict[int, floa
             f"No label has trained {untrained[0]} in {model.path}. Leave it out of `--prevalence`."
         )
     if isinstance(task, Classes):
-        if len(named) < len(findings) or abs((whole := sum(named.values())) - 1) > 0.02:
+        trained = [name for name in findings if name not in model.untrained.findings]
+        if len(named) < len(trained) or abs((whole := sum(named.values())) - 1) > 0.02:
             raise BadInputError(
-                f"Give `--prevalence` for each of the classes {', '.join(findings)}. They must add "
+                f"Give `--prevalence` for each of the classes {', '.join(trained)}. They must add "
                 "up to 1."
             )
         named = {name: each / whole for name, each in named.items()}

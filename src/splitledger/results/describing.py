@@ -14,7 +14,7 @@ from splitledger.config.job import Job
 from splitledger.config.network import range_of
 from splitledger.config.scans import Scans
 from splitledger.data import patients, sources, variables
-from splitledger.data.own_studies import some_of
+from splitledger.data.own_studies import require_understood, some_of
 from splitledger.data.tables import YES_OR_NO
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
@@ -22,6 +22,7 @@ from splitledger.learning.packing import Packing, packing_of
 from splitledger.learning.studies import Floats
 from splitledger.learning.tasks.findings import Findings, counted
 from splitledger.learning.tasks.regression import Regression
+from splitledger.learning.tasks.task import Task
 from splitledger.results.evaluation import tables
 
 _ANY_NUMBERS = Regression(-1e37, 1e37)
@@ -36,7 +37,7 @@ def describe(job: Job, name: str, scans: Scans | None, are_numbers: bool) -> dic
             "`data.findings`, and a `[scans]` with a `folder`."
         )
     scans, task = scans.of(name), _ANY_NUMBERS if are_numbers else Findings()
-    wanted = Wanted(job.data.findings, task, _ANY_SHAPE, packing=packing_of(job.network)).of(job)
+    wanted = _wanted(job, task)
     origin, studies, problems, names, unchosen_rows, doubts, _ = sources.list_folder(scans, wanted)
     names.check(origin)
     problems, by_patient = [*problems, *doubts], Counter[bytes | None]()
@@ -62,6 +63,29 @@ def describe(job: Job, name: str, scans: Scans | None, are_numbers: bool) -> dic
         "findings": dict(zip(wanted.findings, map(summed_up, labels.T), strict=True)),
         **_of_inputs(studies, wanted.packing),
     }
+
+
+def require_labels_understood(job: Job, name: str, scans: Scans | None) -> None:
+    """Refuses a protected job, before it is approved, for what its node could not refuse later."""
+    if job.privacy.label_epsilon is None or not (job.data.findings and scans and scans.folder):
+        return
+    refusals = []
+    for task in Findings(), _ANY_NUMBERS:
+        try:
+            listing = sources.list_folder(scans.of(name), _wanted(job, task))
+        except (BadInputError, OSError):
+            continue  # no label has caused that, so the node may refuse it
+        try:
+            require_understood(listing, scans)
+            return
+        except BadInputError as refusal:
+            refusals.append(refusal)
+    if refusals:
+        raise refusals[0]
+
+
+def _wanted(job: Job, task: Task) -> Wanted:
+    return Wanted(job.data.findings, task, _ANY_SHAPE, packing=packing_of(job.network)).of(job)
 
 
 def lines(name: str, counts: dict[str, Any]) -> Iterator[str]:

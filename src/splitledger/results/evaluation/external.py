@@ -89,11 +89,7 @@ def evaluate(
         arithmetic=model.reading.version, is_for_a_test=True, by=columns, packing=packing
     )
     scans = replace(scans, window=scans.window or model.reading.window)
-    listing = (
-        sources.list_folder(scans, wanted)
-        if scans.folder
-        else sources.list_dataset(scans, EXTERNAL, wanted)
-    )
+    listing = sources.list_studies(scans, EXTERNAL, wanted)
     listing.names.check(listing.origin)
     studies, known = listing.studies, dict[str, Known]()
     marks = listing.doubtful_marks or [","] * len(groupings)

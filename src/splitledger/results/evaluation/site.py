@@ -54,7 +54,9 @@ def rows_of(
 
 async def evaluate(model: TrainedModel, specificities: Sequence[float]) -> Evaluated:
     name, credentials = model.config.name, Credentials(Path(model.config.credentials))
-    site = open_as_trained(BottomAndHead, model.job, name, credentials, Path(model.config.state))
+    site = open_as_trained(
+        BottomAndHead, model.job, name, credentials, Path(model.config.state), is_for_scores=True
+    )
     if not site.held_out_batches:
         raise BadInputError(
             f"{name} has no held-out studies. For the next run, set `scans.held_out_share`."
