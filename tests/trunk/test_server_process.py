@@ -8,16 +8,19 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from splitledger.concurrency import race
 from splitledger.config.node import NodeConfig
 from splitledger.config.zones import NO_ZONES
 from splitledger.errors import BadInputError, StartAgainError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.generations import FIRST_GENERATION
+from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.turns import Turn, labelled
 from splitledger.storage.records import SqliteRecords
 from splitledger.trunk import process
 from splitledger.trunk.keeper import Keeper, ServerPorts
+from splitledger.trunk.log.comparing import BlankedLogError
 from splitledger.trunk.share import Share
 from tests.trunk.lone import JOB, OPENING, T0, ScriptedLedger, chain_hash_of, encoded
 
@@ -84,3 +87,21 @@ def test_a_later_jobs_credentials_never_pass_for_the_first_jobs(tmp_path: Path) 
     (later / "job.json").unlink()
     with pytest.raises(BadInputError, match="nor job"):
         _ = Credentials(later).job
+
+
+def test_a_blanked_log_is_set_aside_for_the_true_one_and_never_taken_back(tmp_path: Path) -> None:
+    blanked, found = [b""] * 5, []
+    ends = [DamagedError("a bit"), ExceptionGroup("", [BlankedLogError("trunk-1", LOG)])]
+    ends.append(DamagedError("another bit"))
+
+    async def store_and_end(server: Keeper) -> None:
+        archive = server.archive
+        archive.extend([] if found else blanked)
+        found.append(archive.state.chain_hash)
+        await race(archive.keep_writing(), archive.until_durable(archive.state.position))
+        if ends:
+            raise ends.pop(0)
+
+    live_in_a_later_job(tmp_path, store_and_end)
+    assert found == [chain_hash_of(blanked)] * 2 + [chain_hash_of(LOG)] * 2
+    assert list((tmp_path / "jobs" / "state").glob("blanked-*/records.sqlite"))

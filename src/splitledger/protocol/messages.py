@@ -406,6 +406,7 @@ class Holdings(msgspec.Struct, frozen=True, array_like=True):
     durable: Number  # how much of the log
     is_checked: bool  # it has read all its files since it started
     zoned_s: Number = 0  # when the zones by which it places replicas were named
+    chain_hash: Digest | None = None  # at `durable`
 
 
 class AddUp(Tagged, frozen=True):
@@ -433,7 +434,10 @@ class Version(Tagged, frozen=True):
 
 
 class FetchLog(Tagged, frozen=True):
+    """Asks for entries. The server declines as "forked" if its log does not fit the caller's."""
+
     after: Number
+    chain_hash: Digest | None = None  # of the caller's log, at `after`
 
 
 class Log(Tagged, frozen=True):
@@ -628,6 +632,7 @@ class Status(Tagged, frozen=True, kw_only=True):
     whole: bool | None = None  # all that the job needs is on two machines. None unless counted.
     shortfall: Waiting = ""  # why it is not
     once_stored: int = 0  # how much of the log some server is known to have had on its disk
+    lacks: Waiting = ""  # why the server knows that the job's log has more than its own copy
     closed: bool = False  # it is `ready` without the ledger, as the job has given that up
     mirrored_by_hospital: dict[str, int] = {}  # snapshots, of those that have a mirror
     doing_without: list[str] = []  # the hospitals that have no mirror, and consent to pruning

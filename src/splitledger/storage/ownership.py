@@ -25,7 +25,7 @@ from splitledger.storage.records import (
 log = logging.getLogger(__name__)
 
 OWNER_KEY = ("owner", 0)
-_WRITTEN = ("blobs", "damaged-*", "metrics.jsonl", "snapshots", "tensorboard")
+_WRITTEN = ("blanked-*", "blobs", "damaged-*", "metrics.jsonl", "snapshots", "tensorboard")
 
 
 @contextlib.asynccontextmanager

@@ -149,7 +149,8 @@ class Keeper:
             await until(is_done)
 
         def is_done() -> bool:
-            return now_s() >= needed_until_s and not answering and holds_all()
+            is_busy = answering or self._reader.comparisons.are_due
+            return now_s() >= needed_until_s and not is_busy and holds_all()
 
         async def until(has_come: Callable[[], bool]) -> None:
             while not has_come():
@@ -183,6 +184,7 @@ class Keeper:
             make_room(),
             until_done(),
             serve(),
+            self._reader.comparisons.run(),
             self.archive.keep_writing(),
             self._snapshots.keep_holding(),
             self._repair.run(),
@@ -194,7 +196,8 @@ class Keeper:
         if closing.is_in_the_ledger:
             await self._reader.read_the_rest(closing.end)
         # To ask a server is to start it. If each then asked the others, none could ever end.
-        await self._reader.run_closed(closing.end, closing.reached, not closing.is_whole)
+        asks_peers = not closing.is_whole
+        await self._reader.run_closed(closing.end, closing.reached, asks_peers, closing.saved)
 
     async def _pruned_on(self, server: str) -> int:
         """By the log on that server's disk."""

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import Waits, race
+from splitledger.concurrency import Waits, first_cause, race
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig
@@ -27,10 +27,11 @@ from splitledger.protocol.machines import FEWEST_ZONES, Machines
 from splitledger.protocol.models import ModelError, TrunkSizes
 from splitledger.protocol.turns import FIRST_TURN
 from splitledger.storage.blobs import BlobFiles, BlobStore
-from splitledger.storage.files import PartFiles
+from splitledger.storage.files import PartFiles, files_in, move_aside
 from splitledger.storage.log_end import LogEnd
 from splitledger.storage.ownership import own_records, server_of
 from splitledger.storage.queue_log import BookmarkFile
+from splitledger.storage.records import record_files
 from splitledger.storage.room import Gauge
 from splitledger.storage.stored_note import StoredNote
 from splitledger.transport.network import TlsNetwork
@@ -47,6 +48,7 @@ from splitledger.trunk.capacity import (
 )
 from splitledger.trunk.forks import ForkedTrunk, beside_a_pass, beside_the_rounds
 from splitledger.trunk.keeper import Keeper, ServerPorts
+from splitledger.trunk.log.comparing import BlankedLogError
 from splitledger.trunk.log.salvage import start_again_for, take_back_if_due
 from splitledger.trunk.log.window import Window
 from splitledger.trunk.server import TrunkServer
@@ -199,6 +201,7 @@ async def _live(
 
     # Read only here. The server may start over on an emptied disk, and must remain the same job's.
     owner, label = server_of(config.run), credentials.job
+    true_log: list[bytes] = []  # another server's, which is to replace a blanked one
 
     async def serve_a_generation(network: TlsNetwork, waits: Waits) -> None:
         revocations = network.trust.revocations
@@ -233,6 +236,9 @@ async def _live(
             )
             server = make(ports)
             archive = server.archive
+            if true_log and not archive.state.position:
+                archive.extend(true_log)
+            true_log.clear()
             left_out = take_back_if_due(archive, state, records.read("checkpoint", 0) is None)
             note = StoredNote(credentials.folder, config.run, generation.number)
             archive.note_stored(note.position)
@@ -255,7 +261,15 @@ async def _live(
         with contextlib.closing(network):
             while True:
                 before = network.trust.revocations.generation
-                await serve_a_generation(network, waits)
+                try:
+                    await serve_a_generation(network, waits)
+                except Exception as error:
+                    if isinstance(blanked := first_cause(error), BlankedLogError):
+                        # Also the damaged records, or it would take the blanked log back from them.
+                        records = [*files_in(state, "damaged-*"), *record_files(state)]
+                        log.warning("moves its log to %s", move_aside(records, state, "blanked"))
+                        true_log[:] = blanked.true_log
+                    raise
                 if share or network.trust.revocations.generation == before:
                     return
                 log.warning("restarts, because the operator is recovering the ledger")

@@ -194,6 +194,7 @@ class TrunkServer(Keeper):
             await race(
                 self._network.serve(self._answer),
                 self._reader.run(),
+                self._reader.comparisons.run(),
                 self.archive.keep_writing(),
                 self._versions.run(renewed=self._attachment.report_credits),
                 self._admission.run(),

@@ -19,6 +19,7 @@ class Closing(msgspec.Struct, frozen=True):
     servers: Mapping[str, str] = {}  # the addresses of all that remain
     leaving: Collection[str] = ()  # servers that still answer, but whose replicas do not count
     is_in_the_ledger: bool = False  # so the end of its log may be nowhere else
+    saved: int = 0  # steps that its log had, at least
 
 
 class Share(msgspec.Struct, frozen=True):

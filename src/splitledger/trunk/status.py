@@ -112,6 +112,7 @@ class Inspection:
             durable=self._archive.durable,
             chain_hash=chain_hash_at(self._archive.durable),
             once_stored=self._archive.once_stored,
+            lacks=self._reader.lacks,
             waiting=self._waiting(),
             whole=None if shortfall is None else not shortfall,
             shortfall=shortfall or "",

@@ -32,6 +32,7 @@ from splitledger.protocol.messages import (
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
 from splitledger.trunk.coordination.attendance import Attendance
 from splitledger.trunk.log.archive import Archive
+from splitledger.trunk.log.comparing import OtherLogError
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers
 
@@ -140,7 +141,12 @@ class Attachment:
 
         if attach.generation != self._archive.generation.number:
             raise DeclinedError("not-ready")
-        await race(self.report_to(channel.peer, attach.election, channel.post), listen())
+        try:
+            await race(self.report_to(channel.peer, attach.election, channel.post), listen())
+        except OtherLogError as error:
+            self._has_compared, self._to_read = False, None
+            self._reader.comparisons.doubt(channel.peer, error)
+            raise DeclinedError("forked") from None
         raise LinkError(f"{channel.peer} violates the protocol")
 
     async def report_to(
@@ -186,13 +192,13 @@ class Attachment:
             self._advise_the_ledger(message.position, message.stragglers.causes)
 
     def _compare_logs(self, coordinator: str, heartbeat: Heartbeat) -> None:
-        """Two logs can differ only beyond the fault model. This is where that is noticed."""
+        """This is where the servers of an open job notice that their logs differ."""
         archive = self._archive
         due, _ = self._to_read = self._to_read or (heartbeat, now_s())
         if archive.state.position < due.position:
             return
         if archive.chain_hash_at(due.position) != due.chain_hash:
-            raise FatalError(
+            raise OtherLogError(
                 f"{coordinator} and this server have read different logs by position "
                 f"{due.position}, so the ledger has lost more disks than it can survive. Keep this "
                 'server\'s state folder, and see "Recover the ledger" in the runbook.'

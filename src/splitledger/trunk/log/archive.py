@@ -203,6 +203,14 @@ class Archive:
             else first_chain_hash(self._run)
         )
 
+    def differs_at(self, position: int, chain_hash: bytes | None) -> bool:
+        """Whether this log is known not to be the one that has that chain hash there."""
+        can_tell = chain_hash is not None and position <= self.state.position
+        return can_tell and self.chain_hash_at(position) != chain_hash
+
+    def entry_at(self, position: int) -> bytes:
+        return self._get("log", position, Logged).entry
+
     def facts_hash_at(self, position: int) -> bytes | None:
         """None if that was read too long ago."""
         back = self.state.position - position
@@ -214,7 +222,7 @@ class Archive:
         A full disk cannot write those again, and whoever gets none concludes that there are none.
         """
         positions = range(after + 1, min(after + most, max(self.durable, self._found)) + 1)
-        return (self._get("log", position, Logged).entry for position in positions)
+        return map(self.entry_at, positions)
 
     def closed(self, version: int) -> Closed:
         return self._get("rounds", version, Closed)

@@ -21,6 +21,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, every, now_s, race
+from splitledger.config.node import role_of
 from splitledger.config.timing import (
     ANSWER_S,
     LOOK_S,
@@ -54,6 +55,7 @@ from splitledger.protocol.ports import (
 )
 from splitledger.protocol.steps import next_chain_hash
 from splitledger.trunk.log.archive import Archive
+from splitledger.trunk.log.comparing import Comparisons
 from splitledger.trunk.membership.peers import Peers
 
 MAX_UNWRITTEN = 5000  # entries held in memory for a slow disk
@@ -98,6 +100,8 @@ class LogReader:
         self._caught_up = False
         self.has_closed_log = False  # as much of it as can be had
         self._closed_at = 0  # the position, if the job is closed and has finished
+        self._reached = self._saved = 0  # the position and the steps that a closed job's log had
+        self.comparisons = Comparisons(self._archive, self._network, self._waits)
         self._spoilt = ""  # what it waits for, if the ledger has seemed so since the last entry
         self._halted: asyncio.Future[str] = asyncio.get_running_loop().create_future()  # and why
         if self._generation.is_ending or self._generation != self._archive.generation:
@@ -131,12 +135,16 @@ class LogReader:
         if self._state.position < end:
             await race(until_read(), from_the_ledger(), from_peers())
 
-    async def run_closed(self, end: int, reached: int = 0, asks_peers: bool = True) -> None:
+    async def run_closed(
+        self, end: int, reached: int = 0, asks_peers: bool = True, saved: int = 0
+    ) -> None:
         """Returns once this server has the log up to `end`, and all that any other server has.
 
         Some server has had the log as far as `reached`. That disk may be lost, but while this
         server has less, it answers for the job only once it has heard from all, absent or not.
+        It never returns while another server's log differs from its own.
         """
+        differing: set[str] = set()
 
         async def has_no_more(peer: str) -> bool:
             try:
@@ -144,8 +152,16 @@ class LogReader:
                     pass
             except LinkError as error:
                 _stop_if_retired(error)
+                if isinstance(error, DeclinedError) and error.reason == "forked":
+                    differing.add(peer)
                 return False
+            differing.discard(peer)
             return True
+
+        def describe() -> str:
+            if differing:
+                return f"{', '.join(sorted(differing))}, whose log differs from this server's"
+            return f"{', '.join(awaited())}, which may have more of the log"
 
         def awaited() -> list[str]:
             is_short = self._state.position < reached
@@ -156,19 +172,19 @@ class LogReader:
             return self._state.finished and (end > 0 or self._state.position >= reached)
 
         self._halt("the job is closed")
-        self._closed_at = end
+        self._closed_at, self._reached, self._saved = end, reached, saved
         await self._copy_from_peers(end, "a trunk server that has this finished job's log")
         # The log went on until the job was closed. Unless it had finished, it may have more steps.
         self.has_closed_log = has_ended()
         unheard = self._peers.others() if asks_peers else []
-        with self._waits.on(lambda: f"{', '.join(awaited())}, which may have more of the log"):
+        with self._waits.on(describe):
             while True:
                 are_heard = await every(map(has_no_more, asked := awaited()))
                 heard = [*itertools.compress(asked, are_heard)]
                 unheard = [peer for peer in unheard if peer not in heard]
-                if has_ended() or not awaited():
+                if not differing and (has_ended() or not awaited()):
                     break
-                self.has_closed_log = self._state.position >= max(1, reached)
+                self.has_closed_log = has_ended() or self._state.position >= max(1, reached)
                 await asyncio.sleep(ANSWER_S)
         self.has_closed_log = True
 
@@ -195,12 +211,20 @@ class LogReader:
         """Caught up since it started, hearing from the ledger, and getting it onto its disk."""
         return self.has_closed_log or (
             self._caught_up
-            and not self._halted.done()
+            and not (self._halted.done() or self.comparisons.may_be_fatal)
             and self._state.roster.counts(self._peers.name)
             and not self._has_later_zones()
             and now_s() - self._heard_s < timing().out_of_touch_s
             and self._archive.disk_stall_s < timing().silence_s
         )
+
+    @property
+    def lacks(self) -> str:
+        """Says how this server knows that the job's log has more than its own copy, if it does."""
+        state, reached = self._state, max(self._reached, self._archive.once_stored)
+        if state.saved < self._saved:
+            return f"the job had {self._saved:,} saved steps when it was closed"
+        return f"the log had reached position {reached:,}" if state.position < reached else ""
 
     @property
     def needed_position(self) -> int:
@@ -253,6 +277,10 @@ class LogReader:
         return self._archive.chain_hash_at(position) != chain_hash
 
     async def send_log(self, channel: Channel, request: FetchLog) -> None:
+        if self._archive.differs_at(request.after, request.chain_hash):
+            if role_of(channel.peer) == "trunk":
+                self.comparisons.doubt(channel.peer)
+            raise DeclinedError("forked")
         entries: list[bytes] = []
         size_bytes = 0
         for entry in self._archive.entries(request.after, _PAGE_ENTRIES):
@@ -326,9 +354,14 @@ class LogReader:
 
     async def _copy_page(self, peer: str) -> bool:
         after, chain_hash = self._state.position, self._state.chain_hash
-        async with self._network.dial(peer) as channel:
-            await channel.send(FetchLog(after))
-            page = await channel.receive(Log)
+        try:
+            async with self._network.dial(peer) as channel:
+                await channel.send(FetchLog(after, chain_hash))
+                page = await channel.receive(Log)
+        except DeclinedError as declined:
+            if declined.reason == "forked":
+                self.comparisons.doubt(peer)
+            raise
         chain_hash = functools.reduce(next_chain_hash, page.entries, chain_hash)
         if not page.entries and page.generation <= self._generation.number:
             return False

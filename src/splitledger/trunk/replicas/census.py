@@ -196,6 +196,10 @@ class Census:
         is_current = self._reader.has_closed_log or await self._archive.until(
             lambda: self._state.position >= furthest, ANSWER_S
         )
+        for server, held in [*answers.items()]:
+            if self._archive.differs_at(held.durable, held.chain_hash):  # so it holds another job
+                self._reader.comparisons.doubt(server)
+                del answers[server]
         return answers if is_current else None
 
     async def _holdings_of(self, server: str) -> Holdings | None:
@@ -218,6 +222,7 @@ class Census:
             durable=self._archive.durable,
             is_checked=self._is_checked(),
             zoned_s=self._peers.machines.zones.named_s,
+            chain_hash=self._archive.chain_hash_at(self._archive.durable),
         )
 
     async def _needed(self, answers: Answers) -> dict[Blob, None]:
