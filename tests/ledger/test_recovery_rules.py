@@ -91,7 +91,7 @@ class Alliance:
         assert not world.failure
         return task.result()
 
-    def revoked(self) -> Generation:
+    def last_declared(self) -> Generation:
         return self.generation
 
     def declare(self, generation: Generation) -> Generation:
@@ -322,3 +322,54 @@ def test_one_number_accepts_the_losses_of_several_jobs_only_once_all_have_been_s
         with pytest.raises(FatalError, match=r"job first.*job later.*the queue.*-loss-after 3`"):
             recovery._ServedRecovery(None, None, [], accepted, None)._require_none_lost(*given)
     recovery._ServedRecovery(None, None, [], 3, None)._require_none_lost(*given)
+
+
+LOST_TIME = Generation((2, 3))  # which the operator began after the backup was made
+
+
+def test_a_generation_of_a_lost_time_is_not_passed_on_to_restored_servers(tmp_path) -> None:
+    servers = [Server("abXYZ", "", ready=True) for _ in range(2)]
+    alliance = Alliance(tmp_path, *servers)
+    alliance.generation = LOST_TIME
+    assert alliance.recover() is None
+    assert [server.has_heard for server in servers] == [None, None]
+
+
+def test_restored_servers_are_recovered_at_the_end_of_their_own_log(tmp_path: Path) -> None:
+    alliance = Alliance(tmp_path, Server("abXYZ"), Server("abXY"))
+    alliance.generation = LOST_TIME
+    new = alliance.recover().generation
+    assert new.keeps(PRESENT, 5) and new.start == 5 and new.number > LOST_TIME.number
+
+
+def test_neither_a_revocation_nor_a_new_kit_carries_the_generation(tmp_path: Path) -> None:
+    authorities = Authorities.found(tmp_path / "authorities")
+    assert authorities.declare(LOST_TIME) == authorities.last_declared()
+    assert not authorities.revoked().generation
+    assert not authorities.issue("trunk-3", tmp_path / "kit").generation.exists()
+
+
+@pytest.mark.parametrize(
+    "later",
+    [
+        Server("abcdefg", durable=7),
+        Server("abc", durable=3),
+        Server("ab", "the ledger", generation=LOST_TIME),
+    ],
+)
+def test_a_server_of_a_lost_time_is_named_and_stops_nothing(tmp_path, later: Server) -> None:
+    restored = [Server("abXYZ", "", ready=True, durable=5) for _ in range(2)]
+    alliance = Alliance(tmp_path, *restored, later)
+    alliance.generation = later.generation
+    with pytest.raises(FatalError, match="but trunk-2 has read a different log"):
+        alliance.recover()
+    assert not alliance.declared and not any(server.has_heard for server in restored)
+
+
+def test_a_server_with_the_queue_of_a_lost_time_is_named_too(tmp_path: Path) -> None:
+    restored = Server("abXYZ", "", ready=True, durable=5)
+    alliance = Alliance(tmp_path, restored, Server("abcdefg", durable=7))
+    alliance.generation = Generation((2,), cuts={0: {"": 2}})  # as under `serve`
+    with pytest.raises(FatalError, match="but trunk-1 has read a different log"):
+        alliance.recover()
+    assert not alliance.declared

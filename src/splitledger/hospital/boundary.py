@@ -343,6 +343,7 @@ class Boundary:
         self._egress = egress
         self._cut = cut
         self._policy = policy
+        self.seen: Callable[[], tuple[int, bytes] | None] = lambda: None  # as in `Propose`
         self._longest_s = usual_lease_s + LONGEST_CONVERSATION_S
         self._longest_unleased_s = self._longest_s + usual_lease_s
         self.lanes = Lanes(
@@ -442,7 +443,7 @@ class Boundary:
         if isinstance(entry, Evaluation) and not self._may_share(entry):
             raise _stopped(Evaluation)
         async with self._dial(server) as (outlet, channel):
-            await outlet.send(Propose(entry))
+            await outlet.send(Propose(entry, self.seen()))
             said = await channel.receive_any()
             if isinstance(said, NoRoom) and isinstance(entry, Join) and entry.incarnation == 1:
                 raise NoRoomError(said)

@@ -85,8 +85,6 @@ class Authorities:
         write_private(credentials.edge_authority, self._certificate("edge").pem)
         write_private(credentials.core_revoked, (lists := self.revoked()).core)
         write_private(credentials.edge_revoked, lists.edge)
-        if lists.generation:
-            write_private(credentials.generation, lists.generation)
 
     def issue(
         self, name: str, folder: Path, hosts: Iterable[str] = (), days: float = VALID_DAYS
@@ -150,8 +148,9 @@ class Authorities:
         return warranted(statement, read_key(self._folder / "edge-key.pem"))
 
     def revoked(self) -> Revoked:
+        """Without the generation, which may be of a time that restored servers have lost."""
         core, edge = ((self._folder / f"{kind}.crl").read_bytes() for kind in ("core", "edge"))
-        return Revoked(core, edge, self._signed_generation().content)
+        return Revoked(core, edge)
 
     @property
     def generation(self) -> Generation:
@@ -160,6 +159,9 @@ class Authorities:
     @property
     def generation_file(self) -> Path:
         return self._folder / "generation"
+
+    def last_declared(self) -> Revoked:
+        return replace(self.revoked(), generation=self._signed_generation().content)
 
     def declare(self, generation: Generation) -> Revoked:
         """Returns the news for the nodes. A beginning is noted first, so no number recurs."""

@@ -17,6 +17,10 @@ now hold, it goes on only if the operator has accepted that loss.
 A log that is old or empty cannot say which servers have been added since. So every server that has
 an address must be heard, unless a log shows that it has left, or the operator goes without it.
 
+The operator's folder may know of a generation that no server has, because the servers have since
+been restored from a backup. Its cut is a position in a log that is lost. So that generation is
+never passed on: the logs are measured afresh, and the new generation gets a number beyond it.
+
 Under `serve` the ledger holds the queue and the logs of some jobs. The steps are then taken with
 each server's `serve`, and in the second, every one of those logs is measured and cut by itself.
 """
@@ -152,26 +156,64 @@ class _Recovery:
                 "an old copy. Copy the file `generation` from a server's credentials "
                 f"to {self._authorities.generation_file}."
             )
-        if not await self._is_needed(old):
+        present = old.back_to(max(status.generation.number for status in statuses.values()))
+        await self._require_one_past(statuses)
+        if not await self._is_needed(present):
             return None
-        return await self._replace(replace(old, is_ending=True))
+        return await self._replace(replace(present, is_ending=True))
+
+    async def _require_one_past(self, statuses: dict[str, Status]) -> None:
+        """To end a ledger that works stops all training, so servers that differ are named first."""
+        ready = [
+            server for server, status in statuses.items() if status.ready and not status.closed
+        ]
+        if len(ready) == len(statuses):
+            return
+        reach = await every(map(self._operator.reaches_the_ledger, ready))
+        if not (working := [*itertools.compress(ready, reach)]):
+            return
+        others = (server for server in statuses if server not in ready)
+        if odd := [each for each in others if await self._differ(each, working[0], statuses)]:
+            raise FatalError(
+                f"The ledger works for {', '.join(working)}, but {', '.join(odd)} has read a "
+                "different log. Nothing has changed. If the others were restored from a backup, "
+                f"stop {', '.join(odd)}, move aside its `nodes/`, its `jobs/` and any file "
+                "`generation` in its credentials, and start it again. Otherwise stop the servers "
+                "that are wrong, and name each of them with `--without`."
+            )
+
+    async def _differ(self, server: str, working: str, statuses: dict[str, Status]) -> bool:
+        """Whether a server has another past than one for which the ledger works."""
+        own, other = statuses[server], statuses[working]
+        if own.generation.number != other.generation.number:
+            return own.generation.number > other.generation.number
+        shorter, longer = (own, working) if own.durable < other.durable else (other, server)
+        try:
+            await self._operator.inspect(longer, (shorter.durable, shorter.chain_hash))
+        except FatalError:
+            return True
+        return False
 
     async def _replace(self, ending: Generation) -> Status:
         statuses = await self.until_stopped(ending, self._authorities.declare(ending))
         self._require_no_loss(statuses, ending)
         longest = await self.longest_of(statuses)
-        return await self._begin(Generation((*ending.ends, longest.position)))
+        return await self._begin(ending.cut_off(longest.position, self._next_number))
+
+    @property
+    def _next_number(self) -> int:
+        return self._authorities.generation.number + 1
 
     async def _is_needed(self, present: Generation) -> bool:
         """Only what is said of the present generation counts, so every server is told of it."""
         signs = [AWAITED_RECOVERY, *map(AWAITED_RECOVERY_WITHOUT.format, self._without)]
-        until_s = now_s() + LOSS_NOTICED_S
+        until_s, is_the_last = now_s() + LOSS_NOTICED_S, present == self._authorities.generation
         while True:
             statuses = await self._until_all(
                 lambda status: status.generation.number == present.number,
                 ORDER_PATIENCE_S,
                 "does not answer.",
-                self._authorities.revoked(),
+                self._authorities.last_declared() if is_the_last else None,
             )
             said = {name: words for of in statuses.values() for name, words in of.waiting.items()}
             is_lost = any(sign in words for sign in signs for words in said.values())
@@ -289,6 +331,21 @@ class _Recovery:
 class _ServedRecovery(_Recovery):
     """Its operator talks to each server's `serve`, whose log is the queue."""
 
+    async def _differ(self, server: str, working: str, statuses: dict[str, Status]) -> bool:
+        own, other = statuses[server], statuses[working]
+        if own.generation.number != other.generation.number:
+            return own.generation.number > other.generation.number
+        if own.generation.is_ending or AWAITED_RECOVERY not in own.waiting.get(server, ""):
+            return False  # it may only be behind
+        if own.chain_hash != other.chain_hash:
+            return True
+        for label in (each for each, end in other.ends.items() if end is None):
+            job = self._of_job(label, statuses)
+            logs = {name: of for name, of in (await job._operator.survey()).items() if of}
+            if {server, working} <= logs.keys() and await job._differ(server, working, logs):
+                return True
+        return False
+
     def _are_ready(self, statuses: list[Status]) -> bool:
         """A job's processes may be about to find that the ledger lacks some of their log."""
         stuck = set.intersection(*({*status.unready} for status in statuses))
@@ -354,7 +411,7 @@ class _ServedRecovery(_Recovery):
         longest = {label: await jobs[label].longest_of(of) for label, of in stopped.items()}
         cuts = {label: its for label, its in ends.items() if its}
         cuts |= {label: status.position for label, status in longest.items()}
-        new = Generation((*ending.ends, end), cuts=ending.cuts | {ending.number: cuts})
+        new = ending.cut_off(end, self._next_number, cuts)
         begun = await self._begin(new)
         await every(jobs[label].until_back() for label in jobs if begun.ends.get(label, 0) is None)
         return begun

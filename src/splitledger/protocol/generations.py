@@ -60,6 +60,17 @@ class Generation(msgspec.Struct, frozen=True):
         ends = (self.cuts_at(number).get(label, 0) for number in numbers)
         return Generation((*earlier_ends, *ends), self.is_ending)
 
+    def back_to(self, number: int) -> "Generation":
+        """Returns the earlier generation that has this number."""
+        cuts = {ended: its for ended, its in self.cuts.items() if ended < number}
+        return Generation(self.ends[:number], cuts=cuts)
+
+    def cut_off(self, end: int, number: int, cuts: dict[str, int] | None = None) -> "Generation":
+        """Returns the generation with that `number`. Any between this one and that are empty."""
+        ended = range(self.number, number)
+        all_cuts = self.cuts if cuts is None else self.cuts | dict.fromkeys(ended, cuts)
+        return Generation((*self.ends, *(end for _ in ended)), cuts=all_cuts)
+
     def keeps(self, earlier: "Generation", position: int) -> bool:
         """Whether a log that was read so far in an earlier generation is a prefix of this one's."""
         return all(position <= end for end in self.ends[earlier.number :])

@@ -186,6 +186,8 @@ class Propose(Tagged, frozen=True):
     """Asks a server to put an entry in the log. Hospitals and operators never reach the ledger."""
 
     entry: Proposal | Order
+    # The position and chain hash of the last fact that a hospital has heard. No other log takes it.
+    seen: tuple[Number, Digest] | None = None
 
 
 MOST_NEWS = 64  # messages that answer one `Follow`

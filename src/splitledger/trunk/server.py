@@ -330,6 +330,8 @@ class TrunkServer(Keeper):
         is_own_serve = self._ports.is_under_serve and channel.peer == self._name
         if not may_propose(channel.peer, entry, is_own_serve):
             raise DeclinedError("forbidden")
+        if request.seen:
+            await self._require_log_with(*request.seen)
         is_wanted = role_of(channel.peer) != "hospital" or await self._screen(channel.peer, entry)
         if is_wanted and isinstance(entry, Join) and (no := await self._room.objection_to(entry)):
             await channel.send(no)
@@ -344,6 +346,13 @@ class TrunkServer(Keeper):
         if may_be_last and not await self.archive.until_durable(self._state.position, ANSWER_S):
             raise DeclinedError("not-ready")
         await channel.send(Done())
+
+    async def _require_log_with(self, position: int, chain_hash: bytes) -> None:
+        """After a restore, a hospital may still propose what it concluded in the lost time."""
+        if not await self.archive.until(lambda: self._state.position >= position, ANSWER_S):
+            raise DeclinedError("not-ready")
+        if self.archive.differs_at(position, chain_hash):
+            raise DeclinedError("forked")
 
     async def _screen(self, hospital: str, entry: Proposal | Order) -> bool:
         """Whether the entry could count. Either way, only the feed tells the hospital what has."""
