@@ -34,6 +34,7 @@ from splitledger.storage.records import (
     salvage,
     set_aside,
 )
+from splitledger.trunk.log import salvage as salvaging
 from splitledger.trunk.log.archive import Archive, Logged
 from splitledger.trunk.log.salvage import (
     _MEMORY_PER_BYTE,
@@ -202,6 +203,28 @@ def test_a_server_takes_back_what_continues_its_log(tmp_path, folders, generatio
     archive = Archive(JOB, "run", mock.Mock(read=lambda *_: None), generation)
     take_back(archive, salvaged_logs(tmp_path))
     assert (archive.state.position, archive.state.chain_hash) == (taken, chain_hash_of(LOG[:taken]))
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_entries_beyond_a_gap_are_taken_back_once_another_server_fills_it(tmp_path, restarts):
+    write(tmp_path / "damaged-0", lacking(lacking(stored(LOG), "log", 3), "log", 7))
+    archive, beyond = Archive(JOB, "run", mock.Mock(read=lambda *_: None)), {}
+    archive.note_stored(len(LOG))
+
+    async def fill_the_gaps() -> None:
+        take_back_if_due(archive, tmp_path, True, *[beyond.update] * (not restarts))
+        taking = (
+            None if restarts else asyncio.create_task(salvaging.keep_taking_back(archive, beyond))
+        )
+        for gap in 3, 7:
+            assert archive.state.position == gap - 1
+            archive.extend(LOG[gap - 1 : gap + 1])
+            await asyncio.sleep(0)
+            if not taking:
+                take_back_if_due(archive, tmp_path, is_new=False)
+
+    asyncio.run(fill_the_gaps())
+    assert archive.state.chain_hash == chain_hash_of(LOG)
 
 
 def test_damaged_records_never_take_more_memory_than_there_is(tmp_path: Path, caplog) -> None:

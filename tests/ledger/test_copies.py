@@ -244,3 +244,19 @@ def test_a_backup_stands_in_only_for_an_older_copy(tmp_path, backup, has_a_hole,
     write(disk.fresh_folder(), *ABC, *after, rotten=b"rotten")
     keep_as_0_2_0_did(disk, backup)
     assert disk.read() == found
+
+
+def test_a_running_log_is_read_back_from_the_disk_and_not_from_the_cache(tmp_path, monkeypatch):
+    disk, folder = member_disk(tmp_path, 0), write(tmp_path / "sound", *ABC)
+    (segment,) = folder.glob("member/wal/*.wal")
+    on_the_medium = bytearray(segment.read_bytes())
+    on_the_medium[len(on_the_medium.rstrip(b"\0")) // 2] ^= 1
+    monkeypatch.setattr(os, "posix_fadvise", lambda *_: segment.write_bytes(on_the_medium))
+    assert not disk.is_sound(folder, 4)
+
+
+def test_a_member_that_has_lost_only_its_etcds_folder_has_forgotten(tmp_path: Path) -> None:
+    (disk := member_disk(tmp_path, 0)).note_epoch(3)
+    assert disk.read().remembers
+    disk.note_reached(9)
+    assert not disk.read().remembers

@@ -147,7 +147,7 @@ def member_disk(folder: Path, generation: int) -> Disk:
 def test_what_an_earlier_generation_noted_does_not_count(tmp_path: Path) -> None:
     member_disk(tmp_path, 0).note_epoch(7)
     member_disk(tmp_path, 0).note_reached(1234)
-    assert member_disk(tmp_path, 0).read() == Found(None, 7, True, 1234)
+    assert member_disk(tmp_path, 0).read() == Found(None, 7, False, 1234)
     assert member_disk(tmp_path, 1).read() == EMPTY
 
 

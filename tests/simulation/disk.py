@@ -226,7 +226,7 @@ class FakeBlobFiles(_Store):
     def found(self) -> list[Blob]:
         return [blob for blob, data in self._shelf.visible.items() if data != Harm.MISSING]
 
-    async def absent(self, blobs: Sequence[Blob]) -> list[Blob]:
+    async def changed(self, blobs: Sequence[Blob]) -> list[Blob]:
         return [each for each in blobs if self._shelf.visible.get(each) in (None, Harm.MISSING)]
 
     async def read(

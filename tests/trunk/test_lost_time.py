@@ -1,4 +1,4 @@
-"""A hospital that has heard a log which the servers have since lost proposes nothing into theirs."""
+"""A hospital that has heard a log which the servers have lost proposes nothing into theirs."""
 
 from unittest import mock
 

@@ -33,6 +33,7 @@ from splitledger.protocol.models import Allocate, Buffer
 from splitledger.protocol.ports import Fill, Take
 from splitledger.protocol.steps import DIGEST_BYTES, Blob
 from splitledger.storage.files import drop_from_cache, files_in, make_folder, sync_folder
+from splitledger.storage.stamps import Stamp, stamp_in, stamp_of
 from splitledger.threads import Threads
 
 log = logging.getLogger(__name__)
@@ -86,8 +87,8 @@ class Medium(Protocol):
     def found(self) -> Iterable[Blob]:
         """Those that were there at the start."""
 
-    async def absent(self, blobs: Sequence[Blob]) -> Sequence[Blob]:
-        """Those of them that are not there now."""
+    async def changed(self, blobs: Sequence[Blob]) -> Sequence[Blob]:
+        """Those of them that have gone or been written to, since it last wrote or read them."""
 
     async def read(
         self, blob: Blob, part: slice, allocate: Allocate, so_far: blake3
@@ -146,7 +147,7 @@ class BlobStore:
     async def look_again(self) -> None:
         held = list(filter(self.holds, self._is_whole))
         with contextlib.suppress(OSError):  # which says nothing of any file
-            for blob in await self._medium.absent(held):
+            for blob in await self._medium.changed(held):
                 await self.scan(blob)  # as it may have been written again since
 
     async def read(self, blob: Blob, allocate: Allocate = aligned_buffer) -> Buffer | None:
@@ -250,6 +251,7 @@ class BlobFiles:
     def __init__(self, state: Path) -> None:
         self._folder = make_folder(blob_folder(state))
         self._threads = Threads(_THREADS, "blobs")
+        self._stamps: dict[Blob, Stamp | None] = {}  # as each was last written, or read to its end
         sync_folder(self._folder)  # a process that was killed may have left names unsynced
         for draft in files_in(self._folder, "*.draft"):
             draft.unlink()
@@ -257,8 +259,8 @@ class BlobFiles:
     def found(self) -> Iterable[Blob]:
         return list(filter(None, map(blob_at, self._folder.iterdir())))
 
-    async def absent(self, blobs: Sequence[Blob]) -> Sequence[Blob]:
-        return await self._threads.start(self._absent, blobs)
+    async def changed(self, blobs: Sequence[Blob]) -> Sequence[Blob]:
+        return await self._threads.start(self._changed, blobs)
 
     async def read(
         self, blob: Blob, part: slice, allocate: Allocate, so_far: blake3
@@ -279,9 +281,10 @@ class BlobFiles:
         """Waits for the work under way, which must not touch a successor's files."""
         self._threads.close()
 
-    def _absent(self, blobs: Sequence[Blob]) -> list[Blob]:
-        names = {path.name for path in self._folder.iterdir()}
-        return [blob for blob in blobs if _name_of(blob) not in names]
+    def _changed(self, blobs: Sequence[Blob]) -> list[Blob]:
+        """A file that has not been read since the start is left to the first scrub."""
+        stamps = ((blob, stamp_of(self._folder / _name_of(blob))) for blob in blobs)
+        return [blob for blob, now in stamps if not now or now != self._stamps.get(blob, now)]
 
     def _read(
         self, blob: Blob, part: slice, allocate: Allocate, so_far: blake3
@@ -290,7 +293,7 @@ class BlobFiles:
         if blob.kind != "gradient" and not part.start:  # a gradient is new, and on a step's path
             drop_from_cache(path)
         with path.open("rb") as file:
-            size_bytes = os.fstat(file.fileno()).st_size
+            size_bytes = (status := os.fstat(file.fileno())).st_size
             data = allocate(len(range(size_bytes)[part]))
             file.seek(part.start)
             if file.readinto(data) < len(data):
@@ -298,6 +301,8 @@ class BlobFiles:
         if blob.kind == "gradient" and len(data) > chunks.CHUNK_BYTES:
             drop_from_cache(path)  # it is added only once, and the next one can have its pages
         so_far.update(data)
+        if part.start + len(data) >= size_bytes and so_far.digest(DIGEST_BYTES) == blob.digest:
+            self._stamps[blob] = stamp_in(status)
         return data, size_bytes
 
     def _write(self, draft: Draft, chunk: Buffer, is_last: bool) -> None:
@@ -314,7 +319,7 @@ class BlobFiles:
             os.fsync(file.fileno())
             file.close()
             Path(file.name).replace(path)
-            draft.file = None
+            draft.file, self._stamps[blob] = None, stamp_of(path)
         except OSError:
             _discard(draft)  # after a failed fsync, its cached pages say nothing about the disk
             raise
@@ -322,6 +327,7 @@ class BlobFiles:
 
     def _remove(self, blobs: Sequence[Blob]) -> None:
         for blob in blobs:
+            self._stamps.pop(blob, None)
             try:
                 (self._folder / _name_of(blob)).unlink(missing_ok=True)
             except OSError as error:

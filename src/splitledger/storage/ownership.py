@@ -29,10 +29,12 @@ _WRITTEN = ("blanked-*", "blobs", "damaged-*", "metrics.jsonl", "snapshots", "te
 
 
 @contextlib.asynccontextmanager
-async def own_records(state: Path, own: str, waits: Waits) -> AsyncIterator[SqliteRecords]:
+async def own_records(
+    state: Path, own: str, waits: Waits, kind: type[SqliteRecords] = SqliteRecords
+) -> AsyncIterator[SqliteRecords]:
     """Enter it before anything else in `state` is opened."""
     _take_over(state, own)
-    with contextlib.closing(SqliteRecords(state, waits)) as records:
+    with contextlib.closing(kind(state, waits)) as records:
         if (owner := records.read(*OWNER_KEY)) is None:
             await records.write([(*OWNER_KEY, own.encode())])
         elif owner != own.encode():

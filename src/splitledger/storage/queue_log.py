@@ -3,11 +3,13 @@
 `serve` and the commands share the folder, and may write the same record at once. Each file has the
 chain hash up to its record. So the copy ends before the first file that is missing, is damaged or
 is of another log, and the rest is fetched again.
+
+Each `save` also reads some of the files back from the disk, in turn, and writes any that differs
+again from memory. A trunk server saves every second, so damage does not wait for its next start.
 """
 
 import asyncio
 import contextlib
-import itertools
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -17,7 +19,16 @@ from splitledger.concurrency import Signal
 from splitledger.protocol.alliance import Alliance, Record, chain_after
 from splitledger.protocol.entries import encode
 from splitledger.protocol.notices import Imported, Notice, decode_notice
-from splitledger.storage.files import files_in, make_folder, read_line, with_checksum, write_durably
+from splitledger.storage.files import (
+    files_in,
+    make_folder,
+    read_from_disk,
+    read_line,
+    with_checksum,
+    write_durably,
+)
+
+_REREAD_RECORDS = 16  # by each `save`
 
 
 class QueueLog:
@@ -26,6 +37,7 @@ class QueueLog:
         self._log, self.changed = empty, Signal()
         self._records_folder = folder
         self._saved = 0  # so many records are on the disk
+        self._reread = 0  # so many of them have been read back in the present turn
         self._read_records()
 
     @property
@@ -69,16 +81,30 @@ class QueueLog:
         queue, count = self._log, self.count
         if self._saved and not self._path(self._saved).exists():  # the folder has been emptied
             self._saved = 0
-        if self._saved < count:
+        after = self._reread if self._reread < self._saved else 0
+        self._reread = min(after + _REREAD_RECORDS, self._saved)
+        numbers = range(after + 1, self._reread + 1)
+        if numbers and (lost := await asyncio.to_thread(self._first_lost, queue, numbers)):
+            self._saved = min(self._saved, lost - 1)
+        if self._log is not queue:  # whose records must not be written over those of its successor
+            await self.save()
+        elif self._saved < count:
             await asyncio.to_thread(self._write_records, queue, self._saved, count)
             if self._log is queue:
                 self._saved = max(self._saved, count)
 
+    def _first_lost(self, queue: Alliance, numbers: range) -> int | None:
+        return next((number for number in numbers if not self._is_on_disk(queue, number)), None)
+
+    def _is_on_disk(self, queue: Alliance, number: int) -> bool:
+        with contextlib.suppress(OSError):  # a bad sector is mended by a new file too
+            return read_from_disk(self._path(number)) == _file_of(queue, number)
+        return False
+
     def _write_records(self, queue: Alliance, after: int, count: int) -> None:
         make_folder(self._records_folder)
-        for number, record in zip(itertools.count(after + 1), queue.records[after:count]):
-            content = encode((queue.chains[number], record))
-            write_durably(self._path(number), content, is_shared=True)
+        for number in range(after + 1, count + 1):
+            write_durably(self._path(number), _file_of(queue, number), is_shared=True)
 
     def _next_on_disk(self) -> Record | None:
         with contextlib.suppress(FileNotFoundError, ValueError, msgspec.DecodeError):
@@ -89,6 +115,10 @@ class QueueLog:
 
     def _path(self, number: int) -> Path:
         return self._records_folder / f"{number:08}.record"
+
+
+def _file_of(queue: Alliance, number: int) -> bytes:
+    return encode((queue.chains[number], queue.records[number - 1]))
 
 
 def loose_notices(folder: Path) -> list[Notice]:

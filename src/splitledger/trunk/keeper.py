@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -77,6 +77,9 @@ class ServerPorts:
     sightings: Sightings = field(default_factory=Sightings)
     stripe_bytes: int = 0  # that a connection takes while it moves a stripe of a payload
     aside: Allocate | None = None  # makes memory on its disk, for large blobs that it fetches
+    # These two notice what another program has done to its files: see `storage/stamps.py`.
+    stamp_of_part: Callable[[int], object] = lambda _: None
+    are_records_as_written: Callable[[], Awaitable[bool]] | None = None
 
 
 class Keeper:
@@ -99,7 +102,9 @@ class Keeper:
         self._replicas = replicas = Replicas(
             peers, blobs, network, waits, Recycler(aside=ports.aside)
         )
-        self._snapshots = Snapshots(archive, reader, replicas, self._compute_state, ports.parts)
+        self._snapshots = Snapshots(
+            archive, reader, replicas, self._compute_state, ports.parts, ports.stamp_of_part
+        )
         self._repair = Repair(
             archive, peers, replicas, blobs, ports.parts, waits, self._snapshots.scrub
         )
@@ -108,6 +113,7 @@ class Keeper:
             lambda: self._repair.is_scrubbed,
             lambda: self._snapshots.held,
             job.lease_s or LONGEST_LEASE_S,
+            self._look_again,
         )
         self._budget = Budget(limit_bytes=0, site_share=1.0, in_flight=job.in_flight)
 
@@ -145,6 +151,8 @@ class Keeper:
                 await until(holds_all)
                 await self._repair.refill_unlogged()
             await until(is_done)
+            if self._reader.lacks:  # another server may since have taken more back from its disk
+                await self._read_closed(closing)
             await self._repair.scrub()  # `serve` will take the folder, as it is now, for sound
             await until(is_done)
 
@@ -189,6 +197,11 @@ class Keeper:
             self._snapshots.keep_holding(),
             self._repair.run(),
         )
+
+    async def _look_again(self) -> bool:
+        await self._snapshots.scrub(only_changed=True)
+        are_as_written = self._ports.are_records_as_written
+        return not are_as_written or await are_as_written()
 
     async def _read_closed(self, closing: Closing) -> None:
         if self._ports.generation.is_ending:  # `recover` measures the log, which must stand still

@@ -27,12 +27,13 @@ from splitledger.protocol.machines import FEWEST_ZONES, Machines
 from splitledger.protocol.models import ModelError, TrunkSizes
 from splitledger.protocol.turns import FIRST_TURN
 from splitledger.storage.blobs import BlobFiles, BlobStore
-from splitledger.storage.files import PartFiles, files_in, move_aside
+from splitledger.storage.files import PartFiles, files_in, move_aside, part_path
 from splitledger.storage.log_end import LogEnd
 from splitledger.storage.ownership import own_records, server_of
 from splitledger.storage.queue_log import BookmarkFile
 from splitledger.storage.records import record_files
 from splitledger.storage.room import Gauge
+from splitledger.storage.stamps import WatchedRecords, stamp_of
 from splitledger.storage.stored_note import StoredNote
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.routes import is_inbox
@@ -49,7 +50,7 @@ from splitledger.trunk.capacity import (
 from splitledger.trunk.forks import ForkedTrunk, beside_a_pass, beside_the_rounds
 from splitledger.trunk.keeper import Keeper, ServerPorts
 from splitledger.trunk.log.comparing import BlankedLogError
-from splitledger.trunk.log.salvage import start_again_for, take_back_if_due
+from splitledger.trunk.log.salvage import Found, keep_taking_back, start_again_for, take_back_if_due
 from splitledger.trunk.log.window import Window
 from splitledger.trunk.server import TrunkServer
 from splitledger.trunk.share import Closing, Share
@@ -210,7 +211,9 @@ async def _live(
         if not share:
             _require_whole_ledger(config, label, generation)
         async with contextlib.AsyncExitStack() as stack:
-            records = await stack.enter_async_context(own_records(state, owner, waits))
+            opening = own_records(state, owner, waits, WatchedRecords)
+            records = await stack.enter_async_context(opening)
+            assert isinstance(records, WatchedRecords)
             ledger = EtcdLedger(members, tls, share.ledger if share else generation.number, names)
             stack.push_async_callback(ledger.close)
             files = stack.enter_context(contextlib.closing(BlobFiles(state)))
@@ -233,15 +236,20 @@ async def _live(
                 sightings=network.sightings,
                 stripe_bytes=CHUNK_BYTES,
                 aside=functools.partial(allocate_aside, config.state),
+                stamp_of_part=lambda number: stamp_of(part_path(state, number)),
+                are_records_as_written=records.are_as_written,
             )
             server = make(ports)
             archive = server.archive
             if true_log and not archive.state.position:
                 archive.extend(true_log)
             true_log.clear()
-            left_out = take_back_if_due(archive, state, records.read("checkpoint", 0) is None)
             note = StoredNote(credentials.folder, config.run, generation.number)
             archive.note_stored(note.position)
+            reached = share.closing.reached if share and share.closing else 0
+            is_due = records.read("checkpoint", 0) is None or archive.state.position < reached
+            beyond_a_gap: Found = {}
+            left_out = take_back_if_due(archive, state, is_due, beyond_a_gap.update)
             network.trust.has_left = lambda name: name in server.archive.state.retired
             later = [] if share else [revocations.until_later_than(*generation.rank)]
             await race(
@@ -251,6 +259,8 @@ async def _live(
                 records.keep_rereading(),
                 note.keep_noting(lambda: archive.once_stored),
                 start_again_for(left_out, archive),
+                keep_taking_back(archive, beyond_a_gap),
+                records.start_again_if_touched(),
                 *later,
             )
             if share:  # the job is closed, and all of it is here

@@ -56,6 +56,9 @@ class FakeCopy(QueueLog):
         chain, record = self._server.files.get(self.count + 1, (None, None))
         return record if record and chain == chain_after(self.chain, [record]) else None
 
+    def _is_on_disk(self, queue: Alliance, number: int) -> bool:
+        return self._server.files.get(number) == (queue.chains[number], queue.records[number - 1])
+
     def _write_records(self, queue: Alliance, after: int, count: int) -> None:
         for number in range(after + 1, count + 1):
             self._server.write(number, (queue.chains[number], queue.records[number - 1]))

@@ -28,6 +28,7 @@ from splitledger.ledger.member.formats import Fields, RaftLog, read_raft_log
 from splitledger.ledger.member.rules import Copy, Found
 from splitledger.protocol.ports import DamagedError
 from splitledger.storage.files import (
+    drop_from_cache,
     files_in,
     make_folder,
     read_line,
@@ -69,8 +70,9 @@ class Disk:
         cut_short = any(copy.is_cut_short for copy in copies)
         best = max(copies, key=lambda copy: copy.rank, default=None)
         epoch = max(_number_in(self._epoch_path), best.epoch if best else 0)
-        remembers = not cut_short if best else epoch > 0 and not self._damaged
-        found = Found(best, epoch, remembers, _number_in(self._reached_path))
+        reached = _number_in(self._reached_path)  # which only a member that had a copy has noted
+        remembers = not cut_short if best else epoch > 0 and not (self._damaged or reached)
+        found = Found(best, epoch, remembers, reached)
         return kept.added_to(found) if (kept := self.backup()) else found
 
     def _read_folder(self, folder: Path) -> Copy | None:
@@ -95,6 +97,8 @@ class Disk:
 
     def is_sound(self, folder: Path, committed: int) -> bool:
         """Whether a running etcd's log could be read back as far as that index of Raft's."""
+        for path in files_in(folder / "member" / "wal", "*.wal"):
+            drop_from_cache(path)
         try:
             return len(_replay(folder)[1].entries) >= committed
         except DamagedError:

@@ -13,6 +13,7 @@ keeps one ledger for all the alliance's jobs.
 import asyncio
 import collections
 import contextlib
+import errno
 import itertools
 import logging
 from collections.abc import Awaitable, Callable
@@ -62,6 +63,8 @@ T = TypeVar("T")
 
 LONGEST_RAFT_LOG = 100_000  # entries, which take some 20 minutes under the main job
 _SLOWEST_BYTES_PER_S = 1 << 20  # at which etcd takes the entries that a bootstrap carries
+_UNREADABLE_CHECKS = 3
+_OF_THE_MEDIUM = (errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.ENODATA)
 
 
 async def run_member(config: NodeConfig) -> None:
@@ -273,12 +276,17 @@ class _Member:
 
     async def _until_damaged(self, folder: Path) -> str:
         """etcd never reads its own log back, and one bad record would void all that follow it."""
-        while True:
+        failures = 0  # in a row. A bad sector, or a file system with checksums, fails every read.
+        while failures < _UNREADABLE_CHECKS:
             committed = (await self._insist(self._own.status)).raft_index
             await asyncio.sleep(CHECK_OWN_LOG_EVERY_S)
-            with contextlib.suppress(OSError):
+            try:
                 if not await self._at_disk.run(self._disk.is_sound, folder, committed):
                     return "its log is damaged on the disk, or corrupted by a stray write"
+                failures = 0
+            except OSError as error:
+                failures += error.errno in _OF_THE_MEDIUM
+        return "its log cannot be read back from the disk"
 
     async def _keep_noting(self) -> None:
         """How far the log has come, so that the loss of every state folder at once is noticed."""

@@ -87,19 +87,28 @@ class Wait(NamedTuple):
     on: str
 
 
-def decide(disks: Mapping[str, Found], generation: Generation) -> BootstrapFrom | Wait:
-    """`disks` are those of the members that run no etcd, by name."""
+def awaited_beside(disks: Mapping[str, Found]) -> Wait | None:
+    """Says which other member's disk is needed, unless these hold every commit between them."""
     absent = " or ".join(member for member in MEMBERS if member not in disks)
     if len(disks) < QUORUM:
         return Wait(f"{absent}, as the ledger needs {QUORUM} of its {len(MEMBERS)} members")
     if (pair := _lost_together(disks)) and absent:
         both = " and ".join(pair)
         return Wait(f"{absent}, as {both} share a zone, and may both have lost their disks")
+    return None
+
+
+def decide(disks: Mapping[str, Found], generation: Generation) -> BootstrapFrom | Wait:
+    """`disks` are those of the members that run no etcd, by name."""
+    if wait := awaited_beside(disks):
+        return wait
+    absent = " or ".join(member for member in MEMBERS if member not in disks)
     copies = [disk.copy for disk in disks.values() if disk.copy]
     believed = [copy for copy in copies if sum(map(copy.contradicts, copies)) < _SOUND_DISKS]
     best = max([Copy(0, 0, generation.start, []), *believed], key=lambda copy: copy.rank)
     remembering = sum(disk.remembers for disk in disks.values()) - (len(copies) - len(believed))
     # Beside a lost zone, a member that has never taken part has had nothing to forget.
+    pair = _lost_together(disks)
     remembering += bool(pair) and any(disks[name].is_blank for name in disks if name not in pair)
     reached = max(disk.reached for disk in disks.values())
     if best.position < reached:

@@ -38,7 +38,7 @@ from splitledger.ledger.member.recovery_endpoint import (
     RecoveryEndpoint,
     RecoveryEndpoints,
 )
-from splitledger.ledger.member.rules import QUORUM, BootstrapFrom, Found, Wait
+from splitledger.ledger.member.rules import BootstrapFrom, Found, Wait
 from splitledger.ledger.patience import Patience
 from splitledger.protocol.generations import Generation
 
@@ -150,7 +150,7 @@ class Startup:
                     await asyncio.sleep(BOOTSTRAP_APART_S)
                 case BootstrapFrom(bootstrap, carried):
                     invitation = Invitation(name, nonces, secrets.token_hex(8), bootstrap, carried)
-                    if await self._invite(invitation) and endpoint.accept(invitation):
+                    if await self._invite(invitation, disks) and endpoint.accept(invitation):
                         return invitation
             await asyncio.sleep(MEMBER_RETRY_S)
 
@@ -163,12 +163,16 @@ class Startup:
         disks = await asyncio.gather(*(disk(member, nonce) for member, nonce in nonces.items()))
         return {nonce: found for nonce, found in zip(nonces.values(), disks, strict=True) if found}
 
-    async def _invite(self, invitation: Invitation) -> bool:
-        """All hosts ask in one order, so that two at once do not get half of the guests each."""
-        spare = len(invitation.nonces) - QUORUM
+    async def _invite(self, invitation: Invitation, disks: dict[str, Found]) -> bool:
+        """All hosts ask in one order, so that two at once do not get half of the guests each.
+
+        A guest that does not accept may have voted since it showed its disk. So those that accept
+        must be enough by themselves.
+        """
+        current = dict(disks)
         for guest in sorted(invitation.nonces.keys() - {self._config.name}, reverse=True):
             if not await self._endpoints.invite(guest, invitation):
-                spare -= 1
-            if spare < 0:
+                del current[guest]
+            if rules.awaited_beside(current):
                 return False
         return True

@@ -25,10 +25,12 @@ class Snapshots:
     _replicas: Replicas
     _compute_state: Callable[[int], Coroutine[Any, Any, Buffer]]  # of a version
     _parts: Parts
+    _stamp_of: Callable[[int], object] = lambda _: None  # a part's file: see `storage/stamps.py`
 
     def __post_init__(self) -> None:
         self.held = 0  # how many snapshots' parts are on this server's disk
         self._damaged = Signal()
+        self._stamps: dict[int, object] = {}  # as each part was last written or read
 
     async def keep_holding(self) -> None:
         snapshots = self._log.state.snapshots
@@ -41,17 +43,20 @@ class Snapshots:
             if self.held == number:  # or an earlier part has meanwhile been found damaged
                 self.held += 1
 
-    async def scrub(self) -> None:
+    async def scrub(self, only_changed: bool = False) -> None:
         for number, snapshot in enumerate(self._log.state.snapshots[: self.held]):
+            if only_changed and self._stamp_of(number) == self._stamps.get(number):
+                continue
             if not await self._has(number, snapshot):
                 self.held = min(self.held, number)
                 self._damaged.notify()
                 break
 
     async def _has(self, number: int, snapshot: Snapshot) -> bool:
-        return (
-            await digest_by_chunks(await self._parts.read(number) or b"") == snapshot.parts[TRUNK]
-        )
+        stamp, part = self._stamp_of(number), await self._parts.read(number)
+        if is_whole := await digest_by_chunks(part or b"") == snapshot.parts[TRUNK]:
+            self._stamps[number] = stamp
+        return is_whole
 
     async def keep_filing(self) -> None:
         """On the coordinator."""
@@ -96,3 +101,4 @@ class Snapshots:
                 "version."
             )
         await self._parts.write(number, trunk)
+        self._stamps[number] = self._stamp_of(number)

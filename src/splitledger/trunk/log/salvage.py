@@ -4,6 +4,9 @@ The damage may have been in an index, and no other server may have the log. Each
 with the chain hash up to it, so whatever continues the chain is the log, in whichever folder it is.
 The state and the indexes follow from the entries, as when they are copied from another server.
 
+Entries beyond a damaged one are kept in memory, and are taken back as soon as another server has
+filled the gap. So the log survives damage at every server, if each entry is whole on some disk.
+
 A folder for which there is too little memory is left out, and marked. It is tried again at every
 start, even if the server has a part of the log by then, and whenever the log stands still. There
 may be memory for only one folder at a time, so those that were read are then marked too, with how
@@ -34,8 +37,16 @@ _MEMORY_PER_BYTE = 8  # of the records, to take the log back. About 5 were measu
 _LEFT_OUT = "left-out"
 
 
-def take_back_if_due(archive: Archive, state: Path, is_new: bool) -> list[Path]:
-    """Returns the folders that it has left out, and that may still continue the log."""
+Found = dict[int, set[Logged]]  # by position
+
+
+def take_back_if_due(
+    archive: Archive, state: Path, is_new: bool, keep: Callable[[Found], None] = lambda _: None
+) -> list[Path]:
+    """Returns the folders that it has left out, and that may still continue the log.
+
+    `keep` is given the entries that lie beyond a gap.
+    """
     folders = list(filter(Path.is_dir, files_in(state, "damaged-*")))
     left_out: list[Path] = []
 
@@ -43,8 +54,10 @@ def take_back_if_due(archive: Archive, state: Path, is_new: bool) -> list[Path]:
         mark = aside / _LEFT_OUT
         return not mark.exists() or mark.read_bytes() != archive.state.chain_hash
 
-    if is_new or any((aside / _LEFT_OUT).exists() for aside in folders):
-        take_back(archive, salvaged_logs(state, left_out.append, list(filter(is_due, folders))))
+    is_short = archive.state.position < archive.once_stored
+    if is_new or is_short or any((aside / _LEFT_OUT).exists() for aside in folders):
+        logs = salvaged_logs(state, left_out.append, list(filter(is_due, folders)))
+        keep(take_back(archive, logs))
     for aside in folders if left_out else ():
         if aside not in left_out:
             write_durably(aside / _LEFT_OUT, archive.state.chain_hash)
@@ -70,13 +83,27 @@ def salvaged_logs(
     return salvage(state, ("checkpoint", "log"), _MEMORY_PER_BYTE, leave_out, first)
 
 
-def take_back(archive: Archive, set_aside: Iterable[list[Row]]) -> None:
-    """`set_aside` has the whole rows of each folder."""
-    found = collections.defaultdict[int, set[Logged]](set)  # by position
+def take_back(archive: Archive, set_aside: Iterable[list[Row]]) -> Found:
+    """`set_aside` has the whole rows of each folder. Returns the entries that lie beyond a gap."""
+    found = collections.defaultdict[int, set[Logged]](set)
     for rows in set_aside:
         if _is_of(archive.generation, rows):
             for _, position, value in (row for row in rows if row[0] == "log"):
                 found[position].add(msgspec.msgpack.decode(value, type=Logged))
+    _continue_the_log(archive, found)
+    return {position: rows for position, rows in found.items() if position > archive.state.position}
+
+
+async def keep_taking_back(archive: Archive, found: Found) -> None:
+    state, last = archive.state, max(found, default=0)
+    while state.position < last:
+        await archive.until(lambda: state.position + 1 in found or state.position >= last)
+        _continue_the_log(archive, found)
+    found.clear()
+    await asyncio.Event().wait()
+
+
+def _continue_the_log(archive: Archive, found: Found) -> None:
     state, before = archive.state, archive.state.position
     while True:
         following = [

@@ -15,7 +15,7 @@ import contextlib
 import functools
 import logging
 import math
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -60,6 +60,8 @@ class Census:
     _is_checked: Callable[[], bool]  # this server has read all its files since it started
     _parts_held: Callable[[], int]
     _longest_lease_s: float
+    # Reads the parts that have changed on the disk, and says whether the log's files have not.
+    _look_again: Callable[[], Awaitable[bool]] | None = None
 
     def __post_init__(self) -> None:
         self._state = self._archive.state
@@ -215,12 +217,13 @@ class Census:
     async def _own_holdings(self) -> Holdings:
         await self._archive.until_durable(self._state.position, FLUSH_S)
         await self._blobs.look_again()
+        is_as_written = not self._look_again or await self._look_again()
         return Holdings(
             blobs=list(filter(self._blobs.holds, self._blobs.held())),
             placing=self._replicas.placing,
             parts=self._parts_held(),
             durable=self._archive.durable,
-            is_checked=self._is_checked(),
+            is_checked=is_as_written and self._is_checked(),
             zoned_s=self._peers.machines.zones.named_s,
             chain_hash=self._archive.chain_hash_at(self._archive.durable),
         )

@@ -1,0 +1,88 @@
+"""Each file that a running server keeps is deleted, cut or flipped. None is vouched for after that.
+
+The files are found by listing the folders, so a new kind of file is tried too.
+"""
+
+import asyncio
+import contextlib
+import os
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from splitledger.concurrency import Waits, race
+from splitledger.protocol.alliance import Alliance, Record
+from splitledger.protocol.entries import TRUNK, Mark, Part
+from splitledger.protocol.steps import Blob, digest
+from splitledger.storage.queue_log import QueueLog
+from splitledger.storage.records import RecordReader
+from splitledger.trunk.keeper import Keeper
+from tests.trunk.lone import JOB, encoded
+from tests.trunk.test_server_process import LOG, live_in_a_later_job
+
+
+def flip(path: Path) -> None:
+    with path.open("r+b") as file:
+        byte = os.pread(file.fileno(), 1, at := path.stat().st_size // 2)
+        os.pwrite(file.fileno(), bytes([byte[0] ^ 1]), at)
+    os.utime(path, (1, 1))  # as the clock of a file system may not have moved since the write
+
+
+HARMS = {"deleted": Path.unlink, "cut": lambda path: os.truncate(path, 0), "flipped": flip}
+# These hold nothing of the job, and a server makes them again.
+SCRAPS = {"lock", "owner", "waiting", "waiting.spare", "records.sqlite-shm"}
+FILES = 6
+
+
+@pytest.mark.parametrize("number", range(FILES))
+@pytest.mark.parametrize("harm", HARMS)
+def test_a_server_does_not_count_a_harmed_file(tmp_path: Path, harm: str, number: int) -> None:
+    answers = []
+
+    async def harm_and_count(server: Keeper) -> None:
+        for kind in "sum", "state", "statistics":
+            await server._ports.blobs.write(Blob(kind, "0", digest(b"data")), b"data")
+        server.archive.extend([*LOG, *encoded(Mark(0), Part(0, TRUNK, 0, digest(b"data")))])
+        await server.archive.until_durable(server.archive.state.position)
+        await race(server._snapshots.keep_holding(), until(lambda: server._snapshots.held))
+        await server._repair.scrub()
+        with contextlib.closing(RecordReader(state := tmp_path / "jobs" / "state")) as reader:
+            reader.check()  # as `verify` does, which is no harm
+        answers.append(await server._census._own_holdings())
+        files = sorted(p for p in state.rglob("*") if p.is_file() and p.name not in SCRAPS)
+        assert len(files) == FILES
+        HARMS[harm](files[number])
+        answers.append(await server._census._own_holdings())
+
+    async def until(holds) -> None:
+        while not holds():
+            await asyncio.sleep(0.01)
+
+    async def run(server: Keeper) -> None:
+        if not answers:  # or it has noticed by itself, and has started again
+            await race(harm_and_count(server), server.archive.keep_writing())
+
+    with mock.patch.object(Waits, "NOTICE_S", 0):
+        live_in_a_later_job(tmp_path, run)
+    before, *after = answers
+    assert (len(before.blobs), before.parts, before.is_checked) == (3, 1, True)
+    assert after != [before]
+
+
+@pytest.mark.parametrize("harm", HARMS)
+def test_a_harmed_file_of_the_queue_is_written_again(tmp_path: Path, harm: str) -> None:
+    def files() -> dict[Path, bytes]:
+        return {path: path.read_bytes() for path in sorted(tmp_path.iterdir())}
+
+    async def play() -> None:
+        copy = QueueLog(tmp_path, Alliance("run", JOB, (b"", b"")))
+        copy.take(0, map(Record, range(20)))
+        await copy.save()
+        for path in [*(sound := files())][::6]:
+            HARMS[harm](path)
+            await copy.save()
+            await copy.save()
+            assert files() == sound
+
+    asyncio.run(play())
