@@ -34,7 +34,7 @@ def test_a_server_that_has_left_the_installation_is_not_missed(
     keepers: dict[str, list[str]],
     silent: list[str],
 ) -> None:
-    monkeypatch.setattr(servers, "TlsNetwork", mock.Mock())
+    monkeypatch.setattr(servers, "TlsNetwork", mock.MagicMock())
     monkeypatch.setattr(servers.TrunkServers, "_read_rows", mock.AsyncMock(return_value=[]))
     config = mock.Mock(run="run", credentials="none")
     config.own_job.return_value = Job(studies=(64,), trunk_servers=2)
@@ -50,7 +50,7 @@ def test_too_few_replicas_are_a_problem_only_if_every_keeper_has_answered(
     monkeypatch: pytest.MonkeyPatch, answering: list[str]
 ) -> None:
     """The job ran on two servers, and the third replica belongs on a later one."""
-    monkeypatch.setattr(servers, "TlsNetwork", mock.Mock())
+    monkeypatch.setattr(servers, "TlsNetwork", mock.MagicMock())
     monkeypatch.setattr(servers.TrunkServers, "_read_rows", mock.AsyncMock(return_value=[]))
     config = mock.Mock(run="run", credentials="none")
     config.own_job.return_value = Job(studies=(64,), trunk_servers=2)

@@ -120,7 +120,8 @@ def test_a_log_without_an_end_cannot_use_all_of_the_operators_memory(folder, mon
         if answer is messages.Log:
             assert next(pages, None) is not None, "it goes on asking"
             return mock.Mock(entries=[bytes(1000)] * 10), b""
-        return mock.Mock(durable=2**31, chain_hash=b"", roster=mock.Mock(addresses={})), b""
+        said = {"position": 2**31, "saved": 0, "lacks": "", "roster": mock.Mock(addresses={})}
+        return mock.Mock(durable=2**31, chain_hash=b"", **said), b""
 
     monkeypatch.setattr(TrunkServers, "_ask", ask)
     monkeypatch.setattr("psutil.virtual_memory", lambda: mock.Mock(available=1 << 20))

@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from splitledger.config.job import MEMBERS
-from splitledger.config.zones import NO_ZONES, Zones
+from splitledger.config.zones import Zones
 from splitledger.ledger.member import process
 from splitledger.ledger.member.rules import Copy, Found
 from splitledger.ledger.member.startup import Startup
@@ -35,7 +35,7 @@ def test_a_member_gives_up_a_log_that_its_disk_keeps_failing_to_read(monkeypatch
 @pytest.mark.parametrize("share_a_zone", [False, True])
 def test_a_disk_that_a_bootstrap_needs_counts_only_if_its_member_accepts(share_a_zone) -> None:
     """The member may have shown it before a commit that only it and a lost zone have stored."""
-    zones = Zones({"north": MEMBERS[1:3], "south": MEMBERS[:1]}, 1) if share_a_zone else NO_ZONES
+    zones = Zones(named_s=1, of=dict(zip(MEMBERS, "abbc" if share_a_zone else "abcd", strict=True)))
     found = Found(Copy(1, 1, 0, [b"a"]), epoch=1, remembers=True, zones=zones)
     others, endpoint, config = mock.AsyncMock(), mock.Mock(nonce=MEMBERS[0]), mock.Mock()
     config.name, config.members = MEMBERS[0], MEMBERS

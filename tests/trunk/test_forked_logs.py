@@ -108,3 +108,14 @@ def test_no_log_is_judged_blanked_if_it_has_an_entry_that_the_other_lacks() -> N
         here, there = ({pair for pair in enumerate(log) if pair[1]} for log in (own, other))
         assert (judge(own, other) == "own") == (here < there)
         assert (judge(own, other) == "other") == (there < here)
+
+
+@pytest.mark.parametrize(
+    ("known", "words"),
+    [({}, ""), ({"saved": 80}, "80 saved steps"), ({"reached": 9}, "position 9")],
+)
+@alone
+async def test_a_server_says_that_the_queue_knows_of_more_than_its_log(server: Lone, known, words):
+    server.archive.extend(BLANKED["wholly"])
+    await server.reader.run_closed(0, **known)
+    assert words in server.reader.lacks and bool(words) == bool(server.reader.lacks)

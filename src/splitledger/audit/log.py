@@ -1,19 +1,16 @@
 """Reads a run's log from its folder, with no node running or with all of them.
 
-Every trunk server keeps the whole log. Any copy may be short, damaged or gone, so the longest one
-that is intact is taken. Whether the copies agree is for `verify` to say.
+Every trunk server keeps the whole log. `copies.py` makes one log of theirs. A `Log` always says
+why it may be short, so that no reader takes the beginning of a run for the whole.
 """
 
 import bisect
-import contextlib
 import functools
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
-from pathlib import Path
 from typing import Any, TypeVar
 
-import msgspec
-
+from splitledger.audit.copies import Witnesses, joined_copies, server_states
 from splitledger.audit.installation import Installation, read_installation
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
@@ -22,16 +19,12 @@ from splitledger.config.zones import NO_ZONES, Zones, latest
 from splitledger.protocol.entries import TRUNK, Admitted, Marked, Refused, Saved, concerned
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Item
-from splitledger.protocol.ports import DamagedError
+from splitledger.protocol.snapshots import Standing
 from splitledger.protocol.state import State
-from splitledger.protocol.steps import first_chain_hash, next_chain_hash
-from splitledger.storage.files import files_in, is_in_use
-from splitledger.storage.records import records_to_check
+from splitledger.storage.files import is_in_use
 from splitledger.trunk.log.archive import Logged
 
 F = TypeVar("F")
-
-decode_logged = msgspec.msgpack.Decoder(Logged).decode
 
 
 @dataclass(frozen=True)
@@ -49,6 +42,7 @@ class Log:
     # Later servers whose disks are at hand while none has to stand in. They may have copies.
     extras: list[str] = field(default_factory=list)
     zones: Zones = NO_ZONES  # the installation's, which may have been named since the job closed
+    standing: Standing = field(default_factory=Standing)
 
     def facts(self, kind: type[F]) -> list[F]:
         return [item.fact for item in self.items if isinstance(item.fact, kind)]
@@ -114,8 +108,14 @@ class Log:
 
 def read_facts(folder: RunFolder) -> Log:
     job, run = folder.job(), folder.run_id()
-    is_at_rest = not any(map(is_in_use, _server_states(folder)))
-    log = decide(job, run, longest_copy(folder, run), is_at_rest)
+    is_at_rest = not any(map(is_in_use, server_states(folder)))
+    witnesses = Witnesses.read(folder, run)
+    rows, doubt = joined_copies(folder, run)
+    state = (log := decide(job, run, rows, is_at_rest)).state
+    if not state.finished or state.may_change_best:  # or nothing that follows can matter
+        has_ended = state.finished and witnesses.is_over
+        is_interrupted = is_at_rest and not (has_ended or is_in_use(folder.launcher))
+        log = replace(log, standing=Standing(doubt or witnesses.doubt_about(state), is_interrupted))
     return _kept_by(read_installation(folder), log, folder)
 
 
@@ -149,11 +149,7 @@ def hospitals_in(folder: RunFolder) -> list[str]:
 
 
 def longest_copy(folder: RunFolder, run: str) -> list[Logged]:
-    longest: list[Logged] = []
-    for state in _server_states(folder):
-        if _reaches(state, len(longest) + 1):
-            longest = max(longest, _intact_rows(state, run), key=len)
-    return longest
+    return joined_copies(folder, run)[0]
 
 
 def decided_steps(log: Log) -> Iterator[dict[str, Any]]:
@@ -180,30 +176,3 @@ def decided_steps(log: Log) -> Iterator[dict[str, Any]]:
             "studies": log.job.batch_studies(hospital, step.batch),
             **more,
         }
-
-
-def _server_states(folder: RunFolder) -> list[Path]:
-    return files_in(folder.state("trunk-0").parent, "trunk-*")
-
-
-def _reaches(state: Path, position: int) -> bool:
-    with contextlib.suppress(DamagedError), records_to_check(state) as records:
-        return records.read("log", position) is not None
-    return False
-
-
-def _intact_rows(state: Path, run: str) -> list[Logged]:
-    """A server's copy of the log, up to the first gap, bad checksum or broken hash chain."""
-    rows: list[Logged] = []
-    chain_hash = first_chain_hash(run)
-    with (
-        contextlib.suppress(DamagedError, msgspec.DecodeError),
-        records_to_check(state) as records,
-    ):
-        for _, position, value in records.rows("log"):
-            row = decode_logged(value)
-            chain_hash = next_chain_hash(chain_hash, row.entry)
-            if (position, chain_hash) != (len(rows) + 1, row.chain_hash):
-                break
-            rows.append(row)
-    return rows

@@ -35,10 +35,10 @@ def log(folder: Folder, as_json: AsJson = False) -> None:
     if (owner := run.lone_node()) and run.node_file(OPERATOR).exists():
         with TrunkServers(owner) as servers:
             facts = servers.read_log(Findings())
-            if why := servers.why_stale(facts):
-                print(f"Warning: there may be later steps, because {why}.", file=sys.stderr)
     else:
         facts = read_facts(run)
+    if why := escaping.one_line(facts.standing.doubt):
+        print(f"Warning: there may be later steps, because {why}.", file=sys.stderr)
     for step in decided_steps(facts):
         if as_json:
             print(json.dumps(step))

@@ -19,7 +19,7 @@ from splitledger.data.opening import inherited_sides
 from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import TRUNK
-from splitledger.protocol.snapshots import usual_snapshot
+from splitledger.protocol.snapshots import default_snapshot
 from splitledger.results.records import heirs_path, require_record, require_records
 from splitledger.whole_files import files_in
 
@@ -34,8 +34,8 @@ def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, b
     earlier = RunFolder(Path(job.start.run))
     try:
         log = read_facts(earlier)
-        number = job.start.snapshot
-        number = usual_snapshot(log.state.snapshots) if number is None else number
+        if (number := job.start.snapshot) is None:
+            number = default_snapshot(log.state.snapshots, log.standing, "start.snapshot = {}")
         parts = load_snapshot(earlier, log, number)
         for name in parts.keys() - {TRUNK}:
             require_record(log.job, earlier.credentials(name))

@@ -291,6 +291,7 @@ class Server(Node):
             copy.servers,
             sorted(copy.leaving),
             is_in_the_ledger=bool(job.turns),
+            saved=job.saved,
         )
         share = Share(
             f"{self._inboxes}/{job.label}",

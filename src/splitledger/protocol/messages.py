@@ -252,6 +252,7 @@ class Snapshots(Tagged, frozen=True):
     is_current: bool = False
     keepers: list[str] = []  # as in `Status`
     is_closed: bool = False  # so the log takes no more, and nothing need be sent for it
+    is_short: bool = False  # the server knows that the job's log has more than its own copy
 
 
 # Between trunk servers.
@@ -612,6 +613,7 @@ class Status(Tagged, frozen=True, kw_only=True):
     refused: int = 0
     steps_left: int = 0
     version: int = 0
+    applied: int = 0  # the saved steps that this version contains
     saved_by_hospital: dict[str, int] = {}
     snapshots: list[Snapshot] = []
     retired: list[str] = []

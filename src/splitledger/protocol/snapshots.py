@@ -3,9 +3,12 @@
 Only the rules in `state.py` change it.
 """
 
+from typing import NamedTuple
+
 import msgspec
 from msgspec.structs import replace
 
+from splitledger.errors import FatalError
 from splitledger.protocol.entries import TRUNK, WhyNoScore
 from splitledger.protocol.steps import Blob
 
@@ -64,6 +67,38 @@ class Snapshot(msgspec.Struct, omit_defaults=True):
 
 
 def usual_snapshot(snapshots: list[Snapshot]) -> int:
-    """The one that is used unless another is named: the best epoch, or the last complete one."""
+    """The best epoch so far, or the last complete snapshot. Commands use `default_snapshot`."""
     ranks = [(each.is_best, each.complete, number) for number, each in enumerate(snapshots)]
     return max(ranks)[-1] if ranks else 0
+
+
+class Standing(NamedTuple):
+    """What the reader of a log knows of it, beside its entries."""
+
+    doubt: str = ""  # why the job's log may have more than was read
+    is_interrupted: bool = False  # the job has not finished, and nothing trains it
+
+
+def default_snapshot(
+    snapshots: list[Snapshot], standing: Standing, option: str = "--snapshot {}"
+) -> int:
+    """Returns the snapshot that is used unless one is named. Raises if it may not be the result."""
+    number = usual_snapshot(snapshots)
+    is_usable = bool(snapshots) and snapshots[number].complete
+    instead = f", or ask for an earlier model with `{option.format(number)}`" if is_usable else ""
+    if standing.doubt:
+        raise FatalError(
+            f"The run may have a later or better snapshot, because {standing.doubt}. Start or "
+            f"restore the trunk servers{instead}."
+        )
+    if is_usable and standing.is_interrupted:
+        raise FatalError(
+            "The run has stopped before it finished, so it has no result yet. Resume it with "
+            f"`splitledger run`, or with `splitledger retry` in an alliance{instead}."
+        )
+    if is_usable and any(each.final and not each.complete for each in snapshots):
+        raise FatalError(
+            "The final snapshot is pending, because some nodes have not stored their parts yet. "
+            f"Let the run continue{instead}."
+        )
+    return number

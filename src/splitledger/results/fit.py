@@ -36,7 +36,7 @@ from splitledger.protocol.entries import TRUNK
 from splitledger.protocol.models import NonFiniteError, Scores
 from splitledger.protocol.steps import digest
 from splitledger.results.model import OwnModel
-from splitledger.results.trunks import choose
+from splitledger.results.trunks import choose_in
 
 log = logging.getLogger(__name__)
 
@@ -59,7 +59,7 @@ def last_trunk(source: Path) -> bytes:
             "`splitledger export DIR`, and give the file that they send you as `--trunk`."
         )
     facts = read_facts(folder)
-    return load_part(folder, facts, choose(facts.state.snapshots, None).number, TRUNK)
+    return load_part(folder, facts, choose_in(facts, None).number, TRUNK)
 
 
 def trunk_in(path: Path, job: Job) -> bytes:

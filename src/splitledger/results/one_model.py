@@ -21,7 +21,7 @@ from splitledger.learning.tensors import decode_unaligned, encode
 from splitledger.protocol.entries import TRUNK
 from splitledger.results.model import OwnModel, require_usable
 from splitledger.results.places import has_several_nodes, snapshot_at_servers
-from splitledger.results.trunks import Chosen, choose
+from splitledger.results.trunks import Chosen, choose_in
 
 
 def operator_of_one_model(place: Path) -> NodeConfig | None:
@@ -36,10 +36,10 @@ def operator_of_one_model(place: Path) -> NodeConfig | None:
 def open_one_model(
     folder: RunFolder, operator: NodeConfig, number: int | None
 ) -> tuple[OwnModel, bytes, Chosen]:
-    """Returns the model, the trunk's part, and the snapshot that `choose` has taken."""
+    """Returns the model, the trunk's part, and the snapshot that `choose_in` has taken."""
     job = require_code_in(folder, operator.own_job())
     if has_several_nodes(folder):
-        chosen = choose((log := read_facts(folder)).state.snapshots, number)
+        chosen = choose_in(log := read_facts(folder), number)
         part = load_part(folder, log, chosen.number, TRUNK)
     else:
         with snapshot_at_servers(operator, number) as (servers, log, chosen):

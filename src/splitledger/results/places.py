@@ -14,9 +14,9 @@ from splitledger.audit.sources.servers import TrunkServers
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.names import in_order
 from splitledger.config.node import NodeConfig, role_of
-from splitledger.errors import BadInputError, FatalError
+from splitledger.errors import BadInputError
 from splitledger.learning import own_statistics
-from splitledger.results.trunks import Chosen, choose
+from splitledger.results.trunks import Chosen, choose_in
 from splitledger.storage.files import exclusive
 
 
@@ -66,13 +66,8 @@ def snapshot_at_servers(
 ) -> Iterator[tuple[TrunkServers, Log, Chosen]]:
     """Reads the log from the servers, and chooses a snapshot whose parts they can be asked for."""
     with TrunkServers(operator) as servers:
-        chosen = choose((log := servers.read_log(Findings())).state.snapshots, number)
-        if number is None and (why := servers.why_stale(log)):
-            raise FatalError(
-                f"The run may have a later or better snapshot, because {why}. Start those "
-                f"servers, or ask for this one with `--snapshot {chosen.number}`."
-            )
-        yield servers, log, chosen
+        log = servers.read_log(Findings())
+        yield servers, log, choose_in(log, number)
 
 
 def fetch_trunk_part(

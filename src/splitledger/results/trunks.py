@@ -34,7 +34,7 @@ from splitledger.protocol.messages import Snapshots
 from splitledger.protocol.models import Cut, NonFiniteError
 from splitledger.protocol.ports import DeclinedError, LinkError
 from splitledger.protocol.retries import doubt_about_closed
-from splitledger.protocol.snapshots import Snapshot, usual_snapshot
+from splitledger.protocol.snapshots import Snapshot, Standing, default_snapshot
 from splitledger.storage.files import files_in, part_path
 from splitledger.storage.records import records_path
 from splitledger.transport.network import TlsNetwork
@@ -55,15 +55,23 @@ class Chosen(NamedTuple):
     snapshot: Snapshot
 
 
-def choose(snapshots: list[Snapshot], number: int | None) -> Chosen:
+def choose_in(log: Log, number: int | None) -> Chosen:
     """By default the best epoch, if the run keeps it, or else the last that is complete."""
+    snapshots = log.state.snapshots
+    return choose(
+        snapshots, default_snapshot(snapshots, log.standing) if number is None else number
+    )
+
+
+def choose(snapshots: list[Snapshot], number: int | None) -> Chosen:
+    """Among those that `read_log` has returned for the same number, and so has no doubt about."""
     complete = [index for index, each in enumerate(snapshots) if each.complete]
     if not snapshots:
         raise FatalError(
             "The run has no snapshot yet. An operator can take one with `splitledger snapshot DIR`."
         )
     if number is None:
-        number = usual_snapshot(snapshots)
+        number = default_snapshot(snapshots, Standing())
     if number >= len(snapshots):
         raise BadInputError(f"`--snapshot` cannot be {number}. Use 0 to {len(snapshots) - 1}.")
     if number not in complete:
@@ -129,6 +137,8 @@ class OverTheWire:
             self._servers.sort(key=lambda server: server != furthest)
             if not has_named(told := answers[furthest]):
                 _require_current(answers, self._servers)
+        if number is None:
+            default_snapshot(told.snapshots, _standing_in(told))
         self.may_change_best = told.may_change_best
         return told.terms, told.snapshots
 
@@ -223,9 +233,17 @@ def _require_current(answers: dict[str, Snapshots], known: list[str]) -> None:
         )
 
 
-def _progress(told: Snapshots) -> tuple[int, int, bool]:
+def _standing_in(told: Snapshots) -> Standing:
+    """A job that has failed may be used as of its last snapshot, but it has no best epoch."""
+    is_finished = any(each.final and each.complete for each in told.snapshots)
+    keeps_best = any(each.epochs for each in told.snapshots)
+    doubt = "the trunk servers lack the end of the job's log" if told.is_short else ""
+    return Standing(doubt, keeps_best and not (is_finished or told.is_current))
+
+
+def _progress(told: Snapshots) -> tuple[int, int, bool, bool]:
     complete = sum(each.complete for each in told.snapshots)
-    return len(told.snapshots), complete, not told.may_change_best
+    return len(told.snapshots), complete, not told.may_change_best, not told.is_short
 
 
 class FromTheDisks:
@@ -235,6 +253,7 @@ class FromTheDisks:
         self._served: dict[int, bytes] = {}  # by snapshot
 
     async def read_log(self, number: int | None = None) -> tuple[Begin | None, list[Snapshot]]:
+        choose_in(self._log, number)
         return self._log.state.terms, self._log.state.snapshots
 
     async def features(self, chosen: Chosen, activations: memoryview) -> bytes:

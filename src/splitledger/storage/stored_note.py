@@ -6,11 +6,19 @@ It lies beside the server's credentials, where the loss of the state folder leav
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from splitledger.config.timing import NOTE_REACHED_EVERY_S
-from splitledger.storage.files import read_line, with_checksum, write_durably
+from splitledger.storage.files import files_in, read_line, with_checksum, write_durably
+
+
+def noted_in(credentials: Iterable[Path], run: str) -> int:
+    """Returns the furthest position that these servers have noted, in their latest generation."""
+    paths = (path for folder in credentials for path in files_in(folder, f"stored-{run}-*"))
+    notes = [(path.name.rpartition("-")[2], read_line(path)) for path in paths]
+    whole = ((int(number), int(line)) for number, line in notes if line and number.isdecimal())
+    return max(whole, default=(0, 0))[1]
 
 
 class StoredNote:

@@ -88,6 +88,7 @@ class Inspection:
             refused=state.refused,
             steps_left=state.steps_left,
             version=state.version,
+            applied=state.applied,
             saved_by_hospital={name: each.batches.saved for name, each in state.accounts.items()},
             snapshots=state.snapshots,
             retired=state.retired,

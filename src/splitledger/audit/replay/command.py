@@ -71,7 +71,7 @@ def replay(folder: RunFolder, workers: int, on_step: OnStep) -> Replayed:
         if not steps:  # it began at the end
             served = Claim(tasks.state_of(TRUNK, newest.version), newest.state_digest, "")
         result.parties["trunk"] = claims.side_by_side([served], digests, is_from_seed)
-    if source.servers and (why := source.servers.why_stale(log)):
+    if why := log.standing.doubt:
         result.unchecked.append(f"any later steps, because {why}")
     if source.is_kit and not (result.differences or result.unchecked):
         keep_progress(source, digests)

@@ -12,7 +12,9 @@ import psutil
 from splitledger.audit.findings import BrokenError, Findings
 from splitledger.audit.log import Log, decide
 from splitledger.buffers import aligned_buffer
+from splitledger.concurrency import now_s
 from splitledger.config.node import NodeConfig
+from splitledger.config.timing import LOOK_S
 from splitledger.errors import FatalError
 from splitledger.hospital.home import PrunedError
 from splitledger.identity.credentials import Credentials
@@ -22,11 +24,13 @@ from splitledger.protocol.messages import Content, Fetch, FetchLog, Inspect, Inv
 from splitledger.protocol.ports import LinkError, M
 from splitledger.protocol.retries import doubt_about_survey
 from splitledger.protocol.rounds import checkpoint_of
+from splitledger.protocol.snapshots import Standing
 from splitledger.protocol.steps import Blob, digest, first_chain_hash, next_chain_hash
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.log.archive import Logged
 
 _ROW_BYTES = 200  # of memory, beside its entry
+_CATCHING_UP_S = 10.0  # for servers that have just started, and know that they lack some of the log
 
 
 class TrunkServers(contextlib.ExitStack):
@@ -42,6 +46,9 @@ class TrunkServers(contextlib.ExitStack):
         self.holders: dict[Blob, list[str]] = collections.defaultdict(list)
         self.silent: list[str] = []  # the other servers that are in the run
         self.pruned = 0  # the oldest version, as of after they listed what they hold
+        self.applied = 0  # the steps that are in a round, likewise
+        self._lack = ""  # why the servers know that the log is short
+        self._differing: list[str] = []  # the servers whose logs are not the one that was read
 
     def read_log(self, findings: Findings) -> Log:
         """As far as it is final, with its hash chain made afresh and held to each server's."""
@@ -49,7 +56,22 @@ class TrunkServers(contextlib.ExitStack):
         self.silent = [name for name in self._due(log) if name not in self.statuses]
         answering = (self.statuses[name] for name in log.remaining([*self.statuses]))
         is_settled = not self.silent and all(status.settled for status in answering)
-        return dataclasses.replace(log, is_settled=is_settled)
+        return dataclasses.replace(
+            log, is_settled=is_settled, standing=self._standing(log, findings)
+        )
+
+    def _standing(self, log: Log, findings: Findings) -> Standing:
+        state, statuses = log.state, self.statuses.values()
+        if state.finished and not state.is_best_open:
+            return Standing()
+        is_closed = bool(statuses) and all(each.closed for each in statuses)
+        if self._lack and is_closed and not self.is_any_keeper_silent:
+            findings.problems.append(self._lack)
+        differing = (f"{server} has a different log" for server in self._differing)
+        doubts = filter(None, [*differing, self._lack, self.why_stale(log)])
+        # A job that has failed may be used as of its last snapshot, but it has no best epoch.
+        is_interrupted = is_closed and state.keeps_best and not state.finished
+        return Standing(", and ".join(doubts), is_interrupted)
 
     def why_stale(self, log: Log) -> str | None:
         """Why there may be more to the log than this. A ready server of an open job has all."""
@@ -106,8 +128,15 @@ class TrunkServers(contextlib.ExitStack):
         while unasked := [name for name in self._network.servers if name not in asked]:
             asked.update(unasked)
             await asyncio.gather(*map(self._inspect, unasked))
-        final = {name: (its.durable, its.chain_hash) for name, its in self.statuses.items()}
-        length = max((position for position, _ in final.values()), default=0)
+        until_s = now_s() + _CATCHING_UP_S
+        while now_s() < until_s and not any(each.ready for each in self.statuses.values()):
+            if not _lack_in([*self.statuses.values()]):
+                break
+            await asyncio.sleep(LOOK_S)
+            await asyncio.gather(*map(self._inspect, self.statuses))
+        self._lack = _lack_in([*self.statuses.values()])
+        final = {name: (of.durable, of.saved, of.chain_hash) for name, of in self.statuses.items()}
+        length = max((position for position, *_ in final.values()), default=0)
         rows: list[Logged] = []
         for server in sorted(final, key=final.__getitem__, reverse=True):
             with contextlib.suppress(LinkError):
@@ -115,8 +144,9 @@ class TrunkServers(contextlib.ExitStack):
         if not length or len(rows) < length:
             needed = self._network.trust.obstacle or "a trunk server that has the log"
             raise FatalError(f"This check needs {needed}.")
-        for server, (position, chain_hash) in final.items():
+        for server, (position, _, chain_hash) in final.items():
             if position and rows[position - 1].chain_hash != chain_hash:
+                self._differing.append(server)
                 findings.problems.append(
                     f"{server} has a different log, at or before position {position}"
                 )
@@ -144,7 +174,7 @@ class TrunkServers(contextlib.ExitStack):
 
     async def _take_stock(self, server: str) -> None:
         try:
-            _, listed = await self._ask(server, Inventory(), Content)
+            _, listed = await self._ask(server, Inventory(with_gradients=True), Content)
             blobs = msgspec.msgpack.decode(listed, type=list[Blob])
             status, _ = await self._ask(server, Inspect(), Status)
         except (LinkError, msgspec.DecodeError, UnicodeDecodeError, RecursionError):
@@ -153,6 +183,7 @@ class TrunkServers(contextlib.ExitStack):
         for blob in dict.fromkeys(blobs):
             self.holders[blob].append(server)
         self.pruned = max(self.pruned, status.pruned)
+        self.applied = max(self.applied, status.applied)
 
     async def _ask(
         self, server: str, question: messages.Message, answer: type[M]
@@ -164,3 +195,17 @@ class TrunkServers(contextlib.ExitStack):
                 await channel.receive(Content)
                 parts.append(await receive_chunks(channel, aligned_buffer(said.more_bytes)))
             return said, b"".join(parts)
+
+
+def _lack_in(statuses: list[Status]) -> str:
+    """Says how the servers know that even the longest of their logs is short, if they do."""
+    if not statuses:
+        return ""
+    furthest = max(statuses, key=lambda each: (each.position, each.saved))
+    others = (of for of in statuses if of is not furthest and of.generation == furthest.generation)
+    knowing = (each.lacks for each in others if each.once_stored > furthest.position)
+    why = furthest.lacks or next(knowing, "")
+    return why and (
+        f"{why}, but the trunk servers' log ends at position {furthest.position}, with "
+        f"{furthest.saved} saved steps"
+    )

@@ -38,14 +38,29 @@ def check_blobs(folder: RunFolder, log: Log, findings: Findings) -> None:
 
     pruned = (log if log.is_settled else read_facts(folder)).state.pruned
     check_replicas(log, pruned, holders, servers, findings)
-    if unheld := [saved for saved in log.state.unapplied if not holders.get(saved.save.blob)]:
-        applied = read_facts(folder).state.applied  # a live run may have summed them meanwhile
-        steps = (saved.save.step.id.text(log.run) for saved in unheld if saved.index >= applied)
-        findings.problems += [f"the trunk gradient of step {step} {_LOST}" for step in steps]
+    check_gradients(log, holders, lambda: read_facts(folder).state.applied, findings)
     for blob in filter(None, (closed.round.state_blob for closed in log.facts(Closed))):
         state = disks.find_blob(folder, servers, blob)
         if state and (wrong := flaw_in(state, int(blob.label))):
             findings.problems.append(f"the checkpoint of round {blob.label} {wrong}")
+
+
+def check_gradients(
+    log: Log,
+    holders: dict[Blob, list[str]],
+    applied_by_now: Callable[[], int],
+    findings: Findings,
+    is_any_silent: bool = False,
+) -> None:
+    """Each saved step that is in no round yet must have its gradient on some disk."""
+    unheld = [saved for saved in log.state.unapplied if not holders.get(saved.save.blob)]
+    applied = applied_by_now() if unheld else 0  # a live run may have summed them meanwhile
+    for saved in (each for each in unheld if each.index >= applied):
+        what = f"the trunk gradient of step {saved.save.step.id.text(log.run)}"
+        if is_any_silent:
+            findings.unchecked.append(f"{what}, which no server that answers has")
+        else:
+            findings.problems.append(f"{what} {_LOST}")
 
 
 def check_replicas(

@@ -6,7 +6,7 @@ from splitledger.audit.findings import Findings, not_hiding
 from splitledger.audit.log import Log
 from splitledger.audit.sources.source import Source, open_source
 from splitledger.audit.verify.archives import check_archives
-from splitledger.audit.verify.blobs import check_blobs, check_replicas
+from splitledger.audit.verify.blobs import check_blobs, check_gradients, check_replicas
 from splitledger.audit.verify.checkpoints import check_checkpoint
 from splitledger.audit.verify.histories import check_history
 from splitledger.audit.verify.parts import check_parts, check_snapshots
@@ -41,9 +41,9 @@ def _check(source: Source, is_history_lost: bool) -> None:
         check_parts(folder, log, node, findings, bool(disk and disk.is_running))
     if servers := source.servers:
         answering = log.remaining([*servers.statuses])
-        check_replicas(
-            log, servers.pruned, servers.holders, answering, findings, servers.is_any_keeper_silent
-        )
+        holders, is_any_silent = servers.holders, servers.is_any_keeper_silent
+        check_replicas(log, servers.pruned, holders, answering, findings, is_any_silent)
+        check_gradients(log, holders, lambda: servers.applied, findings, is_any_silent)
         if servers.silent:
             findings.unchecked.append(f"{', '.join(servers.silent)}, which did not answer")
     elif not source.is_kit:
@@ -51,6 +51,8 @@ def _check(source: Source, is_history_lost: bool) -> None:
         check_blobs(folder, log, findings)
         for server in log.extras:  # which need not have a part, but must not have a wrong one
             check_parts(folder, replace(log, is_settled=False), server, findings, False)
+    if log.standing.doubt and not findings.problems:
+        findings.unchecked.append(f"any later steps, because {log.standing.doubt}")
 
 
 def _check_whole_log(folder: RunFolder, log: Log, findings: Findings) -> None:

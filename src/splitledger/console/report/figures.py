@@ -16,6 +16,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
 from splitledger.console.report import scores, timing
+from splitledger.errors import FatalError
 from splitledger.hospital.metrics import Note
 from splitledger.learning.scores import describe
 from splitledger.protocol.entries import Closed, Refused, Saved
@@ -27,6 +28,11 @@ Report = dict[str, Any]
 
 def write_report(folder: RunFolder) -> Report:
     log, logbook = read_facts(folder), Logbook.load(folder)
+    if logbook.completed and not log.state.finished:
+        raise FatalError(
+            f"The run in {folder.root} has finished, but its trunk servers have lost the end of "
+            "its log, so no report was written. Restore their state folders."
+        )
     notes = scores.read_notes(folder, log.remaining(log.job.hospitals))
     drained = log.state.roster.at("drained")
     report = {

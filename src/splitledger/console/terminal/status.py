@@ -36,7 +36,10 @@ def in_json(statuses: dict[str, Status | None]) -> str:
 def describe(
     folder: RunFolder, statuses: dict[str, Status | None], raft_roles: dict[str, RaftRole] | None
 ) -> Iterator[str]:
-    newest = max(filter(None, statuses.values()), key=lambda status: status.position)
+    # A server that is not ready may have the log of a time that the others have lost.
+    newest = max(
+        filter(None, statuses.values()), key=lambda of: (of.ready and not of.closed, of.position)
+    )
     job = grown(folder.job(), newest)
     yield f"run {folder.run_id()}: {describe_steps(newest)}, trunk version {newest.version:,}"
     if newest.pruned:

@@ -34,7 +34,7 @@ from splitledger.protocol.signatures import Signer
 from splitledger.results import places
 from splitledger.results.evaluation import alliance, page, site, tables
 from splitledger.results.model import open_model
-from splitledger.results.trunks import OverTheWire, choose
+from splitledger.results.trunks import OverTheWire, choose_in
 from splitledger.storage.files import write_durably
 from splitledger.whole_files import make_folder
 
@@ -61,7 +61,7 @@ async def of_hospitals(
         return noted
     names = [name]
     if log and name is None:
-        number, snapshot = choose(log.state.snapshots, number)
+        number, snapshot = choose_in(log, number)
         here = [*log.remaining(log.job.hospitals)]
         if not folder.is_on_one_machine:  # only some of the kits may have been gathered
             here = [each for each in here if folder.state(each).exists()]
@@ -106,12 +106,7 @@ def _as_scored(config: NodeConfig) -> Outcome | None:
 def of_the_alliance(operator: NodeConfig, number: int | None, out: Path) -> Outcome:
     with TrunkServers(operator) as servers:
         state = (log := servers.read_log(Findings())).state
-        if number is None and (why := servers.why_stale(log)):
-            raise FatalError(
-                f"The run may have a later or better snapshot, because {why}. Start those "
-                "servers, or name one with `--snapshot`."
-            )
-    number, job = choose(state.snapshots, number).number, operator.own_job()
+    number, job = choose_in(log, number).number, operator.own_job()
     shared, findings = state.evaluations_of(number), findings_of(job, job.hospitals[0])
     if not (table := _table(job, findings, shared, out)):
         raise FatalError(

@@ -81,7 +81,10 @@ class Feeds:
         is_current = not self._reader.has_closed_log or (state.finished and not state.is_best_open)
         keepers = [] if is_current else self._peers.holders
         told = Snapshots(
-            state.terms, snapshots, evaluations, state.may_change_best, is_current, keepers
+            *(state.terms, snapshots, evaluations, state.may_change_best),
+            is_current=is_current,
+            keepers=keepers,
+            is_short=not is_current and bool(self._reader.lacks),
         )
         await self._until_written(state.position)
         return told

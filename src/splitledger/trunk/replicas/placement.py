@@ -161,6 +161,7 @@ class Replicas:
 
     async def answer(self, channel: Channel, message: Store | Fetch | Inventory) -> None:
         if isinstance(message, Inventory):
+            await self._blobs.look_again()
             whole = filter(self._blobs.holds, self._blobs.held())
             listed = [blob for blob in whole if message.with_gradients or blob.kind != "gradient"]
             await channel.send(Content(), encode(listed))
