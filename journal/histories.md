@@ -1,0 +1,28 @@
+# A log is known by its content
+
+Release 0.3.0 could store a log whose entries were all empty, and took any log of the right length for a copy. We had to find
+such logs among stored ones, and to decide which of two differing logs is the true one.
+
+**We chose** to compare the two logs entry by entry. A server gives its log up only if every entry of it is empty or is in
+the other log at the same position. So no content is ever given up, and the verdict needs no third party.
+
+| Option | Why it lost |
+|---|---|
+| A chain hash in the queue's `Kept` | Stored queues have none, and the server that signs it may be the false one. |
+| The majority | Repairs had copied the false log to two of three servers. |
+| The longer log, or the one with more steps | After a restore, the log of the lost time is longer and has more. |
+| The log that has an empty entry at the first difference is false | A server's first entry after any start is empty, so a true fork usually begins in the same way. |
+
+These options were only reasoned through.
+
+## Generations of a lost time
+
+We first meant to sign the chain hash at each cut into the generation. That does not tell a restore from a recovery. A restored
+log is usually shorter than the cut, so the hash cannot be checked, and the members and `serve` have no log to check it against.
+A server that `recover` went without must even take a generation that cuts its log. So the check lies with the sender: a generation is
+passed on only by someone who has evidence that it is the present one.
+
+## Counting without reading
+
+A count must answer within seconds, and a server may hold many gigabytes. It therefore goes by each file's stamp. That shows
+all that another program can do to a file, but not a bit that decays on the medium. Only the scrub finds that.

@@ -1,0 +1,112 @@
+"""Real servers mend a stored blanked log, and every file that is harmed while they run.
+
+Single guards are tested in `tests/trunk/test_forked_logs.py` and
+`tests/contracts/test_harmed_files.py`.
+"""
+
+import asyncio
+import contextlib
+import json
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+
+from splitledger.audit.log import longest_copy
+from splitledger.concurrency import Waits, race
+from splitledger.config.folder import RunFolder
+from splitledger.protocol.entries import NO_OP
+from splitledger.storage.ownership import own_records, server_of, written_in
+from splitledger.trunk.log.archive import Archive
+from tests.clusters import splitledger, wait_until
+from tests.contracts.test_harmed_files import HARMS, SCRAPS
+from tests.installation.served import OWN_NETWORK, Served
+
+pytestmark = pytest.mark.drill
+
+SITE = "hospital-0"
+
+
+@contextlib.contextmanager
+def running_a_later_job(home: Path, studies: int):
+    with Served(home, "studies = [32]", "trunk_servers = 3", OWN_NETWORK) as served:
+        served.serve()
+        lines = f"studies = [{studies}]", "trunk_servers = 3", OWN_NETWORK
+        wait_until(lambda: served.shown("first"))
+        served.submit("later", *lines, approved_by=(SITE,))
+        served.until_saved("later", 10)
+        yield served
+
+
+def log_at(served: Served, server: str) -> list[bytes]:
+    folder = RunFolder(served.folder("later", server))
+    return [row.entry for row in longest_copy(folder, folder.node(server).run)]
+
+
+async def blank(served: Served, server: str) -> None:
+    """Leaves what release 0.3.0 stored after the server's disk had been emptied under it."""
+    folder, length = RunFolder(served.folder("later", server)), len(log_at(served, server))
+    run, state = folder.node(server).run, folder.state(server)
+    for path in written_in(state):
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    async with own_records(state, server_of(run), Waits()) as records:
+        (archive := Archive(folder.job(), run, records)).extend([NO_OP] * length)
+        await race(archive.keep_writing(), archive.until_durable(length))
+
+
+def passes(*words: object) -> bool:
+    return splitledger(*words, status=None).returncode == 0
+
+
+def is_whole(served: Served) -> bool:
+    said = splitledger("status", served.folder("later"), "--json", status=None).stdout
+    statuses = json.loads(said or "{}").values()
+    return bool(statuses) and all(each and each["ready"] and each["whole"] for each in statuses)
+
+
+@pytest.mark.parametrize("blanked", [["trunk-0"], ["trunk-1", "trunk-2"]], ids=len)
+@pytest.mark.parametrize("has_finished", [True, False])
+def test_a_stored_blanked_log_is_mended(tmp_path: Path, has_finished: bool, blanked) -> None:
+    with running_a_later_job(tmp_path, 640 if has_finished else 400_000) as served:
+        if has_finished:
+            served.until("later", "finished")
+            wait_until(lambda: "waiting" not in splitledger("jobs", served.root).stdout)
+        served.kill(*(servers := served.job.servers))
+        true = min((log_at(served, server) for server in servers), key=len)
+        for server in blanked:
+            asyncio.run(blank(served, server))
+        served.serve(*servers)
+        wait_until(lambda: all(log_at(served, each)[: len(true)] == true for each in servers))
+        if not has_finished:
+            served.until_saved("later", served.shown("later")["saved_steps"] + 20)
+            splitledger("pause", served.folder("later"))
+        wait_until(lambda: passes("verify", served.folder("later")))
+
+
+@pytest.mark.parametrize("harm", HARMS)
+def test_every_kind_of_file_that_is_harmed_under_a_server_is_mended(tmp_path, harm: str) -> None:
+    """The other servers then lose their disks in turn, so a false word of `status` loses data."""
+    with running_a_later_job(tmp_path, 400_000) as served:
+        folder, out = served.folder("later"), tmp_path / "trunk.safetensors"
+        splitledger("pause", folder)
+        splitledger("snapshot", folder)
+        wait_until(lambda: is_whole(served))
+        splitledger("export", folder, "--out", out)
+        trunk, state = out.read_bytes(), served.folder("later", "trunk-0") / "nodes" / "trunk-0"
+        files = [*state.rglob("*"), *(served.kit("trunk-0") / "jobs" / ".queue").glob("*.record")]
+        kept = sorted(path for path in files if path.is_file() and path.name not in SCRAPS)
+        kinds = {re.sub(r"[0-9a-f]{8,}|\d+", "", path.name): path for path in reversed(kept)}
+        for path in kinds.values():
+            with contextlib.suppress(FileNotFoundError):  # a gradient has since been added up
+                sound = path.read_bytes()
+                HARMS[harm](path)
+                wait_until(lambda: is_whole(served))
+                if not path.name.startswith(("records", "gradient")):
+                    wait_until(lambda: path.exists() and path.read_bytes() == sound)  # noqa: B023
+        for server in "trunk-1", "trunk-2":
+            served.replace_disk(server)
+            wait_until(lambda: is_whole(served))
+        out.unlink()
+        splitledger("export", folder, "--out", out)
+        assert out.read_bytes() == trunk and passes("verify", folder)
