@@ -110,3 +110,37 @@ def test_every_kind_of_file_that_is_harmed_under_a_server_is_mended(tmp_path, ha
         out.unlink()
         splitledger("export", folder, "--out", out)
         assert out.read_bytes() == trunk and passes("verify", folder)
+
+
+def test_a_later_server_brings_no_generation_into_a_restored_alliance(tmp_path: Path) -> None:
+    def generations() -> set[int]:
+        said = splitledger("status", served.root, "--json", status=None).stdout
+        ready = (each for each in json.loads(said or "{}").values() if each and each["ready"])
+        return {len(each["generation"]["ends"]) for each in ready}
+
+    with Served(tmp_path, "studies = [400000]", "trunk_servers = 2", OWN_NETWORK) as served:
+        core = [*served.job.servers, *(members := served.job.members)]
+        served.serve(*core)
+        wait_until(generations)
+        served.kill(*core)
+        for name in core:
+            shutil.copytree(served.kit(name), tmp_path / "backup" / name)
+        served.serve(*core)
+        served.enrol_servers("trunk-2")
+        wait_until(lambda: passes("add-server", served.root, "trunk-2"))
+        wait_until(lambda: all(any(served.kit(m).glob("credentials/*/reached-*")) for m in members))
+        for name in members:
+            served.kill(name)
+            shutil.rmtree(served.kit(name) / "nodes")
+        served.serve(*members)
+        wait_until(lambda: passes("recover", served.root) and generations() == {1})
+
+        served.kill(*core)
+        for name in core:
+            shutil.rmtree(served.kit(name))
+            shutil.copytree(tmp_path / "backup" / name, served.kit(name))
+        served.serve(*core, SITE)
+        wait_until(lambda: passes("add-server", served.root, "trunk-2"))
+        served.until_saved("first", 300)
+        assert generations() == {0}
+        assert not any(served.credentials(name).generation.exists() for name in core)

@@ -133,6 +133,7 @@ class Revocations:
         self._saving = asyncio.Lock()
         self._unsaved: dict[RevokedList | SignedGeneration, int] = {}  # with the failed writes
         self.told_by: dict[str, float] = {}  # when this process last took each node's lists
+        self.passes_generation_on: Callable[[], bool] = lambda: True  # to whoever asks
 
     @property
     def lists(self) -> Revoked:
@@ -198,7 +199,10 @@ class Revocations:
                     raise DeclinedError("not-durable")
             case _:
                 raise DeclinedError("forbidden")
-        await channel.send(self.lists)
+        lists = self.lists
+        await channel.send(
+            lists if self.passes_generation_on() else Revoked(lists.core, lists.edge)
+        )
 
     def guard(self, context: ssl.SSLContext) -> ssl.SSLContext:
         """Makes the context's connections fail at their next read once the peer is revoked."""

@@ -140,6 +140,7 @@ class Desk:
             generation=copy.queue.generation,
             read_to=scribe.position * agrees(),
             stored_to=scribe.stored_to * agrees(),
+            is_in_touch=scribe.is_in_touch,
         )
         await channel.send(news, told)
 

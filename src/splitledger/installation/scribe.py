@@ -90,6 +90,8 @@ class Scribe:
         self._heard: dict[str, QueueNews] = {}  # last, from each other server
         self._missed_since_s: dict[str, float] = {}
         self._absent: set[str] = set()
+        # Of each server that it has asked in this generation: what that one last said, if anything.
+        self._asked: dict[str, QueueNews | None] = {}
 
     @property
     def position(self) -> int:
@@ -117,13 +119,23 @@ class Scribe:
         """The servers that have never answered this process, and are not yet taken for absent."""
         return sorted(self._others - self._heard.keys() - self._absent)
 
+    def vouches_for_its_generation(self) -> bool:
+        """Not while as many servers use an earlier ledger, as they may have been restored.
+
+        This server's generation would then be of the lost time, and would cut off their logs.
+        """
+        number, heard = self.generation.number, [*filter(None, self._asked.values())]
+        earlier = sum(news.is_in_touch and news.generation < number for news in heard)
+        alike = 1 + sum(news.generation >= number for news in heard)
+        return self.is_in_touch or (earlier < alike and self._asked.keys() >= {*self._others})
+
     async def run(self, ledger: EtcdLedger, generation: Generation) -> None:
         """Reads one generation of the ledger, until it is cancelled."""
         self.generation, self._archived, self._trimmed = generation, {}, 0
         self._ledger = None if generation.is_ending else ledger
         self._loss = "an earlier `recover` has not finished" if generation.is_ending else ""
         self.once_stored, self._has_failed = generation.start, False
-        self._watched_from = MOST_NUMBER
+        self._watched_from, self._asked = MOST_NUMBER, {}
         self._sign_due = generation.start if generation.cuts else 0
         try:
             with self._waits.on(self.describe):
@@ -366,12 +378,13 @@ class Scribe:
         try:
             news, after, records = await self._hear(server)
         except (LinkError, OSError):
+            self._asked[server] = None
             if now_s() > self._missed_since_s.setdefault(server, now_s()) + ABSENT_S:
                 self._absent.add(server)
             return None
         self._missed_since_s.pop(server, None)
         self._absent.discard(server)
-        self._heard[server] = news
+        self._heard[server] = self._asked[server] = news
         is_alike = copy.queue.generation <= news.generation <= self.generation.number
         return (news.read_to, records) if is_alike and after == count == copy.count else None
 

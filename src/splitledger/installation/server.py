@@ -62,6 +62,7 @@ class Server(Node):
         self._revocations, bookmarks = door.trust.revocations, BookmarkFile(copy.kit.queue)
         self._scribe = Scribe(self._name, copy, bookmarks, contacts.hear, copy.sign, self._waits)
         self._desk, self._wishes = Desk(copy, self._scribe, self._waits, self._has_log), Wishes()
+        self._revocations.passes_generation_on = self._scribe.vouches_for_its_generation
         self._ends: dict[str, LogEnd] = {}  # of this server's log of each closed job
         self._was_whole: dict[str, bool] = {}  # as each closed job's last process was told
         self._code_due_s: dict[str, float] = {}  # by run: when a waiting job's is next checked

@@ -551,6 +551,7 @@ class QueueNews(Tagged, frozen=True):
     generation: Number = 0  # of the ledger
     read_to: Number = 0  # the position in the ledger up to which the queue has no other entry
     stored_to: Number = 0  # and up to which its disk says so
+    is_in_touch: bool = False  # it has lately read the ledger of that generation to its end
 
 
 class FetchCode(Tagged, frozen=True):

@@ -268,6 +268,7 @@ async def _live(
 
     async def serve(waits: Waits) -> None:
         network = TlsNetwork(credentials, config.servers, config.listen, takes_orders=is_open)
+        network.trust.revocations.passes_generation_on = lambda: not share  # or `serve` does
         with contextlib.closing(network):
             while True:
                 before = network.trust.revocations.generation
