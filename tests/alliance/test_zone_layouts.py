@@ -152,3 +152,11 @@ def test_a_drained_servers_machine_is_called_free_only_if_it_is(tmp_path, hosts,
     assert words in said and ("can be turned off" in said) == (not hosts)
     said = " ".join(_of_its_machine(folder, "trunk-0", is_lost=True))
     assert ("replace the member" in said) == ("Keep" in words) and "turned off" not in said
+
+
+def test_a_server_that_has_left_protects_no_zone(tmp_path: Path) -> None:
+    folder = provided(kits := laid_out(tmp_path, "NNNS NSWE"))
+    north, *_ = what_it_survives(folder.node(OPERATOR), gone={"trunk-3"})
+    assert north.endswith("saved steps are lost.")
+    with pytest.raises(BadInputError, match=r"`zones\.N` has every trunk server"):
+        provision(kits.file, folder, is_trial=False, gone={"trunk-3"})

@@ -47,12 +47,15 @@ def provision(
 ) -> None:
     """Create the certificate authorities and a kit for each node. Run it again to add nodes."""
     numerics.pin()
+    from splitledger.installation.copy import Copy
     from splitledger.operations.layout import what_it_survives
     from splitledger.operations.provision import provision, zones_in
+    from splitledger.storage.queue_log import has_a_queue
 
     folder = RunFolder(root)
     is_new, before = not folder.authorities.exists(), zones_in(folder)
-    new, own = provision(alliance_file, folder, trial), folder.node(OPERATOR)
+    gone = Copy(folder.node_file(OPERATOR)).queue.gone if has_a_queue(folder.queue) else set()
+    new, own = provision(alliance_file, folder, trial, gone), folder.node(OPERATOR)
     ports = sorted({split_address(address)[1] for address in own.servers.values()})
     named = ", ".join(new) if len(new) <= 3 else len(new)
     print(f"The run's ID is {own.run}. New kits in {root / 'kits'}: {named or 'none'}.")
@@ -60,7 +63,7 @@ def provision(
         f"Hospitals make outgoing connections to port {', '.join(map(str, ports))} of the trunk "
         "servers."
     )
-    print(*map(escaping.one_line, what_it_survives(own)), sep="\n")
+    print(*map(escaping.one_line, what_it_survives(own, gone)), sep="\n")
     if own.zones != before and not is_new:
         print(
             "The zones have changed. Copy each server's and each member's node file to its "

@@ -22,18 +22,23 @@ _MOST_MEMBERS_LOST = 2  # a commit is on three members' disks
 _MOST_MEMBERS_AWAY = 1  # and needs three that work
 
 
-def check_layout(path: Path, alliance: Alliance, job: Job, folder: RunFolder) -> None:
-    """Raises if the loss of one machine or zone could lose saved steps."""
+def check_layout(
+    path: Path, alliance: Alliance, job: Job, folder: RunFolder, gone: Collection[str]
+) -> None:
+    """Raises if the loss of one machine or zone could lose saved steps.
+
+    The servers that are `gone` stay in the file, and hold nothing.
+    """
     addresses = _addresses_by_node(alliance.hosts)
     _check_machines(path, alliance, job)
     _check_addresses(path, alliance, folder, addresses)
     if alliance.zones:
         # An alliance that exists may gain its second zone with a server that is yet to be added.
         servers = alliance.servers if folder.authorities.exists() else job.servers
-        _check_zones(path, alliance, servers, addresses)
+        _check_zones(path, alliance, {*servers} - {*gone}, addresses)
 
 
-def what_it_survives(config: NodeConfig) -> Iterator[str]:
+def what_it_survives(config: NodeConfig, gone: Collection[str] = ()) -> Iterator[str]:
     """Says what the loss of each zone would do to the nodes that a node file names."""
     machines = Machines.at(config.servers, config.zones)
     if not config.zones.of:
@@ -44,7 +49,7 @@ def what_it_survives(config: NodeConfig) -> Iterator[str]:
     for zone in config.zones.names:
         nodes = config.zones.nodes_in(zone)
         members = [node for node in nodes if node in MEMBERS]
-        left = machines.count_zones(server for server in config.servers if server not in nodes)
+        left = machines.count_zones(config.servers.keys() - {*nodes, *gone})
         lacking = ["ledger members"] * (len(members) > _MOST_MEMBERS_AWAY)
         lacking += ["trunk servers"] * (left < FEWEST_ZONES)
         outcome = "nothing is lost, and training goes on"

@@ -12,6 +12,7 @@ import itertools
 import logging
 import shutil
 import time
+from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
@@ -44,8 +45,13 @@ _CODE = RunFolder(Path()).code.name
 _PLACES = ("credentials", "state", "history", "egress", "mirror")  # which a site may choose
 
 
-def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[str]:
-    """Returns the names of the new kits. For a trial, all keys and secrets are made here."""
+def provision(
+    alliance_file: Path, folder: RunFolder, is_trial: bool, gone: Collection[str] = ()
+) -> list[str]:
+    """Returns the names of the new kits. For a trial, all keys and secrets are made here.
+
+    `gone` has the servers that have left the alliance.
+    """
     require_known_format(folder.job_file)
     alliance, job = load_alliance(alliance_file)
     earlier = _provisioned_job(folder)
@@ -53,7 +59,7 @@ def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[st
     job = as_begun(job, Path(alliance.job), earlier.chosen if earlier else None)
     _check_folder(folder, job, alliance)
     if not is_trial:
-        check_layout(alliance_file, alliance, job, folder)
+        check_layout(alliance_file, alliance, job, folder, gone)
     job = tried(job, Path(alliance.job), alliance.server_machine, is_new=earlier is None)
     code = _same_code(folder, job, alliance)
     if warning := length_warning(job.total_steps, job.trunk_servers):
