@@ -292,7 +292,9 @@ class _Machine:
         check_history(job, Path(self._config.job))
         estimate = Estimate(job)
         if role_of(name) == "trunk":
-            disk_bytes, least_bytes = map(estimate.server_room_bytes, (False, True))
+            disk_bytes = estimate.server_room_bytes(is_pruned=False)
+            limited = job if job.disks.history_mib else estimate.disk_needs.fitted.job
+            least_bytes = Estimate(limited).server_room_bytes(is_pruned=True)
             memory_bytes = estimate.server_memory_bytes
         else:
             disk_bytes = least_bytes = estimate.hospital_disk_bytes(name)
@@ -301,9 +303,10 @@ class _Machine:
             f"the node needs about {spelt(disk_bytes)} of disk and {spelt(memory_bytes)} of memory"
         )
         if least_bytes < disk_bytes:
-            words += f" ({spelt(least_bytes)} of disk if every hospital has a mirror)"
+            words += f" ({spelt(least_bytes)} of disk with `disks.history_mib` and mirrors)"
         if disk_bytes > (free_bytes := shutil.disk_usage(state).free):
-            mirrors = ", or give every hospital a mirror" if least_bytes <= free_bytes else ""
+            mirrors = ", or set `disks.history_mib` and give every hospital a mirror"
+            mirrors *= least_bytes <= free_bytes
             raise DoubtError(
                 f"{words}, but {state} has only {spelt(free_bytes)} free. Free some space{mirrors}."
             )
