@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from benchmarks.staleness import Simulation, Timing
 from splitledger.audit.baseline import baseline, central_job
-from splitledger.audit.leakage.labels import FROM_SCANS, attack_labels
+from splitledger.audit.leakage.labels import FROM_SCANS, _windows, attack_labels
 from splitledger.audit.leakage.scans import attack_scans
 from splitledger.audit.leakage.wiretap import Victim, rehearse
 from splitledger.audit.models import train_step
@@ -141,3 +141,10 @@ def test_a_trunk_can_follow_a_head_that_starts_from_the_public_seed() -> None:
         decode(s)["head.linear.weight"] for s in (state, copy, victim.initial_state())
     )
     assert torch.equal(real, followed) and not torch.equal(real, first)
+
+
+def test_batches_of_one_study_leak_as_larger_ones_do(patches) -> None:
+    victim = rehearse(replace(patches, batch_size=1), None, 40)
+    assert attack_scans(victim).recoveries["known_bottom"].likeness > 0.5
+    as_sent, shuffled = next(_windows(victim))
+    assert not torch.equal(as_sent[0], shuffled[0])

@@ -79,11 +79,15 @@ def _windows(victim: Victim) -> Iterator[tuple[Seen, Seen]]:
 
     def passed_on(indices: Indices) -> Batch:
         scans, labels = studies.training(indices)
+        if len(indices) == 1:  # so the batch has no other label
+            chance, count = np.random.default_rng(indices), job.studies_of(victim.name)
+            return Batch(scans, studies.training(chance.integers(count, size=1)).labels)
         return Batch(scans, np.roll(labels, 1, axis=0))  # the order of studies is random already
 
     bare = BottomAndHead(replace(job, privacy=Privacy()), victim.name, victim.secret, studies)
     mixed = dataclasses.replace(studies, training=passed_on)
     twin = BottomAndHead(job, victim.name, victim.secret, mixed)
+    bare_twin = BottomAndHead(replace(job, privacy=Privacy()), victim.name, victim.secret, mixed)
     network = network_of(job, len(studies.findings))
 
     def see(step: Overheard) -> tuple[Seen, Seen]:
@@ -101,7 +105,8 @@ def _windows(victim: Victim) -> Iterator[tuple[Seen, Seen]]:
             return Seen(truth, gradients * len(truth), own.logits, *solved)
 
         other = twin.begin(step.state, step.batch).turn(step.features)
-        return seen(truth, step.feature_gradient), seen(truth.roll(1, 0), other)
+        others = torch.tensor(bare_twin.read(step.batch).labels)
+        return seen(truth, step.feature_gradient), seen(others, other)
 
     for places in np.array_split(range(len(steps)), math.ceil(len(steps) / _WINDOW_STEPS)):
         as_sent, shuffled = zip(*(see(steps[place]) for place in places), strict=True)

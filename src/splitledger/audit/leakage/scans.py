@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from torch import Tensor, nn
 from torch.nn import functional
 
-from splitledger.audit.leakage.wiretap import Victim
+from splitledger.audit.leakage.wiretap import Overheard, Victim
 from splitledger.config.job import Privacy
 from splitledger.errors import BadInputError
 from splitledger.learning.hospital import BottomAndHead
@@ -33,7 +33,8 @@ from splitledger.learning.tensors import decode
 
 Network = Callable[[Tensor], Tensor]
 
-_STEPS = 4  # that the attacker overhears
+_STEPS = 4  # that the attacker overhears, for each that it is scored on
+_FEWEST_SCORED = 8  # scans, as their mean stands for what all scans share
 _PUBLIC_SCANS = 128
 _COVARIED_CHANNELS = 64
 _DETAIL_PIXELS = 9
@@ -53,7 +54,7 @@ class ScanLeak(NamedTuple):
 
 
 def attack_scans(victim: Victim) -> ScanLeak:
-    """Attacks the last steps that were overheard, and is scored on the fullest of them."""
+    """Attacks the last steps that were overheard, and is scored on the fullest few of them."""
     job, studies = victim.job, victim.studies
     network = network_of(job, len(studies.findings))
     if len(network.input_shape) > 3:
@@ -66,7 +67,8 @@ def attack_scans(victim: Victim) -> ScanLeak:
             "The attacks on scans take one picture for each study. Try them on a job without "
             "`network.views` and `network.variables`: a trunk server learns as much of each view."
         )
-    steps = sorted(victim.steps()[-_STEPS:], key=lambda step: -len(step.features))
+    scored = math.ceil(_FEWEST_SCORED / job.batch_size)
+    steps = sorted(victim.steps()[-_STEPS * scored :], key=lambda step: -len(step.features))
     sent = [victim.begin(step.state, step.batch).activations for step in steps]
     overheard = [network.wire.unpack(each) for each in sent]
     bare = BottomAndHead(replace(job, privacy=Privacy()), victim.name, victim.secret, studies)
@@ -74,8 +76,12 @@ def attack_scans(victim: Victim) -> ScanLeak:
     held_out = studies.held_out(np.arange(min(_PUBLIC_SCANS, studies.held_out_count)))
     public = _Public(network.images(held_out.scans), job.privacy.scan_noise or 0)
 
-    weights, key = decode(steps[0].state), victim.chance_key(steps[0].batch)
-    target = overheard[0]
+    def with_its_bottom(step: Overheard, activations: Tensor) -> Tensor:
+        weights, key = decode(step.state), victim.chance_key(step.batch)
+        return _invert(lambda x: network.bottom.train(weights, x, *key).output, activations, public)
+
+    if len(target := torch.cat(overheard[:scored])) < 2:
+        raise BadInputError("The attacks on scans need two or more scans. Overhear more steps.")
     attackers = build_network(job.network, Setting(network.findings, (job.seed, b"attacker")))
     own = attackers.parts["bottom"]
     if job.network.one_model:  # which has frozen it
@@ -83,7 +89,7 @@ def attack_scans(victim: Victim) -> ScanLeak:
     maps = functools.partial(_side_by_side, own)
     with torch.random.fork_rng():
         torch.manual_seed(job.seed)
-        inverted = _invert(lambda x: network.bottom.train(weights, x, *key).output, target, public)
+        inverted = torch.cat([*map(with_its_bottom, steps[:scored], overheard)])
         imitation = _imitate(own, _scaled(maps(torch.cat(overheard))), public)
         decoded = _train_decoder(imitation, public)(_scaled(maps(target))).detach()
     artefacts = (_power(decoded) - _power(public.scans)).clamp(min=0)
