@@ -13,6 +13,6 @@ groups, such as the AUROC, rests on the smallest group, which for a class may be
 
 Percentiles of few patients were too narrow as well, and are now widened. Over 400 trials, Dice with ten patients was covered in 91% instead of 88%,
 and a mean absolute error with twenty in 94% instead of 92%. The root mean squared error and the limits of agreement of twenty patients
-rose from 86% to 90%, which is still short of 95%.
+rose from 86% to 90%, which is still short of 95%. A later independent test found that one patient's mean got an interval of no width. One or two patients now give none.
 
 **The tests** are in `tests/evaluation/test_denominators.py`. The stored answers keep their wrong intervals of the prevalence, which are no longer compared.

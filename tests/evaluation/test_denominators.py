@@ -75,3 +75,9 @@ def test_the_page_names_each_figures_method() -> None:
     assert "Wilson" in wilson and "AUROC" in wilson and "Threshold" in percentiles
     assert "log scale: Observed to expected, Brier score." in log
     assert "linear scale: Calibration slope." in linear
+
+
+@pytest.mark.parametrize("patients", [1, 2])
+def test_a_mean_of_one_or_two_patients_has_no_interval(patients: int) -> None:
+    found = results(Regression(0, 100), *Cohort(patients, 3).measurements(0))["it"].figures
+    assert found["mae"].value and all(each.low is None for each in found.values())

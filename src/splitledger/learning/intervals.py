@@ -28,6 +28,7 @@ from splitledger.protocol.models import Measure
 
 RESAMPLES = 1000
 _Z = 1.96
+_FEWEST_TO_VARY = 3  # patients, whose resamples say anything of a mean's spread
 _LEAST_MEASURABLE = 0.9  # of the resamples. With less, the figure rests on one or two patients.
 
 Measuring = Callable[[Indices], Mapping[str, Measure]]  # of the studies with these numbers
@@ -66,6 +67,8 @@ def estimate(
         fewest = patients.behind(finding, name, figure)
         if figure.is_share:
             return Estimate(value, *_wilson(value, float(np.var(values)), fewest))
+        if fewest < _FEWEST_TO_VARY:
+            return Estimate(value)
         if figure.scale == "linear":
             half = _students_t(fewest) * float(np.std(values))
             return Estimate(value, value - half, value + half)
