@@ -7,9 +7,12 @@ from pathlib import Path
 
 import pytest
 
+from splitledger.concurrency import Waits
 from splitledger.config.folder import load_kit
 from splitledger.errors import BadInputError
 from splitledger.hospital import rewinding
+from splitledger.hospital.keeping import records_of
+from splitledger.hospital.store import REWOUND, STARTS
 from splitledger.storage import files
 from tests.clusters import wait_until
 from tests.stored import projects
@@ -154,3 +157,23 @@ def test_a_rewind_that_is_cut_short_is_run_again(
     if moves == 4:  # one is enough, as a run takes long
         asker.run("run", "run/job.toml", "--dir", "run")
         assert [files.part_path(state, number).read_bytes() for number in (0, 1)] == parts
+
+
+def test_a_rewind_keeps_the_starts_and_asks_the_mirror(tmp_path: Path) -> None:
+    unpack("pruned", tmp_path)
+    config = load_kit(tmp_path / "run" / "config" / f"{SITES[0]}.toml")
+    part = (path := files.part_path(state := Path(config.state), 0)).read_bytes()
+
+    async def play() -> None:
+        async with records_of(config, Waits()) as records:
+            starts = [(STARTS, key, stored) for _, key, stored in records.rows("snapshots")]
+        shutil.rmtree(state)
+        files.make_folder(state)
+        async with records_of(config, Waits()) as records:
+            await records.write(starts)
+        await rewinding.rewind(config, 0)
+        async with records_of(config, Waits()) as records:
+            assert [row[2] for row in records.rows(REWOUND)] == [row[2] for row in starts[::-1]]
+
+    asyncio.run(play())
+    assert path.read_bytes() == part

@@ -38,6 +38,10 @@ class PrunedError(FatalError):
     """The trunk no longer has a version that this hospital needs."""
 
 
+class ForkedError(FatalError):
+    """The servers' log contradicts what this hospital was told."""
+
+
 @dataclass
 class HomeServer:
     _boundary: Boundary
@@ -253,7 +257,7 @@ def _stop_if_hopeless(server: str, error: LinkError) -> None:
                 "or have the operator retire this hospital."
             )
         case DeclinedError(reason="forked"):
-            raise FatalError(
+            raise ForkedError(
                 f"{server} has a log that differs from what this hospital was told earlier. More "
                 "disks were lost than the run can survive. Tell the operator, and keep all your "
                 "files. If the servers were restored from a backup, `splitledger rewind` lets this "

@@ -45,6 +45,7 @@ from splitledger.hospital.scoring import Scorer
 from splitledger.hospital.servers import Servers
 from splitledger.hospital.settling import Settler
 from splitledger.hospital.snapshots import OwnParts
+from splitledger.hospital.starts import go_on_from_a_start, keep_start
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import OtherStudiesError, Store
 from splitledger.protocol.accounts import Batches, recount_problem
@@ -210,6 +211,7 @@ class Hospital:
     async def run(self) -> None:
         """Returns when its part of the final snapshot is filed and its model is scored."""
         await self._resume()
+        await keep_start(self._job, self.state, self._ports.records)
         await race(self._train_or_report(), self._history.keep_writing(), self._mirror.run())
         await self._mirror.finish()
         await self._mirror.waive_the_rest(self._join_again)
@@ -585,6 +587,7 @@ class Hospital:
             gradient = await self._rebuilder.recompute(save, lost)
         except PrunedError:
             await self._in_attendance(self._mirror.consult())
+            await go_on_from_a_start(self._store, self._ports.records, self._home)
             raise
         if self._store.digest(gradient) != save.private_digest:
             self._ports.require_unchanged(save.step.batch)  # whose error names the study

@@ -3,7 +3,8 @@
 A hospital stops at a log that contradicts its checkpoint, its mirror or its history. That is right
 until its people decide to go on with servers that were restored from a backup. `rewind` then moves
 those three into folders `rewound-TIME`, and deletes nothing. The hospital starts as after a lost
-disk, from the seed or from its checkpoint of a snapshot that the backup has.
+disk, from the seed or from its checkpoint of a snapshot that the backup has. If the history
+since then is pruned, it turns to the checkpoints of `starts.py`.
 
 Nothing here vouches for the new log. If it lacks that snapshot, the hospital stops again.
 """
@@ -11,11 +12,15 @@ Nothing here vouches for the new log. If it lacks that snapshot, the hospital st
 import contextlib
 from pathlib import Path
 
+import msgspec
+
 from splitledger.concurrency import Waits
 from splitledger.config.node import NodeConfig
 from splitledger.errors import BadInputError
 from splitledger.hospital.history_file import progress_path
-from splitledger.hospital.keeping import mirror_of, records_of
+from splitledger.hospital.keeping import keep_unfinished, mirror_of, records_of
+from splitledger.hospital.state import HospitalState
+from splitledger.hospital.store import REWOUND, STARTS
 from splitledger.protocol.ports import DamagedError, Row
 from splitledger.storage.files import (
     exclusive,
@@ -34,10 +39,13 @@ _ASIDE = "rewound"
 async def rewind(config: NodeConfig, snapshot: int | None) -> list[Path]:
     """Returns the folders with what was set aside. If it is cut short, it can be called again."""
     state, history = Path(config.state), config.history_path
+    if config.mirror:  # which may have snapshots that the state disk has lost
+        await keep_unfinished(config)
     with exclusive(state):
         async with records_of(config, Waits()):  # closing them folds their journal into one file
             pass
         rows, parts = _kept_as_of(state, snapshot) if snapshot is not None else ([], {})
+        rows += _starts_in(state)
         # The mirror goes first, or it would give the later checkpoint back.
         folders = await _set_mirror_aside(config)
         if told := [path for path in (history, progress_path(history)) if path.exists()]:
@@ -65,10 +73,23 @@ async def _set_mirror_aside(config: NodeConfig) -> list[Path]:
     return [folder] if folder else []
 
 
+def _with_earlier(state: Path) -> list[Path]:
+    return [state, *reversed(files_in(state, f"{_ASIDE}-*"))]
+
+
+def _starts_in(state: Path) -> list[Row]:
+    """Returns the checkpoints from which the hospital has started, numbered from the furthest."""
+    starts = set[bytes]()
+    for folder in _with_earlier(state):
+        with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(folder)) as records:
+            starts.update(stored for _, _, stored in records.rows(STARTS))
+    heard = {stored: msgspec.msgpack.decode(stored, type=HospitalState).heard for stored in starts}
+    return [(REWOUND, *each) for each in enumerate(sorted(starts, key=lambda it: -heard[it]))]
+
+
 def _kept_as_of(state: Path, snapshot: int) -> tuple[list[Row], dict[int, bytes]]:
     """Returns the checkpoints and parts of that snapshot and of the earlier ones."""
-    folders = [state, *reversed(files_in(state, f"{_ASIDE}-*"))]
-    for folder in folders:
+    for folder in _with_earlier(state):
         with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(folder)) as records:
             if records.read("snapshots", snapshot):
                 rows = [row for row in records.rows("snapshots") if row[1] <= snapshot]

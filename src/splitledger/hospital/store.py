@@ -24,7 +24,8 @@ from splitledger.protocol.signatures import Signer
 from splitledger.protocol.steps import StepId, first_chain_hash, private_digest
 
 CHECKPOINT_FACTS = 32
-TABLES = ("checkpoint", "gradients", "snapshots", "scores")
+STARTS, REWOUND = "starts", "rewound"  # see `starts.py`
+TABLES = ("checkpoint", "gradients", "snapshots", "scores", STARTS, REWOUND)
 
 
 class OtherStudiesError(FatalError):

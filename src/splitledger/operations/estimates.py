@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from splitledger.allocator import give_back_freed_memory
 from splitledger.config.job import USUAL_MEMORY_MIB, Job
 from splitledger.errors import BadInputError
+from splitledger.hospital.starts import FEWEST_KEPT, keeps_starts
 from splitledger.hospital.store import CHECKPOINT_FACTS
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.parts import Part
@@ -108,7 +109,9 @@ class Estimate:
         gradients_bytes = 2 * CHECKPOINT_FACTS * sum(part.weights_bytes for part in own)
         snapshots = planned_snapshots(self._job)
         # It has a checkpoint and its journal, and a checkpoint and a part for each snapshot.
-        states = (2 + snapshots) * self._job.in_flight + snapshots
+        states = (
+            2 + snapshots + FEWEST_KEPT * keeps_starts(self._job)
+        ) * self._job.in_flight + snapshots
         steps_bytes = self._job.steps_of(hospital) * _RECORDS_STEP_BYTES
         return states * self._own_state_bytes + gradients_bytes + steps_bytes + JOURNAL_BYTES
 

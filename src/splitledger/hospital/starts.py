@@ -1,0 +1,53 @@
+"""Keeps the checkpoints from which a hospital started, for a restore of the servers' backup.
+
+The servers are backed up while a job stands still. If that job prunes its history, the backup can
+take a hospital on only from about the checkpoint that it had then. That is the checkpoint from
+which its next process starts. `rewind` cannot tell which start that was, so it keeps them all, and
+the hospital later takes the last one that the restored log has.
+"""
+
+import itertools
+
+import msgspec
+
+from splitledger.config.job import Job
+from splitledger.errors import StartAgainError
+from splitledger.hospital.home import ForkedError, HomeServer
+from splitledger.hospital.state import HospitalState
+from splitledger.hospital.store import REWOUND, STARTS, Store
+from splitledger.protocol.disk_needs import prunes_to_fit
+from splitledger.protocol.entries import encode
+from splitledger.protocol.ports import Records
+
+FEWEST_KEPT = 4
+_KEPT_BYTES = 128 << 20  # of smaller checkpoints, as many as fit are kept
+
+
+def keeps_starts(job: Job) -> bool:
+    """An operator prunes only to a snapshot, whose checkpoint is kept anyway."""
+    return bool(job.disks.history_mib) or prunes_to_fit(job)
+
+
+async def keep_start(job: Job, state: HospitalState, records: Records) -> None:
+    """Keeps the first checkpoint from which it starts after each incarnation."""
+    is_wanted = keeps_starts(job) and state.applied and not state.scored
+    if is_wanted and not records.read(STARTS, state.incarnation):
+        stored = encode(state)
+        oldest = state.incarnation + 1 - max(FEWEST_KEPT, _KEPT_BYTES // len(stored))
+        await records.write([(STARTS, state.incarnation, stored)], drop_below=(STARTS, oldest))
+
+
+async def go_on_from_a_start(store: Store, records: Records, home: HomeServer) -> None:
+    """For when the history is pruned. Returns only if the log has no later start."""
+    for number in itertools.count():
+        if not (stored := records.read(REWOUND, number)):
+            return
+        if (state := msgspec.msgpack.decode(stored, type=HospitalState)).heard <= store.most_heard:
+            return
+        try:
+            await home.news(state.follow)
+        except ForkedError:  # it is of the time that the servers have lost
+            continue
+        state.forget_scores()
+        await records.write([("checkpoint", 0, encode(state))])
+        raise StartAgainError(f"it goes on from its checkpoint after {state.applied:,} steps")

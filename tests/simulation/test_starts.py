@@ -1,0 +1,45 @@
+"""A hospital that has rewound a pruned job goes on from a checkpoint that the log has."""
+
+import msgspec
+from msgspec.structs import replace
+
+from splitledger.hospital.state import HospitalState
+from splitledger.hospital.store import REWOUND, STARTS
+from splitledger.protocol.entries import encode
+from tests.simulation.machines import Machine
+from tests.simulation.test_mirror_losses import BY_HAND, BY_ITSELF, SITE, restart, training
+from tests.simulation.test_recoveries import run_for
+
+
+def starts_of(hospital: Machine) -> list[bytes]:
+    return [
+        stored for (table, _), stored in hospital.disk.records.visible.items() if table == STARTS
+    ]
+
+
+def test_it_passes_over_a_start_of_the_lost_time() -> None:
+    with training(BY_ITSELF) as (alliance, hospital):
+        hospital.mirror.failing += 1  # so that nothing later is pruned, as in a backup
+        restart(hospital)
+        run_for(alliance, 1)
+        [kept] = starts_of(hospital)
+        state = msgspec.msgpack.decode(kept, type=HospitalState)
+        lost = replace(state, heard=state.heard + 1, chain_hash=bytes(16), states=[b"other"])
+
+        hospital.go_down(power=False)
+        hospital.disk.restore([{} for _ in hospital.disk.shelves])
+        hospital.disk.records.replace({(REWOUND, 0): encode(lost), (REWOUND, 1): kept})
+        hospital.mirror.restore([{} for _ in hospital.mirror.shelves])
+        hospital.mirror.failing -= 1
+        hospital.come_up()
+        site = alliance.oracle.replay.sites[SITE]
+        saved = len(site.states)
+        run_for(alliance, 10)
+        assert len(site.states) > saved + 2 * BY_ITSELF.in_flight
+
+
+def test_a_job_that_keeps_its_history_keeps_no_start() -> None:
+    with training(BY_HAND) as (alliance, hospital):
+        restart(hospital)
+        run_for(alliance, 1)
+        assert not starts_of(hospital)
