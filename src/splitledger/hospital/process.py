@@ -36,6 +36,7 @@ from splitledger.hospital.gate import Gate
 from splitledger.hospital.history_file import HistoryWriter
 from splitledger.hospital.keeping import keep_model, mirror_of, records_of
 from splitledger.hospital.label_consent import note_asked
+from splitledger.hospital.lost_papers import take_back_lost_papers
 from splitledger.hospital.metrics import MetricsFiles
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.hospital.papers import PaperFiles, key_records
@@ -82,6 +83,7 @@ async def run_hospital(
     `turn` is that of the `serve` which has started it, among the hospital's copies. It
     `only_rebuilds` its snapshots of a job that has stopped without a final one.
     """
+    await take_back_lost_papers(config)
     try:
         await _take_part(config, metrics_file, has_ended, turn, only_rebuilds)
     except (BadInputError, OtherStudiesError, OtherTermsError) as error:

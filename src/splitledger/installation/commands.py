@@ -310,12 +310,20 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
                 raise FatalError(f"No trunk server that answers has the code of job {name}.")
             code.require_as_claimed(job.plan, folder)
             await _require_sealed_start(copy, job)
+            if not job.is_over and job.job.privacy.label_epsilon and job.job.data.findings:
+                await asyncio.to_thread(_require_labels_understood, copy, job)
         require_a_voice(copy)  # as the site goes by what it has recorded
         copy.record(approval := consent.answer(copy, job, "approved"))
         await say(copy, contacts, approval)
         copy.approval_mark(job.run).make()
         lay_out(copy, job := copy.job(job.run))
         return job
+
+
+def _require_labels_understood(copy: Copy, job: Queued) -> None:
+    from splitledger.results import describing  # which a server must not import
+
+    describing.require_labels_understood(job.job, copy.config.name, copy.config.scans)
 
 
 async def _require_sealed_start(copy: Copy, job: Queued) -> None:
