@@ -1,7 +1,10 @@
 """The record of what has trained the weights, where it is lost or the studies take another form."""
 
+import asyncio
 import shutil
+from contextlib import nullcontext
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -13,11 +16,17 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.job import Data, Job, Start
 from splitledger.config.scans import Scans
 from splitledger.data import medmnist, sides
-from splitledger.data.opening import open_own, open_studies
+from splitledger.data.opening import open_held, open_own, open_studies
 from splitledger.data.sides import Past
 from splitledger.errors import BadInputError
+from splitledger.hospital import lost_papers
+from splitledger.identity.credentials import Credentials
+from splitledger.installation import folders
+from splitledger.protocol.accounts import Batches
+from splitledger.results import records
 from tests.clusters import splitledger, wait_until
 from tests.installation.served import OWN_NETWORK, Served
+from tests.scans.sites import small_site
 from tests.scans.test_sides import FINDINGS, NAME, listed, write_npz, write_scans
 
 LINES = "trunk_servers = 1", OWN_NETWORK, FINDINGS
@@ -93,6 +102,35 @@ def test_a_hospital_whose_start_failed_before_it_joined_gets_its_list(tmp_path: 
             path.unlink()
         shutil.rmtree(second / "nodes")
         assert "has taken part in the job" in splitledger("held-out", second, status=2).stderr
+
+
+@pytest.mark.parametrize("has_joined", [True, False, None])
+def test_a_kit_without_any_record_asks_whether_it_is_new(tmp_path, monkeypatch, has_joined) -> None:
+    (kit := RunFolder(tmp_path)).queue.mkdir(parents=True)
+    kit.node_file(NAME).parent.mkdir(exist_ok=True), kit.node_file(NAME).touch()
+    (config := Mock(credentials=str(tmp_path), policy_from=None)).name = NAME
+    copy = Mock(
+        has_joined=False, find=lambda _: Mock(is_first=True, ended=None, plan=Mock(start=None))
+    )
+    monkeypatch.setattr(RunFolder, "lone_node", lambda _: config)
+    monkeypatch.setattr(folders, "Copy", lambda _: copy)
+    monkeypatch.setattr(folders, "_has_joined", lambda _: False)
+    monkeypatch.setattr(records, "is_in_the_log", lambda _: has_joined, raising=False)
+    with pytest.raises(BadInputError, match="has no record") if has_joined else nullcontext():
+        folders.require_record(tmp_path)
+
+
+def test_lost_records_are_not_blamed_on_the_studies(tmp_path: Path, monkeypatch) -> None:
+    earlier = open_own(job := small_site(tmp_path), NAME, Past(secret=b"secret")).sides()
+    job = replace(job, start=Start(run="a"), scans=replace(job.scans, held_out_share=0.6))
+    sides.inherited_path(tmp_path).write_bytes(earlier.encoded())
+    open_held(job, NAME, b"secret", kept := Credentials(tmp_path).studies)[1].accept(Batches(1))
+    sides.inherited_path(tmp_path).unlink()
+    with pytest.raises(BadInputError, match=r"studies\.sides is missing"):
+        open_held(job, NAME, b"secret", kept)
+    monkeypatch.setattr(lost_papers, "keep_model", from_the_mirror := AsyncMock())
+    asyncio.run(lost_papers.take_back_lost_papers(config := Mock(credentials=str(tmp_path))))
+    from_the_mirror.assert_awaited_once_with(config)
 
 
 def npz_job(home: Path, train: range, test: range) -> Job:

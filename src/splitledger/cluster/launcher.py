@@ -29,6 +29,7 @@ from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job
 from splitledger.config.timing import LOOK_S
 from splitledger.errors import BadInputError, FatalError
+from splitledger.hospital.lost_papers import take_back_lost_papers
 from splitledger.operations import orders
 from splitledger.operations.operator import Operator
 from splitledger.operations.recovery import recover_ledger
@@ -56,6 +57,9 @@ async def launch(
     """A run that is over starts no node. A node that stops with an error raises it in the block."""
     with _set_up(job_file, RunFolder(root), command) as cluster:
         if cluster.logbook.is_over:
+            for name in cluster.job.hospitals:
+                if cluster.folder.node_file(name).exists():
+                    await take_back_lost_papers(cluster.folder.node(name))
             check_finished(cluster.job, cluster.folder)
         async with contextlib.nullcontext() if cluster.is_over else cluster.running():
             yield cluster

@@ -11,6 +11,7 @@ from pathlib import Path
 from splitledger.concurrency import now_s
 from splitledger.config.folder import node_file_in
 from splitledger.config.node import role_of
+from splitledger.config.scans import Scans
 from splitledger.config.timing import (
     LOOK_S,
     OPENING_S,
@@ -323,7 +324,9 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
 def _require_labels_understood(copy: Copy, job: Queued) -> None:
     from splitledger.results import describing  # which a server must not import
 
-    describing.require_labels_understood(job.job, copy.config.name, copy.config.scans)
+    name = copy.config.name
+    usual = Scans(folder=str(copy.kit.scans(name)))
+    describing.require_labels_understood(job.job, name, copy.config.scans or usual)
 
 
 async def _require_sealed_start(copy: Copy, job: Queued) -> None:

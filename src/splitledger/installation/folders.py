@@ -191,7 +191,7 @@ def _write(path: Path, content: bytes) -> None:
 def require_record(place: Path) -> None:
     """Under `serve`. Without it, studies that trained the start would seem held out."""
     from splitledger.data import sides  # which a trunk server must not import
-    from splitledger.results.records import has_never_joined
+    from splitledger.results.records import is_in_the_log
 
     config = RunFolder(place).lone_node()
     if not (config and role_of(config.name) == "hospital"):
@@ -207,9 +207,10 @@ def require_record(place: Path) -> None:
     # Every kit has approved the first job, even one whose hospital has never started.
     is_new = job and job.is_first and not (job.ended or copy.has_joined or _has_joined(config))
     may_have_begun = job and (job.has_begun or job.run not in copy.queue.by_run)
-    may_have_trained = job and may_have_begun and job.is_approved_by(config.name) and not is_new
+    may_have_trained = job and may_have_begun and job.is_approved_by(config.name)
     # A start that failed leaves the same traces as a disk that was lost. Only the log knows which.
-    if job and job.job.data.is_real and may_have_trained and not has_never_joined(config):
+    has_joined = bool(job and job.job.data.is_real and may_have_trained) and is_in_the_log(config)
+    if has_joined or (has_joined is None and not is_new):
         raise BadInputError(
             f"{place} has no record of the studies, which is needed if this hospital has taken "
             "part in the job. If it has, restore the mirror or a backup of `jobs/` and "

@@ -122,14 +122,15 @@ def _has_trained(folder: RunFolder, config: NodeConfig) -> bool:
     return folder.is_on_one_machine and config.name in _have_trained(read_facts(folder))
 
 
-def has_never_joined(config: NodeConfig) -> bool:
-    """Returns whether the job's servers confirm that this hospital is not in the job's log."""
+def is_in_the_log(config: NodeConfig) -> bool | None:
+    """Returns whether this hospital has joined the job, or None if its servers do not say."""
     try:
         answers = asyncio.run(_ask_for_joins(config))
     except BadInputError as error:
         logging.getLogger(__name__).warning("Warning: the trunk servers cannot be asked. %s", error)
-        return False
-    return len(answers) >= min(_WITNESSES, len(config.servers)) and not any(answers)
+        return None
+    is_known = any(answers) or len(answers) >= min(_WITNESSES, len(config.servers))
+    return any(answers) if is_known else None
 
 
 async def _ask_for_joins(config: NodeConfig) -> list[bool]:
