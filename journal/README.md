@@ -158,6 +158,8 @@ Other pages have [the targets that we missed](missed-targets.md), [how long the 
 | [Documentation](documentation.md) | a test types the pages into shells | generated pages |
 | [Three readers' questions](readers.md) | thirty questions, written before the pages were read | trusting the writers |
 | [The docs' site](docs-site.md) | Sphinx with MyST, given the whole repository | Zensical; MkDocs |
+| [One gate](one-gate.md) | a verdict for each message, from the present policy | restarting from `serve`; the operator's word on the bottom |
+| [Missing labels](missing-labels.md) | a fair draw, with a noisy count | a third answer; refusing blanks |
 | [Reading the trunk](reading-the-trunk.md) | the argument for safety in `protocol/__init__.py` | leaving it to the docs; moving files |
 | [Fewer concepts in the servers](fewer-concepts.md) | a file for each gradient; one order of servers; the field's words | slots; removing `drain`, feeds or the memory budget |
 | [Simplifying for 0.1](simplifying.md) | short modules, held to the same bits | fewer lines |
