@@ -10,6 +10,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from splitledger import train
 from splitledger.audit.sources.feed import Feed
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import RunFolder, load_kit
@@ -276,3 +277,11 @@ def test_a_new_kit_may_not_speak_for_the_hospital(real: Kits, tmp_path: Path, pl
     write_toml(path := kit.node_file(name), replace(read_toml(path, NodeConfig), **planted))
     with pytest.raises(BadInputError, match=f"`{min(planted)}"):
         require_as_provisioned(kit, name)
+
+
+def test_train_imports_nothing_from_a_kit_that_is_the_working_folder(site, monkeypatch) -> None:
+    (site.kit.root / "typer.py").write_text("open('ran', 'w')")
+    monkeypatch.chdir(site.kit.root)
+    with pytest.raises(BadInputError, match="not a known key"):
+        train("run", studies=[8], unknown=1)
+    assert not (site.kit.root / "ran").exists()

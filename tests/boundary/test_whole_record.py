@@ -14,6 +14,7 @@ from splitledger.audit.egress import summarise_all
 from splitledger.concurrency import Waits
 from splitledger.hospital.egress import EgressFile, anchor_path, read_record
 from splitledger.hospital.gauges import Gauges
+from splitledger.hospital.history_file import HistoryFile
 from splitledger.installation.folders import folder_of, lay_out
 from splitledger.protocol.ports import Departure
 from tests.boundary.test_gate import SAFE, SITE, real, site  # noqa: F401
@@ -49,6 +50,16 @@ def test_a_record_that_is_deleted_while_in_use_is_put_back_whole(tmp_path: Path,
     asyncio.run(story())
     kept = [each.read_text() for each in path.parent.glob("*.displaced-*")]
     assert kept == ["another file"] * (harm == "replaced")
+
+
+def test_a_history_that_is_deleted_while_in_use_is_put_back_whole(tmp_path: Path) -> None:
+    with contextlib.closing(HistoryFile(path := tmp_path / "history" / "site.jsonl")) as history:
+        history.resume()
+        history.append(b"first\n", b"")
+        shutil.rmtree(path.parent)
+        history.append(b"second\n", b"open")
+    with contextlib.closing(HistoryFile(path)) as history:
+        assert (history.resume(), path.read_text()) == (b"open", "first\nsecond\n")
 
 
 def send(site, config, *numbers: int) -> None:

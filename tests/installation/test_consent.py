@@ -105,6 +105,32 @@ def test_an_approved_job_counts_unless_the_site_withdrew_in_time(
     assert site.accepts(job, total) and not site.accepts(job, total - 1e-6)
 
 
+def test_a_job_that_begins_after_the_site_has_declined_it_spends_nothing(site: Site) -> None:
+    text, run = "studies = [64, 64]\n[privacy]\nlabel_epsilon = 2", site.copy.config.run
+    earlier = asyncio.run(site.node.hears_of(Plan(run, "two", text, "stand-in", {}, {})))
+    site.says(earlier, "approved", "declined")
+    asyncio.run(site.node.hears_it_open(earlier.run))
+    assert site.accepts(job := site.is_offered(4), 5)
+    policy = Policy(answer_automatically=True, share_scores=True, max_automatic_scores=4)
+    assert consent.may_approve(site.copy, job, policy)
+    assert not consent.may_approve(site.copy, job, replace(policy, share_evaluation=True))
+
+
+@pytest.mark.parametrize("had_joined", [False, True])
+@pytest.mark.parametrize("end", ["declined", "failed"])
+def test_the_first_job_counts_only_if_the_site_may_have_joined_it(site, end, had_joined) -> None:
+    first = asyncio.run(site.node.hears_it_open(site.copy.config.run))
+    if had_joined:
+        site.copy.credentials.note_joined()
+    if end == "declined":
+        site.says(first, "declined")
+    else:
+        asyncio.run(site.node.hears_it_end(first.run, "broken"))
+    assert site.accepts(job := site.is_offered(4), 4) != had_joined
+    site.copy.credentials.note_joined()  # in the later job
+    assert site.accepts(job, 4) != had_joined
+
+
 def test_each_finding_has_its_own_total_however_it_is_spelt(site: Site) -> None:
     site.says(site.is_offered(0.1, "Pleural_Effusion", "mass"), "approved")
     assert site.accepts(site.is_offered(0.3, "nodule"), 0.3)

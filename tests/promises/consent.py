@@ -160,7 +160,7 @@ def no_consent(rig):
         is_refused = done["status"] and name in done["err"] and not is_pruned
         rig.see("P11", is_refused, f"without {name}, `prune` exits {done['status']}: {done['err']}")
         with strikes.holding("kill", [name], chance):
-            switch_on(rig.kit(name) / "job.toml", "prune_unmirrored")
+            switch_on(rig.kit(name) / "config" / f"{name}.toml", "allow_pruning_without_mirror")
         rig.wait_for("L4", "training to resume", trains_again(rig, rig.hospitals))
     rig.insist("prune", rig.dir, "--snapshot", number, "--yes")
     rig.wait_for(

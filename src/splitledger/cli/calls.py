@@ -165,8 +165,10 @@ def _plain(value: Any, key: str) -> Any:
 
 def _run(arguments: list[Any], output: int | None = None) -> None:
     """Prints what the command says as it goes, but for what it writes to `output`."""
-    # The working folder may be a kit. Only `run` looks there, for the user's own network.
-    options = ["-u"] if arguments[0] == "run" else ["-u", "-P"]
+    # `run` looks in the working folder for the user's own network, but a kit comes from others.
+    around = map(RunFolder, (Path.cwd(), *Path.cwd().parents))
+    is_in_a_kit = any(e.job_file.exists() and e.credentials("").is_dir() for e in around)
+    options = ["-u"] if arguments[0] == "run" and not is_in_a_kit else ["-u", "-P"]
     command = [sys.executable, *options, "-m", "splitledger", *map(str, arguments)]
     out, errors = (output, subprocess.PIPE) if output else (subprocess.PIPE, subprocess.STDOUT)
     said: list[str] = []  # the error, with which a command ends

@@ -26,7 +26,7 @@ import dataclasses
 import functools
 import logging
 import operator
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -103,10 +103,7 @@ class Fingerprint:
             earlier = msgspec.json.decode(read_line(self._census_path) or b"", type=Census)
         except msgspec.DecodeError:  # it is the same again, unless a study has been corrected
             earlier = None
-        training = self.own.training
-        pictures = [self.own.known[study.name].pixels for study in training]
-        labels = np.stack([study.labels for study in training])
-        self._census = census_of(pictures, labels, earlier, self.changes)
+        self._census = census_in(self.own, earlier, self.changes)
         return self._census
 
     def follow_from(self, saved: Batches, digest: bytes, may_recompute: bool) -> None:
@@ -215,6 +212,13 @@ class Fingerprint:
                 f"they are now, and {self._path.name} is from an older backup, delete that file."
             )
             raise BadInputError(self.listed(heading, changed))
+
+
+def census_in(
+    own: OwnStudies, earlier: Census | None = None, changed: Container[int] = ()
+) -> Census:
+    pictures = [own.known[study.name].pixels for study in own.training]
+    return census_of(pictures, np.stack([study.labels for study in own.training]), earlier, changed)
 
 
 def _cells_of(study: Study) -> bytes:

@@ -1,5 +1,6 @@
 """Joins a hospital's model to the studies that its job names."""
 
+import dataclasses
 import functools
 from collections.abc import Iterable
 from pathlib import Path
@@ -33,7 +34,10 @@ def check_data(job: Job) -> None:
 def open_studies(job: Job, name: str, past: Past | None = None) -> Studies:
     """Without the `past` of a run, they are divided as for a new run from the seed."""
     if job.data.findings:
-        return open_own(job, name, past).studies()
+        from splitledger.data.fingerprint import census_in
+
+        own = open_own(job, name, past)
+        return dataclasses.replace(own.studies(), census=lambda: census_in(own))
     if job.data.npz is None:
         return synthetic.open_studies(job, name)
     if past:

@@ -27,7 +27,7 @@ from splitledger.hospital.history import caught_up
 from splitledger.protocol.entries import encode
 from splitledger.protocol.ports import HistoryLine
 from splitledger.protocol.steps import digest
-from splitledger.storage.files import insist, make_folder, sync_folder
+from splitledger.storage.files import insist, keep_in_place, make_folder, sync_folder
 from splitledger.threads import Threads
 
 log = logging.getLogger(__name__)
@@ -124,6 +124,8 @@ class HistoryFile:
         record = _Record(last.number + 1, last.offset, last.lines + lines, open_steps)
         self._keep(record)
         _write(self._history, lines, last.end)
+        keep_in_place(self._path, self._history)
+        keep_in_place(progress_path(self._path), self._slots)
         self._record = record
 
     def close(self) -> None:

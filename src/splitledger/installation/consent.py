@@ -9,6 +9,7 @@ import collections
 import contextlib
 import math
 from collections.abc import Iterable, Iterator
+from pathlib import Path
 from typing import Literal
 
 import filelock
@@ -21,12 +22,14 @@ from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError
 from splitledger.hospital import gate, origins
+from splitledger.identity.credentials import write_private
 from splitledger.installation import code
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import folder_of, lay_out
 from splitledger.protocol.notices import Answer
 from splitledger.protocol.queue import Queued
+from splitledger.storage.files import read_line, with_checksum
 
 ALL_LABELS = "all labels"  # of a job that names no findings
 _BUILDING_S = 120.0  # for which an answer waits. The job's own process waits without a limit.
@@ -138,12 +141,10 @@ def require_within_total(copy: Copy, job: Queued, policy: Policy) -> None:
     The site gets that share back by declining the job.
     """
     gate.require_own_policy(_kit_now(copy))
+    _note_unjoined_first(copy)
     if (most := policy.max_total_label_epsilon) is None:
         return
-    own = copy.config.name
-    others = (each for each in approved_jobs(copy) if each.run != job.run)
-    counted = [job, *(e for e in others if own not in e.declined or may_have_run(copy, e))]
-    totals = spent(copy, counted)
+    totals = spent(copy, _counted_with(copy, job, policy))
     for finding in _findings(copy, job.job):
         if totals[finding] > most * (1 + 1e-9):
             raise BadInputError(
@@ -152,6 +153,21 @@ def require_within_total(copy: Copy, job: Queued, policy: Policy) -> None:
                 f"of its node file is {most:g}. Ask for a job with a smaller "
                 "`privacy.label_epsilon`, or decline an approved job that has not begun."
             )
+
+
+def _counted_with(copy: Copy, job: Queued, policy: Policy) -> list[Queued]:
+    """Returns the job, and every other in which something has left the site or may yet leave."""
+
+    def may_yet_run(other: Queued) -> bool:
+        if other.is_first:  # which nobody was asked to approve
+            try:
+                require_terms(copy, other, policy)
+            except BadInputError:
+                return False
+        return not (other.stays_away(copy.config.name) or (other.is_first and other.is_over))
+
+    others = (each for each in approved_jobs(copy) if each.run != job.run)
+    return [job, *(each for each in others if may_have_run(copy, each) or may_yet_run(each))]
 
 
 def doubt_about_total(contacts: Contacts, policy: Policy) -> str:
@@ -198,15 +214,17 @@ def may_approve(copy: Copy, job: Queued, policy: Policy) -> bool:
     may_prune = copy.config.mirror or policy.allow_pruning_without_mirror
     if job.job.disks.prune_unmirrored and not may_prune:  # so the job may never fit the servers
         return False
-    if policy.share_scores and _scores_with(copy, job) > policy.max_automatic_scores:
+    if _scores_with(copy, job, policy) > policy.max_automatic_scores:
         return False
     return set(job.job.data.findings) <= set(policy.findings)
 
 
-def _scores_with(copy: Copy, job: Queued) -> int:
+def _scores_with(copy: Copy, job: Queued, policy: Policy) -> int:
     """How many the site may share in all. Each could tell a lying server one held-out label."""
-    others = (each for each in approved_jobs(copy) if each.run != job.run)
-    return sum(each.job.epochs + 1 for each in (job, *others))
+    jobs = (
+        _counted_with(copy, job, policy) if policy.share_scores or policy.share_evaluation else []
+    )
+    return sum(policy.share_scores * (e.job.epochs + 1) + policy.share_evaluation for e in jobs)
 
 
 def approved_jobs(copy: Copy) -> list[Queued]:
@@ -225,7 +243,37 @@ def approved_jobs(copy: Copy) -> list[Queued]:
 
 def may_have_run(copy: Copy, job: Queued) -> bool:
     """The servers could hide that it began, and a lost disk could take its history."""
-    return job.has_begun or lay_out(copy, job).history_path.exists()
+    name = copy.config.name
+    if job.is_first:
+        was_absent = _has_joined_nothing(copy) or read_line(_unjoined(copy)) == _absence(copy)
+    else:
+        was_absent = job.stays_away(name) and name not in job.had_a_turn
+    return (job.has_begun and not was_absent) or lay_out(copy, job).history_path.exists()
+
+
+def _has_joined_nothing(copy: Copy) -> bool:
+    """By its credentials and by the queue, so that neither an old disk nor a server can fake it."""
+    first = copy.queue.first
+    has_finished = first.has_final_snapshot and copy.config.name in first.hospitals
+    return not (copy.has_joined or copy.had_another_secret or has_finished)
+
+
+def _note_unjoined_first(copy: Copy) -> None:
+    """Once the site joins another job, nothing else shows that it was never in the first."""
+    first = copy.queue.first
+    has_left = first.is_over or first.stays_away(copy.config.name)
+    if has_left and _has_joined_nothing(copy) and read_line(_unjoined(copy)) != _absence(copy):
+        write_private(_unjoined(copy), with_checksum(_absence(copy)))
+
+
+def _unjoined(copy: Copy) -> Path:
+    return copy.credentials.enrolment / "unjoined-first"
+
+
+def _absence(copy: Copy) -> bytes:
+    """Says how the site is out of the first job. Unless it has declined, `retry` may end that."""
+    first = copy.queue.first
+    return b"declined" if copy.config.name in first.declined else b"attempt %d" % first.attempt
 
 
 def spent(copy: Copy, jobs: Iterable[Queued]) -> dict[str, float]:

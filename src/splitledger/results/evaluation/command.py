@@ -56,9 +56,6 @@ async def of_hospitals(
 ) -> Outcome:
     from_disks = places.has_stopped(folder)
     log = read_facts(folder) if places.has_several_nodes(folder) else None
-    lone = None if log or number is not None else places.hospital_in(folder.root, name)
-    if lone and has_declined(lone) and (noted := _as_scored(lone)):
-        return noted
     names = [name]
     if log and name is None:
         number, snapshot = choose_in(log, number)
@@ -73,6 +70,9 @@ async def of_hospitals(
         async with open_model(folder, config, number, from_disks, log) as model:
             if is_once and isinstance(model.trunk, OverTheWire) and model.trunk.may_change_best:
                 raise FatalError("The best epoch is not known yet, as a hospital is still scoring.")
+            is_silent = not log and has_declined(config)
+            if is_silent and model.chosen.snapshot.final and (noted := _as_scored(config)):
+                return noted
             sites.append(evaluated := await site.evaluate(model, specificities))
             own, others = await _share(evaluated, is_once)
             shared |= {config.name: own} if own else {}

@@ -84,6 +84,7 @@ class Feeds:
             *(state.terms, snapshots, evaluations, state.may_change_best),
             is_current=is_current,
             keepers=keepers,
+            is_closed=self._reader.has_closed_log,
             is_short=not is_current and bool(self._reader.lacks),
         )
         await self._until_written(state.position)
