@@ -1,11 +1,17 @@
 """Closed jobs are opened and repaired in order, and none holds up another."""
 
+import asyncio
 from unittest import mock
 
+import msgspec
 import pytest
 
 from splitledger.config.timing import PLACE_S, REFILL_TURN_S
-from splitledger.installation import duties, wishes
+from splitledger.installation import duties, steward, wishes
+from splitledger.protocol.generations import Generation
+from splitledger.storage.files import make_folder
+from splitledger.trunk import process
+from splitledger.trunk.share import Share, checked_path
 from tests.installation.lonely import alliance, lonely, played
 from tests.installation.test_server import server_of
 
@@ -64,3 +70,63 @@ def test_a_repair_that_never_ends_holds_up_no_other(lonely, clock):
             assert server._to_refill() == [node.copy.queue.first]
         server._lacking[other.run] = REFILL_TURN_S
         assert server._to_refill() == [other]
+
+
+def test_a_process_that_lives_on_is_believed_until_a_file_is_cut(lonely):
+    @played
+    async def _():
+        server = server_of(node := lonely("trunk-0"))
+        await node.hears_that_first_has_finished()
+        (replica := make_folder(node.state / "blobs") / "sum.1").write_bytes(b"sum")
+        duty = server._keeping(node.copy.queue.first)
+        (checked := checked_path(node.copy.kit.queue, node.first)).touch()
+        await server._notice_a_new_disk(duty)
+        assert server._describe_repairs()  # as an earlier process has said that
+        server._running.add(duty)
+        await server._notice_a_new_disk(duty)
+        assert not server._describe_repairs() and server._duties() == [duty]
+        replica.write_bytes(b"s")
+        await server._notice_a_new_disk(duty)
+        assert server._describe_repairs() and not checked.exists()
+
+
+def test_two_different_logs_do_not_free_the_ledger(lonely, monkeypatch):
+    @played
+    async def _():
+        await (node := lonely("trunk-0")).hears_that_first_has_finished()
+        for hashes in "aa", "ab":
+            told = (mock.Mock(generation=Generation(), durable=999, chain_hash=h) for h in hashes)
+            survey = mock.AsyncMock(
+                return_value=dict(zip(("trunk-0", "trunk-1"), told, strict=True))
+            )
+            monkeypatch.setattr(steward.Operator, "survey", survey)
+            is_kept = await steward.is_kept(node.copy, node.copy.queue.first, Generation())
+            assert is_kept == (hashes == "aa")
+
+
+@pytest.mark.parametrize("is_needed", [False, True])
+def test_a_closed_job_is_kept_while_its_code_stalls(lonely, monkeypatch, is_needed):
+    model, has_built = mock.Mock(), asyncio.Event()
+    model.until_built, model.terms.side_effect = has_built.wait, EOFError("it computes")
+
+    async def live(config, job, make, *_, **__):
+        kept.append(make(None))
+        if is_needed:
+            kept[0].wanted.set()
+            has_built.set()
+            await asyncio.Future()
+
+    kept = []
+    monkeypatch.setattr(process, "CLOSED_BUILD_S", 0)
+    monkeypatch.setattr(process, "ForkedTrunk", lambda *_: model)
+    monkeypatch.setattr(process, "Keeper", mock.Mock())
+    monkeypatch.setattr(process, "_live", live)
+
+    @played
+    async def _():
+        server = server_of(node := lonely("trunk-0"))
+        await node.hears_that_first_has_finished()
+        told = server._arguments(server._keeping(node.copy.queue.first))[1]
+        running = process.run_server(node.copy.config, msgspec.json.decode(told, type=Share))
+        [outcome] = await asyncio.gather(running, return_exceptions=True)
+        assert kept and type(outcome) is (EOFError if is_needed else type(None))

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from unittest import mock
 
+import msgspec
 import pytest
 
 from splitledger.audit.disks import read_hospital
@@ -29,6 +30,8 @@ from splitledger.protocol.notices import Close, LeftOut, Removed, ZonesNamed
 from splitledger.protocol.queue import CANCELLED
 from splitledger.protocol.steps import Step, StepId, private_digest
 from splitledger.storage.files import make_folder, part_path
+from splitledger.trunk.server import TrunkServer
+from splitledger.trunk.share import Share
 from tests.installation.lonely import SERVERS, SITE, alliance, lonely, node, played, ready
 from tests.installation.test_server import server_of
 
@@ -225,6 +228,8 @@ def test_a_waiting_job_whose_servers_become_one_zone_takes_in_the_others(lonely)
         job = await node.hears_it_open(job.run)
         assert node.copy.runs_on(job, "trunk-2") and job.zoned_s == 9
         assert steward._to_add(node.copy, job, ready()) == Add("trunk-2", mock.ANY)
+        [duty] = (server := server_of(node))._duties()
+        assert msgspec.json.decode(server._arguments(duty)[1], type=Share).zoned_s == 9
 
 
 def test_a_job_that_has_finished_under_start_stays_finished(lonely):
@@ -240,3 +245,12 @@ def test_a_job_that_has_finished_under_start_stays_finished(lonely):
         assert not own._news_of_its_end(job, ready())  # a server that is behind
         close = steward._ended(job, None, "its code no longer runs")
         assert close.has_final_snapshot and not close.failure
+
+
+def test_no_step_begins_until_the_log_has_the_zones_of_its_turn():
+    server = mock.Mock(_lacks_zones=True)
+    server._stranding.is_stranded = server._peers.lack_room = False
+    server._state.roster.machines.zones.named_s, server._ports.zoned_s = 0, 9
+    assert TrunkServer._lacks_zones.fget(server) and not TrunkServer._credits_to_offer(server)
+    server._state.roster.machines.zones.named_s = 9
+    assert not TrunkServer._lacks_zones.fget(server)

@@ -19,13 +19,13 @@ from tests.protocol.scripts import A
 from tests.trunk.lone import T0, T1, T2, TERMS, Lone, alone, started
 
 
-async def kept(server: Lone, closing: Closing, name: str = T0) -> asyncio.Task[None]:
+async def kept(server: Lone, closing: Closing, name: str = T0, **more) -> asyncio.Task[None]:
     async def serve(_: object) -> None:
         await asyncio.Future()
 
     server.network.serve = mock.AsyncMock(side_effect=serve)
     stores = server.records, server.blobs, server.parts
-    ports = ServerPorts(server.network, server.ledger, *stores, None, None, server.waits)
+    ports = ServerPorts(server.network, server.ledger, *stores, None, None, server.waits, **more)
     return await started(Keeper(name, "run", server.job, None, ports).run_closed(closing))
 
 
@@ -45,6 +45,16 @@ async def test_only_a_caller_that_is_answered_keeps_a_closed_job_open(server: Lo
     await keeps_asking(server, A, AskSnapshots())
     assert keeper.done()
     await keeper
+
+
+@alone
+async def test_a_job_that_a_caller_keeps_open_is_still_found_whole(server: Lone) -> None:
+    vouch = mock.Mock()
+    closing = Closing(0, 0, (), is_whole=True)
+    keeper = await kept(server, closing, is_doubted=lambda: not vouch.called, vouch=vouch)
+    await keeps_asking(server, "operator", FetchLog(0))
+    assert vouch.call_count == 1 and not keeper.done()
+    await stop(keeper)
 
 
 @alone

@@ -128,6 +128,7 @@ DISK_TRIED_S = 5.0  # a trunk server's `serve` tries its disk this often
 QUEUE_LOOK_S = 0.25
 QUEUE_PATIENCE_S = 20.0  # a command waits this long for the ledger to show or change the queue
 OPENING_S = 120.0  # for a server to start a closed job again
+CLOSED_BUILD_S = 20.0  # if its network takes longer to build, the server keeps the job meanwhile
 CLOSED_WRITE_S = 20.0  # if its disk takes no write for this long, it turns callers away
 PLACE_S = 30.0  # a closed job that is open makes way after this long, if another is waiting
 CLOSED_IDLE_S = 60.0  # a closed job's process ends when nobody has asked for it this long

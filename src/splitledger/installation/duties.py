@@ -80,6 +80,7 @@ class Node:
         self._scrubbed_s: dict[Duty, float] = {}
         self._states: dict[str, Path] = {}  # by run, as to lay a job out takes time
         self._glances: dict[str, list[int]] = {}  # the last at each of those folders
+        self._sizes: dict[str, tuple[int, float]] = {}  # their bytes, and when to count them again
         self._refusal: BadInputError | None = None  # to start the process that `start` ends with
         self._begun = "", -math.inf  # the last job to run here, and since when
 
@@ -326,13 +327,29 @@ class Node:
                 self._states[duty.run] = self._state_of(self._job(duty))
             before = self._glances[duty.run]
             now = await asyncio.to_thread(keeping.glance, self._states[duty.run])
+            is_unchanged = now and now == before and await self._has_its_size(duty.run)
             has_just_noted = self._glances[duty.run] is not before
-            if not (has_just_noted or (now and now == before)):
+            if not (has_just_noted or is_unchanged):
                 self._lacking.setdefault(duty.run, REFILL_TURN_S)
+
+    async def _has_its_size(self, run: str) -> bool:
+        """A job may have very many files, so counting them gets a small share of the time."""
+        (size_bytes, due_s), began_s = self._sizes[run], now_s()
+        if began_s < due_s:
+            return True
+        found_bytes = await asyncio.to_thread(keeping.stored_bytes, self._states[run])
+        pause_s = max(REFILL_AFTER_S, 50 * len(self._sizes) * (now_s() - began_s))
+        self._sizes[run] = self._sizes[run][0], now_s() + min(pause_s, FAILED_APART_S)
+        return found_bytes == size_bytes
+
+    async def _take_stock(self, run: str, state: Path) -> None:
+        glance = await asyncio.to_thread(keeping.glance, state)
+        size_bytes = await asyncio.to_thread(keeping.stored_bytes, state)
+        self._glances[run], self._sizes[run] = glance, (size_bytes, -math.inf)
 
     async def _check(self, duty: Duty) -> None:
         state = self._state_of(self._job(duty))
-        self._glances[duty.run] = await asyncio.to_thread(keeping.glance, state)
+        await self._take_stock(duty.run, state)
         if not await asyncio.to_thread(keeping.is_whole, state, duty):
             self._lacking.setdefault(duty.run, REFILL_TURN_S)
         self._scrubbed_s[duty] = now_s()
@@ -369,6 +386,6 @@ class Node:
         """With the duty, since an old disk has a true note of a time when less was asked."""
         state = self._state_of(self._job(duty))
         await asyncio.to_thread(keeping.note_whole, state, duty)
-        self._glances[duty.run] = await asyncio.to_thread(keeping.glance, state)
+        await self._take_stock(duty.run, state)
         self._lacking.pop(duty.run, None)
         self._scrubbed_s[duty] = now_s()

@@ -45,6 +45,14 @@ def glance(state: Path) -> list[int]:
     return []
 
 
+def stored_bytes(state: Path) -> int:
+    """Adds up a job's replicas and parts, which shows a file that is cut. It reads none of them."""
+    with contextlib.suppress(FileNotFoundError):
+        folders = blob_folder(state), part_path(state, 0).parent
+        return sum(path.stat().st_size for each in folders for path in files_in(each, "*"))
+    return -1
+
+
 def count_replicas(state: Path) -> int:
     """Counts a job's replicas. An unreadable folder has none, so it holds up no other job."""
     with contextlib.suppress(OSError):

@@ -36,6 +36,7 @@ from splitledger.installation.scribe import Scribe
 from splitledger.installation.steward import Steward, is_kept
 from splitledger.installation.wishes import Wishes
 from splitledger.ledger.client import EtcdLedger, members_nearest_first
+from splitledger.outcomes import Outcome
 from splitledger.protocol.notices import (
     MOST_WORDS,
     Enrolled,
@@ -50,7 +51,7 @@ from splitledger.protocol.queue import Queued
 from splitledger.storage.log_end import LogEnd
 from splitledger.storage.queue_log import BookmarkFile
 from splitledger.transport.door import Door
-from splitledger.trunk.share import Closing, Share
+from splitledger.trunk.share import Closing, Share, checked_path
 
 log = logging.getLogger(__name__)
 
@@ -65,6 +66,7 @@ class Server(Node):
         self._revocations.passes_generation_on = self._scribe.vouches_for_its_generation
         self._ends: dict[str, LogEnd] = {}  # of this server's log of each closed job
         self._was_whole: dict[str, bool] = {}  # as each closed job's last process was told
+        self._running: set[Duty] = set()  # whose processes have been started
         self._code_due_s: dict[str, float] = {}  # by run: when a waiting job's is next checked
 
     async def run(self, *beside: Work) -> None:
@@ -216,6 +218,24 @@ class Server(Node):
         if duty.run not in self._lacking:
             self._note_log(duty)
 
+    async def _run_process(self, duty: Duty) -> Outcome:
+        checked_path(self._copy.kit.queue, duty.run).unlink(missing_ok=True)
+        self._running.add(duty)
+        try:
+            return await super()._run_process(duty)
+        finally:
+            self._running.discard(duty)
+
+    async def _notice_a_new_disk(self, duty: Duty) -> None:
+        """Also hears a process say that it holds all, although a caller keeps it from ending."""
+        checked, was_whole = checked_path(self._copy.kit.queue, duty.run), self._is_whole(duty)
+        await super()._notice_a_new_disk(duty)
+        if was_whole and not self._is_whole(duty):
+            checked.unlink(missing_ok=True)  # so that the process looks again
+        elif not was_whole and duty in self._running and checked.exists():
+            self._wishes.note(self._name, duty.run)  # or it would end with its turn to be repaired
+            await self._note_whole(duty)
+
     def _note_log(self, duty: Duty) -> None:
         if end := LogEnd.read(self._state_of(self._job(duty))):
             self._ends[duty.run], self._desk.saved[duty.run] = end, end.saved
@@ -303,6 +323,7 @@ class Server(Node):
             job.turns,
             job.turn,
             closing if duty.is_closed else None,
+            min(job.zoned_s, copy.machines.zones.named_s),  # as a revocation may have dropped them
         )
         return ["--share", msgspec.json.encode(share).decode()]
 

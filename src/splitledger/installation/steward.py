@@ -209,8 +209,10 @@ async def is_kept(copy: Copy, job: Queued, generation: Generation) -> bool:
     end = job.end
     with _asking(lay_out(copy, job)) as operator:
         statuses = (await operator.survey()).items()
-    alike = ((name, of) for name, of in statuses if of and of.generation == generation)
-    return copy.survive_a_loss([name for name, status in alike if status.durable >= end])
+    alike = {name: of for name, of in statuses if of and of.generation == generation}
+    whole = {name: (of.durable, of.chain_hash) for name, of in alike.items() if of.durable >= end}
+    is_one_log = len(dict(whole.values())) == len({*whole.values()})  # or the ledger must decide
+    return is_one_log and copy.survive_a_loss(whole)
 
 
 async def gone_from(copy: Copy, job: Queued) -> list[str]:

@@ -58,7 +58,7 @@ class Queued:
     place: int = 0  # in the order in which jobs have been opened
     turn: int = 0  # the number of its last
     turns: list[Turn] = field(default_factory=list)  # that the ledger must still keep
-    zoned_s: float = 0  # when the zones were named that the queue had as its last turn began
+    zoned_s: int = 0  # when the zones were named that the queue had as its last turn began
     end: int = 0  # of its log, when it was last closed
     runs_alone: bool = False  # as it has once had too little memory beside other jobs
     waits_until_kept: bool = False  # as its last turn kept the ledger from being trimmed

@@ -28,6 +28,7 @@ Reason = Literal[
     "model-failed",  # the trunk's code raised an exception, which is in the server's log
     "not-durable",  # too few disks took its record
     "not-found",
+    "starting",  # the server has yet to build a closed job's network
     "forbidden",
     "pruned",  # it read a version of the trunk that is no longer kept
     "revoked",  # the certificate of whoever dialled. No step is refused in this word.

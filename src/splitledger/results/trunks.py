@@ -20,7 +20,7 @@ from splitledger.concurrency import Waits, every, now_s
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
-from splitledger.config.timing import RETRY_S
+from splitledger.config.timing import OPENING_S, RETRY_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.boundary import Boundary, Parcel
 from splitledger.hospital.egress import EgressFile
@@ -191,11 +191,13 @@ class OverTheWire:
 
     async def _insist(self, request: Callable[[str], Awaitable[T]]) -> T:
         """Unlike a node it gives up, as someone is waiting. It stays with a server that answers."""
-        deadline_s, tries = now_s() + _PATIENCE_S, 0
+        deadline_s, latest_s, tries = now_s() + _PATIENCE_S, now_s() + 2 * OPENING_S, 0
         while (tries := tries + 1) <= len(self._servers) or now_s() < deadline_s:
             try:
                 return await request(self._servers[0])
-            except LinkError:
+            except LinkError as error:
+                if isinstance(error, DeclinedError) and error.reason == "starting":
+                    deadline_s = latest_s
                 self._servers.append(self._servers.pop(0))
                 await asyncio.sleep(0.1)
         needed = self._links.trust.obstacle or "a trunk server that is ready"

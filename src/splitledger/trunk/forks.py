@@ -55,6 +55,7 @@ from splitledger.protocol.models import (
 )
 from splitledger.protocol.ports import R
 from splitledger.protocol.steps import digest
+from splitledger.transport.routes import until_readable
 from splitledger.trunk import shared_memory
 from splitledger.trunk.calls import Call, Wait, blocking
 from splitledger.trunk.fork_server import (
@@ -113,6 +114,10 @@ class ForkedTrunk:
         self.close = weakref.finalize(self, _end, process, self._fork_server)
         with contextlib.suppress(ConnectionError):  # which `_built` will find too
             send(self._fork_server, Setup(job, started_as, self._aside), start or b"")
+
+    async def until_built(self) -> None:
+        """Returns once its first use would not wait for the job's code, which may never return."""
+        await until_readable(self._fork_server)
 
     @property
     def cut(self) -> Cut:

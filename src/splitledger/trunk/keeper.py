@@ -1,7 +1,7 @@
 """The part of a trunk server that keeps the log and the replicas. It runs none of a job's code.
 
 `TrunkServer` adds everything that computes. A `Keeper` runs by itself only for a job that is
-closed, and whose network this machine can no longer build. Its saved steps are promised all
+closed, and whose network this machine cannot build, or has yet to. Its saved steps are promised all
 the same, so its lost replicas must still be replaced.
 """
 
@@ -47,6 +47,7 @@ from splitledger.protocol.rights import may_open
 from splitledger.protocol.sightings import Sightings
 from splitledger.trunk.aggregation.snapshots import Snapshots
 from splitledger.trunk.log.archive import Archive
+from splitledger.trunk.log.feeds import Feeds
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.census import Census
@@ -56,6 +57,7 @@ from splitledger.trunk.share import Closing
 from splitledger.trunk.status import Inspection
 
 _WRITES = messages.Ask | messages.Propose | messages.Attach | messages.Store
+_FOR_THE_NETWORK = messages.AskSnapshots | messages.Recompute | messages.Probe
 
 
 @dataclass(frozen=True)
@@ -80,9 +82,16 @@ class ServerPorts:
     # These two notice what another program has done to its files: see `storage/stamps.py`.
     stamp_of_part: Callable[[int], object] = lambda _: None
     are_records_as_written: Callable[[], Awaitable[bool]] | None = None
+    zoned_s: int = 0  # as in `Share`
+    # By these two it tells `serve` that it holds all of a closed job, whenever `serve` doubts that.
+    is_doubted: Callable[[], bool] = lambda: False
+    vouch: Callable[[], None] = lambda: None
 
 
 class Keeper:
+    # If the network is being built, this is set once somebody needs it.
+    wanted: asyncio.Event | None = None
+
     def __init__(
         self, name: str, run: str, job: Job, terms: Begin | None, ports: ServerPorts
     ) -> None:
@@ -137,6 +146,8 @@ class Keeper:
                 await self._answer(channel, opening)
             finally:
                 answering -= 1
+            if isinstance(opening, messages.Follow) and type(self) is Keeper:
+                return  # a hospital asks for news while it waits for a server that can compute
             for_s = CLOSED_FOR_PEERS_S if role_of(channel.peer) == "trunk" else CLOSED_IDLE_S
             needed_until_s = max(needed_until_s, now_s() + for_s)
 
@@ -150,15 +161,26 @@ class Keeper:
             if not (closing.is_whole or self._state.finished):
                 await until(holds_all)
                 await self._repair.refill_unlogged()
-            await until(is_done)
+            await race(until(is_done), keep_vouching())
             if self._reader.lacks:  # another server may since have taken more back from its disk
                 await self._read_closed(closing)
             await self._repair.scrub()  # `serve` will take the folder, as it is now, for sound
             await until(is_done)
 
+        async def keep_vouching() -> None:
+            """Its end says as much, but a console can put that off for ever."""
+            while True:
+                await until(lambda: self._ports.is_doubted() and is_sound())
+                await asyncio.sleep(2 * CLOSED_FOR_PEERS_S)
+                await self._repair.scrub()
+                if await self._look_again() and is_sound():
+                    self._ports.vouch()
+
+        def is_sound() -> bool:
+            return holds_all() and not self._reader.comparisons.are_due
+
         def is_done() -> bool:
-            is_busy = answering or self._reader.comparisons.are_due
-            return now_s() >= needed_until_s and not is_busy and holds_all()
+            return now_s() >= needed_until_s and not answering and is_sound()
 
         async def until(has_come: Callable[[], bool]) -> None:
             while not has_come():
@@ -265,11 +287,23 @@ class Keeper:
                 await self._reader.send_log(channel, opening)
             case messages.Inspect():
                 await channel.send(await self._inspection.status(opening))
+            case messages.Follow() if channel.peer in self._state.accounts:
+                await self._closed_feeds.answer(channel, opening, is_newcomer=False)
+            case _ if self.wanted and isinstance(opening, _FOR_THE_NETWORK):
+                self.wanted.set()
+                raise DeclinedError("starting")
             case _:
                 raise DeclinedError("not-ready")
 
+    @functools.cached_property
+    def _closed_feeds(self) -> Feeds:
+        log = self.archive, self._reader, self._peers
+        return Feeds(*log, lambda: self._reader.has_closed_log, lambda _: asyncio.sleep(LOOK_S))
+
     async def _compute_state(self, version: int) -> Buffer:
         """It never returns, so a snapshot's trunk has to be fetched."""
+        if self.wanted:
+            self.wanted.set()
         return await asyncio.Future()
 
     def _load(self) -> float:

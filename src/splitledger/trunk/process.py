@@ -14,7 +14,7 @@ from splitledger.concurrency import Waits, first_cause, race
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig
-from splitledger.config.timing import LOOK_S
+from splitledger.config.timing import CLOSED_BUILD_S, LOOK_S
 from splitledger.errors import BadInputError, DrainedError, FatalError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials
@@ -53,7 +53,7 @@ from splitledger.trunk.log.comparing import BlankedLogError
 from splitledger.trunk.log.salvage import Found, keep_taking_back, start_again_for, take_back_if_due
 from splitledger.trunk.log.window import Window
 from splitledger.trunk.server import TrunkServer
-from splitledger.trunk.share import Closing, Share
+from splitledger.trunk.share import Closing, Share, checked_path
 from splitledger.trunk.shared_memory import allocate_aside
 
 log = logging.getLogger(__name__)
@@ -106,6 +106,39 @@ async def run_server(config: NodeConfig, share: Share | None = None) -> None:
     closing = share.closing if share else None
     job, credentials = load_job(Path(config.job)), Credentials(Path(config.credentials))
 
+    is_measured = bool(share and share.generation.is_ending)  # by `recover`
+    known = closing or Closing(0, 0, (), is_whole=False)
+
+    def run_closed(server: Keeper) -> Work:
+        nonlocal known
+        work = server.run_closed(known)
+        known = replace(known, is_whole=False)  # if it starts over, it may have lost its disk
+        return work
+
+    async def only_keep(wanted: asyncio.Event | None = None) -> None:
+        def make(ports: ServerPorts) -> Keeper:
+            keeper = Keeper(config.name, config.run, job, None, ports)
+            keeper.wanted = wanted
+            return keeper
+
+        await _live(config, job, make, run_closed, is_open=False, share=share)
+
+    async def is_needed(model: ForkedTrunk) -> bool:
+        """Keeps the job for as long as its code takes. Returns False if nobody needs the code."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(CLOSED_BUILD_S):
+                await model.until_built()
+                return True
+        wanted = asyncio.Event()
+
+        async def until_needed() -> bool:
+            await wanted.wait()
+            await model.until_built()
+            return True
+
+        log.warning("only keeps this job's log and replicas, until its code has built the network")
+        return bool(await race(only_keep(wanted), until_needed()))
+
     async def compute(model: ForkedTrunk) -> None:
         terms = replace(
             model.terms(),
@@ -120,7 +153,7 @@ async def run_server(config: NodeConfig, share: Share | None = None) -> None:
 
         def run(server: TrunkServer) -> Work:
             model.limit_bytes = server.bytes_for_passes
-            work = server.run_closed(closing) if closing else server.run()
+            work = run_closed(server) if closing else server.run()
             sharing = [_keep_sharing(server, model, share)] if share and not closing else []
             return race(work, model.end_with_the_fork_server(), *sharing)
 
@@ -133,15 +166,13 @@ async def run_server(config: NodeConfig, share: Share | None = None) -> None:
         start = credentials.starting_weights()
         with contextlib.closing(ForkedTrunk(job, start, Path(config.state))) as model:
             del start  # which the fork server has now
-            await compute(model)
+            if not (closing or is_measured) or await is_needed(model):
+                await compute(model)
     except (BadInputError, FatalError, ModelError, MemoryError) as error:
-        is_measured = share and share.generation.is_ending  # by `recover`
         if not (closing or is_measured):
             raise
         log.warning("only keeps this job's log and replicas, as it cannot compute: %s", error)
-        make = functools.partial(Keeper, config.name, config.run, job, None)
-        kept = closing or Closing(0, 0, (), is_whole=False)
-        await _live(config, job, make, lambda it: it.run_closed(kept), is_open=False, share=share)
+        await only_keep()
 
 
 async def _keep_sharing(server: TrunkServer, model: ForkedTrunk, share: Share) -> None:
@@ -204,6 +235,13 @@ async def _live(
     owner, label = server_of(config.run), credentials.job
     true_log: list[bytes] = []  # another server's, which is to replace a blanked one
 
+    checked = checked_path(Path(share.queue), config.run) if share else None
+
+    def vouch() -> None:
+        with contextlib.suppress(OSError):  # it tries again
+            assert checked
+            checked.touch()
+
     async def serve_a_generation(network: TlsNetwork, waits: Waits) -> None:
         revocations = network.trust.revocations
         generation = share.generation if share else revocations.generation
@@ -238,6 +276,9 @@ async def _live(
                 aside=functools.partial(allocate_aside, config.state),
                 stamp_of_part=lambda number: stamp_of(part_path(state, number)),
                 are_records_as_written=records.are_as_written,
+                zoned_s=share.zoned_s if share else 0,
+                is_doubted=lambda: bool(checked and not checked.exists()),
+                vouch=vouch,
             )
             server = make(ports)
             archive = server.archive

@@ -192,6 +192,7 @@ class TrunkServer(Keeper):
         """Serves until it is cancelled, or raises `FatalError` or `DamagedError` in a group."""
         async with self._tasks:
             await race(
+                self._tell_of_lacking_zones(),
                 self._network.serve(self._answer),
                 self._reader.run(),
                 self._reader.comparisons.run(),
@@ -218,6 +219,19 @@ class TrunkServer(Keeper):
     async def run_closed(self, closing: Closing) -> None:
         async with self._tasks:
             await race(super().run_closed(closing), self._admission.run(), self._watch.run())
+
+    @property
+    def _lacks_zones(self) -> bool:
+        """Whether this turn began after zones were named that the log has yet to take."""
+        return self._state.roster.machines.zones.named_s < self._ports.zoned_s
+
+    async def _tell_of_lacking_zones(self) -> None:
+        words = (
+            "a trunk server in a second zone, as every step is kept in two. Start such a server, "
+            "and add it to this job with `splitledger add-server` if `status` does not list it"
+        )
+        with self._ports.waits.on(lambda: words * (self._lacks_zones and self._reader.ready)):
+            await asyncio.Event().wait()
 
     async def _coordinate_when_elected(self) -> None:
         state = self._state
@@ -372,6 +386,8 @@ class TrunkServer(Keeper):
 
     def _credits_to_offer(self) -> int:
         state, peers = self._state, self._peers
+        if self._lacks_zones:
+            return 0
         # A server that has had no coordinator cannot tell, and must not hold up its next one.
         if (self._stranding.is_stranded or peers.lack_room) and self._attachment.is_in_touch:
             return 0

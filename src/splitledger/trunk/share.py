@@ -1,6 +1,7 @@
 """What a server's `serve` tells the process that it starts for one job."""
 
 from collections.abc import Collection, Mapping
+from pathlib import Path
 
 import msgspec
 
@@ -33,3 +34,9 @@ class Share(msgspec.Struct, frozen=True):
     turns: list[Turn]
     last_turn: int  # its number
     closing: Closing | None = None
+    zoned_s: int = 0  # no step begins until the log has zones that were named so late
+
+
+def checked_path(queue: Path, run: str) -> Path:
+    """The file by which a closed job's process tells `serve` that it holds all, and lives on."""
+    return queue / f"{run}.checked"
