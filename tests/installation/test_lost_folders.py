@@ -31,11 +31,11 @@ def are_back(files):
 def test_every_file_of_a_later_job_returns(tmp_path, command, ending, harmed):
     with Served(tmp_path, "studies = [32, 32]", "trunk_servers = 2") as kits:
         kits.serve()
-        endless = "studies = [6400, 6400]", "epochs = 100", OWN_NETWORK
+        endless = "studies = [96, 640000]", OWN_NETWORK
         kits.submit("later", *endless, approved_by=(SITE, OTHER))
         kits.until_saved("later", 40)
         splitledger("pause", job := kits.folder("later"))
-        assert "is complete" in splitledger("snapshot", job, "--wait-s", 300).stdout
+        assert ": complete" in splitledger("snapshot", job, "--wait-s", 300).stdout
         if ending == "finished":
             splitledger("stop", job)
             kits.until("later", "finished")

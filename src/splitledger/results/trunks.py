@@ -171,6 +171,8 @@ class OverTheWire:
                 if not self._gate.policy.share_evaluation:  # any more
                     return []
                 try:
+                    if told.is_closed:
+                        raise DeclinedError("closed")
                     await self._boundary.propose(server, own)
                 except DeclinedError as error:
                     if error.reason != "closed":
