@@ -497,6 +497,13 @@ def require_same_outputs(job: Job, earlier: Job, job_file: Path) -> None:
             "would start from another's weights. Use that order: "
             f"{', '.join(earlier.data.findings)}."
         )
+    pairs = zip(earlier.data.findings, job.data.findings, strict=False)
+    if replaced := next((pair for pair in pairs if plain(pair[0]) != plain(pair[1])), None):
+        raise BadInputError(
+            f"{job_file}: `data.findings` has {replaced[1]} where `start.run` has {replaced[0]}, "
+            "so the model would show the one's output under the other's name. Keep that run's "
+            "names. To train other findings, export its weights and give them as `network.weights`."
+        )
 
 
 def difference(run: str, own: str) -> str:

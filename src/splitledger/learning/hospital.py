@@ -8,14 +8,16 @@ import numpy as np
 import torch
 
 from splitledger.config.job import Job
+from splitledger.config.versions import SECOND
 from splitledger.errors import BadInputError
 from splitledger.learning import draws, hyperparameters, optimisers, privacy, settling, untrained
 from splitledger.learning.augmentation import augmented
 from splitledger.learning.fine_tuning import FineTuning, last_layer_rules
 from splitledger.learning.losses import Loss
 from splitledger.learning.network.building import BuiltNetwork, network_of
+from splitledger.learning.network.isolation import alone
 from splitledger.learning.network.parts import Part, PartPass
-from splitledger.learning.network.views import variable_gradients
+from splitledger.learning.network.views import REGRESSION, variable_gradients
 from splitledger.learning.network.zeros import last_arithmetic, without_minus_zero
 from splitledger.learning.optimisers import Rule
 from splitledger.learning.protection import Protection
@@ -160,7 +162,11 @@ class BottomAndHead:
         parts = [self._bottom, self._network.head]
         # With one model, the head for which a network may bring an optimiser is at the servers.
         factories = {} if self._job.network.one_model else self._network.optimisers
-        optimisers.update(state, gradients, parts, rules, factories)
+        # An optimiser may mix its weights' gradients, as clipping does. If it had the regression's,
+        # the head would come to depend on the variables, and so would all that it sends.
+        is_new = self._job.versions.arithmetic > SECOND.arithmetic
+        apart = [name for name in parts[1].trained if is_new and name.startswith(REGRESSION)]
+        optimisers.update(state, gradients, parts, rules, factories, apart=apart)
         for part in parts:
             part.blend_statistics(state, gradients)
         untrained.note(state, gradients)
@@ -264,6 +270,10 @@ class _Pass:
         self.loss = math.nan
 
     def turn(self, features: Buffer) -> bytes:
+        with alone(self._network.head.is_users):  # a loss may read what the head has left somewhere
+            return self._turn(features)
+
+    def _turn(self, features: Buffer) -> bytes:
         network = self._network
         received = from_wire(features, network.feature_shape).requires_grad_()
         head = network.head.train(self._weights, received, *self._key, skips=self._bottom.skips)

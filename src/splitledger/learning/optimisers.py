@@ -11,7 +11,7 @@ same way; Muon gives them no more than the weak ones. *Damping* then gives them 
 the step along the directions in which the newest gradient is strong, which are also the noisiest.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -54,10 +54,12 @@ def update(
     rules: dict[str, Rule],
     factories: Mapping[PartName, OptimiserFactory],
     anchors: Tensors | None = None,
+    apart: Collection[str] = (),
 ) -> None:
     """Takes one step in place. Each part or weight follows its rule, unless it has a factory.
 
-    A matrix decays towards its anchor if it has one, and otherwise towards zero.
+    A matrix decays towards its anchor if it has one, and otherwise towards zero. The weights that
+    are `apart` follow their rules even if their part has a factory.
     """
     number = updates_in(state) + 1
     state[_UPDATES] = torch.tensor([number])
@@ -65,16 +67,15 @@ def update(
         given = filter(gradients.__contains__, part.trained)  # which may be one owner's share
         own = {name: None if is_missing(gradients[name]) else gradients[name] for name in given}
         rule = rules[part.name]
-        if part.name not in factories:
-            for name, gradient in own.items():
-                key = f"{KEPT}{_PASSED_OVER}.{name}"
-                if gradient is None:
-                    state[key] = torch.tensor([int(state.get(key, 0)) + 1])
-                else:
-                    own_number = number - int(state.get(key, 0))
-                    _decay(state[name], (anchors or {}).get(name), rules.get(name, rule))
-                    _step(state, name, gradient, rules.get(name, rule), own_number)
-        elif own and not rule.is_frozen:
+        for name in [name for name in own if part.name not in factories or name in apart]:
+            key, gradient = f"{KEPT}{_PASSED_OVER}.{name}", own.pop(name)
+            if gradient is None:
+                state[key] = torch.tensor([int(state.get(key, 0)) + 1])
+            else:
+                own_number = number - int(state.get(key, 0))
+                _decay(state[name], (anchors or {}).get(name), rules.get(name, rule))
+                _step(state, name, gradient, rules.get(name, rule), own_number)
+        if own and not rule.is_frozen:
             step_with(factories[part.name], state, own, rule.share, part.attributes, part.name)
 
 

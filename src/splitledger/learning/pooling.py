@@ -28,9 +28,19 @@ _MOST_DEVIATIONS = 10  # by which one batch counts as differing, so that no one 
 _LEAST_VARIANCE = 1e-5
 
 
-def report(trunk: Part, weights: Tensors, measured: Tensors, logit_gradient: Tensor) -> Tensors:
+def taught_by(logit_gradient: Tensor, are_exclusive: bool) -> Tensor:
+    """Returns for each output whether a label is behind this gradient. A server sees no label.
+
+    A softmax gives every class a gradient. The labelled class is the one that is pulled up most.
+    """
+    by_output = logit_gradient.movedim(1, 0).flatten(1)
+    if not are_exclusive:
+        return by_output.any(1)
+    return ((by_output == by_output.amin(0)) & (by_output < 0)).any(1)
+
+
+def report(trunk: Part, weights: Tensors, measured: Tensors, has_label: Tensor) -> Tensors:
     """Returns what a pass adds to its round, given the statistics that it has `measured`."""
-    has_label = logit_gradient.movedim(1, 0).flatten(1).any(1)
     # The sum of these ones is the weight of the round's steps.
     found = {TAUGHT: has_label.float(), FIXED: torch.ones(1)}
     for layer in dict.fromkeys(name.rpartition(".")[0] for name in trunk.momenta):

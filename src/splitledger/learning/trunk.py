@@ -35,7 +35,7 @@ import torch
 from blake3 import blake3
 
 from splitledger.config.job import Job
-from splitledger.config.versions import FIRST
+from splitledger.config.versions import FIRST, SECOND
 from splitledger.errors import BadInputError
 from splitledger.learning import hyperparameters, optimisers, owners, pooling
 from splitledger.learning.adding import KEPT, add_up, pack_narrowly, served_of
@@ -105,7 +105,10 @@ class Trunk:
         self._centring = 0 if self._network.optimisers else hyperparameters.centring(job)
         self._frozen = self._network.trunk.frozen_statistics()
         self._anchored = self._matrices_to_anchor()
-        self._fine_tuning = FineTuning(job, self._network, self._network.trunk)
+        # Release 0.3.0 gave the trunk's rule to the pretrained weights of the one model's head too.
+        is_new = job.versions.arithmetic > SECOND.arithmetic
+        tuned = self._network.in_rounds[0] if is_new else self._network.trunk
+        self._fine_tuning = FineTuning(job, self._network, tuned)
         self.cut = self._network.cut
         self._left_out = _left_out_of_versions(job)
 
@@ -319,7 +322,7 @@ def _key(network: BuiltNetwork, received: torch.Tensor) -> bytes:
 
     They are hashed as unpacked, so that leaving out their zeros changes no draw.
     """
-    return blake3(to_wire(received)).digest() if network.trunk.is_random else b""
+    return blake3(to_wire(received)).digest() if network.trunk.keys_draws else b""
 
 
 class _Pass:
@@ -357,7 +360,9 @@ class _Pass:
         network, reported = self._network, {}
         pulled = from_wire(feature_gradient, network.feature_shape)
         if network.choice.one_model:
-            reported = pooling.report(network.trunk, weights, forward.statistics, pulled)
+            chooses = network.ending.are_exclusive and network.arithmetic > SECOND.arithmetic
+            taught = pooling.taught_by(pulled, bool(chooses))
+            reported = pooling.report(network.trunk, weights, forward.statistics, taught)
         if self._centring and not is_missing(pulled):
             pulled = pulled.sub(pulled.mean(0), alpha=self._centring)
         with spare:

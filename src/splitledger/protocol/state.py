@@ -300,7 +300,9 @@ class State(msgspec.Struct, dict=True):
             save.gradient_norm, account.usual_norm, self.usual_norms, self._tally.silent
         )
         by_staleness = step_weight(self.saved - save.version_steps, self.staleness_steps)
-        return by_staleness * by_gradient
+        # The bound protects the other sites. A lone site without staleness trains as PyTorch does.
+        is_plain = self.rules >= 3 and len(self.accounts) == 1 and not self.staleness_steps
+        return by_staleness if is_plain else by_staleness * by_gradient
 
     @functools.cached_property
     def _tally(self) -> _Tally:

@@ -17,12 +17,13 @@ import functools
 import math
 import threading
 import warnings
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import torch
 from torch import Tensor
 
+from splitledger.learning import norms
 from splitledger.learning.chains import attention, layers
 from splitledger.learning.shortcuts import safe_for_onednn
 
@@ -70,12 +71,14 @@ def _given_up(inputs: Tensor | None, first_node: int) -> Iterator[None]:
 @functools.cache  # which also keeps the library, and so its kernels, alive
 def reroute_layers() -> torch.library.Library:
     library = torch.library.Library("aten", "IMPL")  # type: ignore[no-untyped-call]
-    for name, own in {
+    kernels: dict[str, Callable[..., Any]] = {
         "convolution": _convolution,
         "convolution_backward": _convolution_backward,
         "_scaled_dot_product_flash_attention_for_cpu": _attention,
         "_scaled_dot_product_flash_attention_for_cpu_backward": _attention_backward,
-    }.items():
+        **norms.KERNELS,
+    }
+    for name, own in kernels.items():
         either = functools.partial(own, torch.library.get_kernel(f"aten::{name}", "CPU"))
         with warnings.catch_warnings(action="ignore"):  # that a kernel is being replaced
             library.impl(name, either, "CPU", with_keyset=True)  # type: ignore[no-untyped-call]

@@ -89,7 +89,17 @@ def as_cut(
 def as_defined(
     choice: NetworkChoice, setting: Setting, chance: KeyedDraws | None = None
 ) -> SplitNetwork:
-    """What the function returns."""
+    """What the function returns, in training mode and with weights of its own."""
+    start_in_training(network := as_returned(choice, setting, chance))
+    for layer in layers_of(network).values():
+        for weight in layer.parameters():  # its memory may be a global's, which every build shares
+            weight.data = weight.data.clone()
+    return network
+
+
+def as_returned(
+    choice: NetworkChoice, setting: Setting, chance: KeyedDraws | None = None
+) -> SplitNetwork:
     reroute_products()
     reroute_layers()
     fix = "Fix the function, or `network.options`."
@@ -103,10 +113,6 @@ def as_defined(
         wanted = "`SplitNetwork(model=..., input_shape=...)`"
         raise fault(choice, f"it returns a {type(network).__name__}. Return {wanted}.")
     _check_modules(choice, network)
-    start_in_training(network)
-    for layer in layers_of(network).values():
-        for weight in layer.parameters():  # its memory may be a global's, which every build shares
-            weight.data = weight.data.clone()
     if unknown := set(network.optimisers) - {"bottom", "trunk", "head"}:
         raise fault(choice, f"`optimisers` names {min(unknown)!r}. Use bottom, trunk or head.")
     if not isinstance(network.task, Task):
@@ -159,9 +165,12 @@ class BuiltNetwork:
         self.input_shape = tuple(network.input_shape)  # of a whole study, as it is packed
         self.task, self.optimisers = network.task, network.optimisers
         self.augment, self.schedule = network.augment, network.schedule
-        self.bottom = Part("bottom", network.parts["bottom"], uses_chains, choice.one_model)
-        self.trunk = Part("trunk", network.parts["trunk"], uses_chains)
-        self.head = Part("head", network.parts["head"], uses_chains)
+        self._part = functools.partial(
+            Part, arithmetic=arithmetic, is_users=choice.build != STAND_IN
+        )
+        self.bottom = self._part("bottom", network.parts["bottom"], is_fixed=choice.one_model)
+        self.trunk = self._part("trunk", network.parts["trunk"])
+        self.head = self._part("head", network.parts["head"])
         self.parts = (self.bottom, self.trunk, self.head)
         # Whether each hospital has running statistics of its own for the trunk.
         self.has_own_statistics = bool(self.trunk.momenta) and not choice.one_model
@@ -191,7 +200,7 @@ class BuiltNetwork:
         self.cut_format = self._choose_format()
         self.wire = wire_of(self.cut_format, self.activation_shape)
         # A late pass reads its activations again, and PyTorch guards only those with a gradient.
-        self.trunk.overwrites_input |= choice.one_model and not self.wire.copied_bytes
+        self.trunk.copies_input |= choice.one_model and not self.wire.copied_bytes
         feature_bytes, has_gradient = 4 * math.prod(self.feature_shape), not choice.one_model
         self.cut = replace(self.wire.cut, feature_bytes=feature_bytes, has_gradient=has_gradient)
         # Beside what autograd keeps, a layer's backward pass holds a gradient in and one out.
@@ -252,9 +261,9 @@ class BuiltNetwork:
         if self.choice.one_model:
             return self.bottom
         network = build_network(self.choice, Setting(self.setting.findings, (self.seed, secret)))
-        bottom = Part("bottom", network.parts["bottom"], self.uses_chains)
-        bottom.trained, bottom.is_random = self.bottom.trained, self.bottom.is_random
-        bottom.overwrites_input = self.bottom.overwrites_input
+        bottom = self._part("bottom", network.parts["bottom"])
+        bottom.trained, bottom.keys_draws = self.bottom.trained, self.bottom.keys_draws
+        bottom.copies_input = self.bottom.copies_input
         bottom.takes_channels_last = self.bottom.takes_channels_last
         return bottom
 
@@ -335,7 +344,8 @@ class BuiltNetwork:
         shape = _spelt(inputs.shape[1:])
         problem = f"the {part.name} cannot take {source}, which is {shape} for each study"
         fix = f"Make {source} and the {part.name}'s layers agree: see docs/how-to/networks.md."
-        part.is_random, given = False, inputs.clone()
+        part.keys_draws = part.copies_input = not part.trusts_its_trial
+        given = inputs.clone()
         skips = self.made_up_skips(part, len(inputs))
         with (
             blamed(self.choice, problem, fix),
@@ -343,9 +353,10 @@ class BuiltNetwork:
             KeyedDraws() as chance,
         ):
             forward = part.train(part.initial, given, skips=skips)
-        output, part.is_random = forward.output, chance.has_drawn
+        output = forward.output
+        part.keys_draws |= chance.has_drawn
         # A write through `data` leaves the version as it was.
-        part.overwrites_input = given._version > 0 or not given.equal(inputs)
+        part.copies_input |= given._version > 0 or not given.equal(inputs)
         is_batch = isinstance(output, Tensor) and output.dim() > 1 and len(output) == len(inputs)
         if not is_batch or output.dtype != torch.float32:
             raise fault(
@@ -353,7 +364,7 @@ class BuiltNetwork:
                 f"the {part.name}'s output is not one float32 tensor with a row for each study. "
                 "Return one whose first dimension is the batch.",
             )
-        for counted in (inputs if part.overwrites_input else given, *part.initial.values()):
+        for counted in (inputs if part.copies_input else given, *part.initial.values()):
             kept.pop(counted.untyped_storage().data_ptr(), None)
         return output.detach(), list(kept.values())
 

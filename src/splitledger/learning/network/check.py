@@ -18,6 +18,7 @@ from torch.utils._pytree import tree_leaves
 
 from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN, NetworkChoice
+from splitledger.config.versions import SECOND
 from splitledger.learning import draws, optimisers
 from splitledger.learning.chains.routing import using_chains
 from splitledger.learning.network.agreement import agreement_trials, require_agreement
@@ -31,6 +32,7 @@ from splitledger.learning.network.building import (
     fault,
     network_of,
 )
+from splitledger.learning.network.check_as_run import checks_as_run
 from splitledger.learning.network.check_task import check_outputs, check_task
 from splitledger.learning.network.definition import SplitNetwork
 from splitledger.learning.network.own_files import files_read, how_to_list
@@ -109,6 +111,8 @@ def checks_of(job: Job, findings: int | None = None, node: str = "") -> list[Che
         checks.append(lambda: require_no_shared_draw(network, secret_bottom()))
     if node != TRUNK:  # a server should start quickly, and every hospital will try this
         checks.append(functools.partial(_check_every_size, network, fewest, job.batch_size))
+        if job.versions.arithmetic > SECOND.arithmetic:  # a stored job must still resume
+            checks += checks_as_run(network, job.batch_size)
     of_logits = functools.partial(given, len(network.parts))
     checks.append(functools.partial(check_outputs, network))
     checks += [of_logits(_check_loss, network), of_logits(check_task, job, network)]
@@ -335,7 +339,7 @@ def _check_loss(network: BuiltNetwork, logits: Tensor) -> None:
     labels = torch.tensor(draws.uniform((len(logits), *network.label_shape), "labels")).round()
 
     def loss() -> Tensors:
-        value = network.loss(logits, labels)
+        value = network.ending.bare_loss(logits, labels)
         return {"loss": value, "gradient": torch.autograd.grad(value, logits)[0]}
 
     fix = (

@@ -12,12 +12,14 @@ from splitledger.config.versions import SECOND
 from splitledger.errors import is_passing
 from splitledger.learning import draws
 from splitledger.learning.losses import Loss, loss_of_known_labels
+from splitledger.learning.network.isolation import isolated
 from splitledger.learning.network.one_model import OF_THE_HEAD
 from splitledger.learning.network.parts import Part, Skips
 from splitledger.learning.network.views import REGRESSION
 from splitledger.learning.outputs import AS_THEY_ARE, Outputs, told_from
 from splitledger.learning.tasks.classes import Classes
 from splitledger.learning.tasks.findings import Findings, unbiased
+from splitledger.learning.tasks.regression import Regression
 from splitledger.learning.tasks.segmentation import Segmentation
 from splitledger.learning.tasks.task import Task
 
@@ -46,7 +48,11 @@ class Ending:
         built_in = loss_of_known_labels, *(each.loss for each in _OF_PROBABILITIES)
         self._loss_takes_logits = getattr(self.bare_loss, "__func__", self.bare_loss) in built_in
         self._predicts_itself = type(task).predict not in (e.predict for e in _OF_PROBABILITIES)
+        # Whether the task chooses one class. It is None if the task predicts no probabilities.
+        has_probabilities = isinstance(task, _OF_PROBABILITIES)
+        self.are_exclusive = not isinstance(task, Findings) if has_probabilities else None
         self._told = functools.cache(self._tell)
+        self._has_users_loss = bool(loss) or type(task) not in (*_OF_PROBABILITIES, Regression)
 
     @property
     def is_known(self) -> bool:
@@ -67,7 +73,7 @@ class Ending:
         if self._arithmetic <= SECOND.arithmetic or self.in_training.kind == "logits":
             return self._of_answers(self.bare_loss, epsilon)
         if epsilon is None and not self._loss_takes_logits:
-            return self.bare_loss
+            return self._of_answers(self.bare_loss, None)
         loss = self._of_answers(self._loss_of_logits, epsilon)
         return lambda outputs, labels: loss(self.in_training.as_logits(outputs), labels)
 
@@ -93,16 +99,19 @@ class Ending:
         return lambda logits, labels: self.bare_loss(self.in_training.of_logits(logits), labels)
 
     def _of_answers(self, loss: Loss, epsilon: float | None) -> Loss:
-        if epsilon is None:
+        if epsilon is not None:
+            correct = unbiased if self.weighs_both_answers else self._task.loss_of_answers
+            loss = correct(loss, epsilon)
+        if not self._has_users_loss:
             return loss
-        return (unbiased if self.weighs_both_answers else self._task.loss_of_answers)(loss, epsilon)
+        return isolated(loss, keys_draws=self._arithmetic > SECOND.arithmetic)
 
     def _tell(self, training: bool) -> Outputs | None:
         if self._made_up is None:
             return Outputs()
-        has_probabilities = isinstance(self._task, _OF_PROBABILITIES)
-        are_exclusive = not isinstance(self._task, Findings) if has_probabilities else None
-        return told_from(self._trials(training, *self._made_up()), are_exclusive, self._declared)
+        return told_from(
+            self._trials(training, *self._made_up()), self.are_exclusive, self._declared
+        )
 
     def _trials(self, training: bool, inputs: Tensor, skips: Skips) -> Iterator[Tensor]:
         head, values = self._head, 0

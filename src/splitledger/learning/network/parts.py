@@ -11,6 +11,9 @@ in when the step is applied, so a refused step leaves no trace in them. For the 
 A part is given its input channels last, because convolutions are then up to a third quicker. A part
 that cannot take that, as one with `x.view(len(x), -1)` cannot, is given plain tensors instead.
 
+A user's part may draw random numbers, write to its input, or keep a tensor somewhere, in any pass.
+So its draws are keyed, it is given a copy of its input, and only one thread goes forward at a time.
+
 A bottom that was cut from a whole model may also give *skips*: tensors for the head, which do not
 leave the hospital. The head's pass finds their gradients, and the bottom's pass is handed those.
 """
@@ -20,7 +23,7 @@ import contextlib
 import copy
 import functools
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import torch
@@ -29,14 +32,17 @@ from torch.nn.modules.batchnorm import _NormBase
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_map
 
+from splitledger.config.versions import FIRST, SECOND
 from splitledger.errors import BadInputError
 from splitledger.learning import draws
 from splitledger.learning.chains.rectified import join_first_layers
 from splitledger.learning.chains.routing import using_chains
 from splitledger.learning.network.cutting import Piece
 from splitledger.learning.network.definition import PartName
-from splitledger.learning.network.torch_draws import KeyedDraws
+from splitledger.learning.network.isolation import alone
+from splitledger.learning.network.torch_draws import KeyedDraws, NoDraws
 from splitledger.learning.network.views import ViewsBottom
+from splitledger.learning.norms import mending_norms
 from splitledger.learning.tensors import Tensors, pull_back
 
 Skips = Sequence[Tensor]
@@ -51,10 +57,19 @@ class Part:
     """A bottom, trunk or head. Takes the module over. Any number of threads may share it."""
 
     def __init__(
-        self, name: PartName, module: nn.Module, uses_chains: bool = False, is_fixed: bool = False
+        self,
+        name: PartName,
+        module: nn.Module,
+        arithmetic: int = FIRST.arithmetic,
+        is_fixed: bool = False,
+        is_users: bool = True,
     ) -> None:
         """A part that `is_fixed` runs in `eval` mode even in a step."""
-        self.name, self.uses_chains, self._is_fixed = name, uses_chains, is_fixed
+        self.name, self._is_fixed, self.is_users = name, is_fixed, is_users
+        self._kernels = functools.partial(_kernels_of, arithmetic)
+        # Until release 0.3.0, one trial said whether a part draws or writes. A stored job keeps
+        # that guess, as PyTorch computes some layers in another order while draws are keyed.
+        self.trusts_its_trial = not is_users or arithmetic <= SECOND.arithmetic
         parameters = dict(module.named_parameters(name))
         self.trained = [each for each, weight in parameters.items() if weight.requires_grad]
         # Such as `_no_weight_decay`, by which a user's optimiser may sort the weights.
@@ -73,8 +88,7 @@ class Part:
         self.initial = {each: weight.detach() for each, weight in weights.items()}
         self.weights_bytes = sum(weight.nbytes for weight in self.initial.values())
         self.has_skips = isinstance(module, Piece | ViewsBottom) and module.has_skips
-        self.is_random = True  # until a pass has shown otherwise
-        self.overwrites_input = False  # as a first layer with `inplace=True` does
+        self.keys_draws = self.copies_input = True  # unless it trusts its trial
         self.takes_channels_last = True  # until a pass has shown otherwise
         for place, layer in module.named_modules(prefix=name):
             vars(layer)[_PLACE] = place
@@ -82,6 +96,7 @@ class Part:
         for weight in parameters.values():
             weight.data = torch.empty(0)
         self._hollow = module
+        self._joins_first_layers = name == "bottom" and arithmetic != FIRST.arithmetic
         self._threads = threading.local()
 
     def train(
@@ -96,12 +111,11 @@ class Part:
         statistics = {each: weights[each].clone() for each in self.momenta}
         taken = [skip.detach().requires_grad_(skip.requires_grad) for skip in skips]
         _this_pass.calls = calls = collections.Counter[str]()
-        with self._chance(key):
-            outputs = self._call(weights | trained | statistics, inputs, taken, not self._is_fixed)
+        outputs = self._call(weights | trained | statistics, inputs, taken, not self._is_fixed, key)
         again = {
             f"{layer}.{_CALLS}": torch.tensor([float(n)]) for layer, n in calls.items() if n > 1
         }
-        return PartPass(outputs, trained, statistics | again, taken, self.uses_chains)
+        return PartPass(outputs, trained, statistics | again, taken, self._going_backward)
 
     def infer(self, weights: Tensors, inputs: Tensor, skips: Skips = ()) -> Tensor:
         with torch.no_grad():
@@ -109,14 +123,13 @@ class Part:
 
     def frozen(self, weights: Tensors, inputs: Tensor, skips: Skips = ()) -> Tensor:
         """As `infer`, but a gradient can flow back to the inputs."""
-        with self._chance(()):
-            return self._call(weights, inputs, skips, training=False)[0]
+        return self._call(weights, inputs, skips, training=False)[0]
 
     def skips(self, weights: Tensors, inputs: Tensor) -> Skips:
         """Those that go with `infer`. Computing them again saves holding them meanwhile."""
         if not self.has_skips:
             return ()
-        with torch.no_grad(), self._chance(()):
+        with torch.no_grad():
             return self._call(weights, inputs, (), training=False)[1:]
 
     def training_only(self, trained: list[str], name: PartName) -> "Part":
@@ -143,31 +156,63 @@ class Part:
     def own_module(self) -> nn.Module:
         """The calling thread's hollow copy, for training."""
         if not hasattr(self._threads, "module"):
-            self._threads.module = copy.deepcopy(self._hollow)
-            self._threads.module.train()
-            if self.uses_chains and self.name == "bottom":
-                join_first_layers(self._threads.module)
+            self._threads.module = self._new_module()
         module: nn.Module = self._threads.module
         return module
 
-    def _call(self, weights: Tensors, inputs: Tensor, skips: Skips, training: bool) -> list[Tensor]:
+    def _new_module(self) -> nn.Module:
+        module = copy.deepcopy(self._hollow)
+        module.train()
+        if self._joins_first_layers:
+            join_first_layers(module)
+        return module
+
+    def _call(
+        self,
+        weights: Tensors,
+        inputs: Tensor,
+        skips: Skips,
+        training: bool,
+        key: tuple[draws.Key, ...] = (),
+    ) -> list[Tensor]:
         """Returns the output, and after it any skips."""
         if not self.takes_channels_last:
             inputs = inputs.clone(memory_format=torch.contiguous_format)
-        elif self.overwrites_input or not training:
+        elif self.copies_input or not training:
             inputs = inputs.clone()
         layout = torch.preserve_format if self.takes_channels_last else torch.contiguous_format
         given = (inputs, *(skip.clone(memory_format=layout) for skip in skips))  # to be written to
         lent = {each.partition(".")[2]: weights[each] for each in self.initial}
-        module = self.own_module() if training else _Scoring(copy.deepcopy(self._hollow))
-        if not training:
+        if isinstance(module := self._module_for_a_pass(training), _EnteringEval):
             lent = {f"module.{name}": weight.clone() for name, weight in lent.items()}
-        with using_chains(self.uses_chains):
+        chance = KeyedDraws(self.name, *key) if self.keys_draws else contextlib.nullcontext()
+        with alone(self.is_users), self._kernels(), chance:
             output = torch.func.functional_call(module, lent, given)
         return list(output) if self.has_skips else [output]
 
-    def _chance(self, key: tuple[draws.Key, ...]) -> contextlib.AbstractContextManager[object]:
-        return KeyedDraws(self.name, *key) if self.is_random else contextlib.nullcontext()
+    def _module_for_a_pass(self, training: bool) -> nn.Module:
+        if not training:
+            module = copy.deepcopy(self._hollow)
+        elif self.name == "bottom" and not self.trusts_its_trial:
+            # Other steps go forward before this one goes back, and may set the same attributes.
+            module = self._new_module()
+        else:
+            module = self.own_module()
+        in_eval = () if self.trusts_its_trial else (e for e in module.modules() if not e.training)
+        caching = [each for each in in_eval if type(each).train is not nn.Module.train]
+        return module if training and not caching else _EnteringEval(module, caching, training)
+
+    @contextlib.contextmanager
+    def _going_backward(self) -> Iterator[None]:
+        forbids_draws = self.keys_draws and not self.trusts_its_trial
+        with self._kernels(), NoDraws() if forbids_draws else contextlib.nullcontext():
+            yield
+
+
+@contextlib.contextmanager
+def _kernels_of(arithmetic: int) -> Iterator[None]:
+    with using_chains(arithmetic > FIRST.arithmetic), mending_norms(arithmetic > SECOND.arithmetic):
+        yield
 
 
 class _Lending(TorchFunctionMode):
@@ -197,15 +242,25 @@ class _Lending(TorchFunctionMode):
         return self._copies[name] if name else given
 
 
-class _Scoring(nn.Module):
-    """For one pass, since a layer may work something out from its weights in `eval` and keep it."""
+class _EnteringEval(nn.Module):
+    """For one pass, since a layer may work something out from its weights in `eval` and keep it.
 
-    def __init__(self, module: nn.Module) -> None:
+    The `caching` layers are in `eval` already, and so have done that with the weights of the build.
+    """
+
+    def __init__(self, module: nn.Module, caching: list[nn.Module], training: bool) -> None:
         super().__init__()
-        self.module = module
+        self.module, self._caching, self.training = module, caching, training
 
     def forward(self, *given: Tensor) -> object:
-        self.module.train(False)  # only now that it has weights
+        for layer in self._caching:  # only now that it has weights
+            modes = {each: each.training for each in layer.modules()}
+            layer.train(True)
+            layer.train(False)
+            for each, mode in modes.items():
+                each.training = mode
+        if not self.training:
+            self.module.train(False)
         return self.module(*given)
 
 
@@ -216,9 +271,9 @@ class PartPass:
         trained: Tensors,
         statistics: Tensors,
         taken: Skips,
-        uses_chains: bool,
+        going_backward: Callable[[], contextlib.AbstractContextManager[None]],
     ) -> None:
-        self._uses_chains = uses_chains
+        self._going_backward = going_backward
         self.output, *self.skips = outputs
         self.skip_gradients: dict[int, Tensor] = {}  # of those that it took, by their places
         self._taken = {str(place): skip for place, skip in enumerate(taken) if skip.requires_grad}
@@ -231,7 +286,7 @@ class PartPass:
         """Those of the weights and `inputs`, given that `of` the output or of what follows it."""
         of_skips = head.skip_gradients.items() if head else ()
         seeds = [(of, gradient), *((self.skips[place], each) for place, each in of_skips)]
-        with using_chains(self._uses_chains):
+        with self._going_backward():
             found = pull_back(seeds, self.trained | inputs | self._taken)
         self.skip_gradients = {int(place): found.pop(place) for place in self._taken}
         return found | self.statistics

@@ -17,7 +17,7 @@ _TWISTER_WORDS = slice(3, 3 + 624)  # within a generator's state, read as 64-bit
 
 
 class KeyedDraws(TorchDispatchMode):
-    """A context. It slows every operation a little, so parts that draw nothing go without it."""
+    """A context. It slows every operation a little, so the stand-in goes without it."""
 
     def __init__(self, *key: draws.Key) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
@@ -41,6 +41,18 @@ class KeyedDraws(TorchDispatchMode):
             return func(*args, **kwargs)
         self.has_drawn = True
         return variant(*args, **kwargs | {"generator": self._generator})
+
+
+class NoDraws(KeyedDraws):  # type: ignore[no-untyped-call]
+    """For a backward pass. A function that is computed again there would draw another dropout."""
+
+    def __torch_dispatch__(
+        self, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None
+    ) -> Any:
+        result = super().__torch_dispatch__(func, types, args, kwargs)
+        if self.has_drawn:
+            raise ValueError("its backward pass draws random numbers, and so is not deterministic")
+        return result
 
 
 @functools.cache

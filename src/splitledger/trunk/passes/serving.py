@@ -324,10 +324,10 @@ class Passes:
         channel, said = granted.channel, Features(microseconds(granted.payloads.upload_s))
         # This list has the only reference to the graph, so emptying it frees the workspace.
         graph = [await self._forward(granted, served, activations)]
-        granted.claim.drop_graph = graph.clear
+        granted.claim.drop_graph, features = graph.clear, graph[0].features
         try:
             with granted.hospitals_turn():
-                await channel.send(said, graph[0].features)
+                await channel.send(said, features)
                 reach("trunk.forwarded")
                 granted.payloads.wish = await channel.receive(FeatureGradient)
                 pulled = await channel.receive_payload(studies * self._model.cut.feature_bytes)
@@ -336,6 +336,9 @@ class Passes:
         if not graph:
             self._note_repeat(channel.peer)
             graph.append(await self._forward(granted, served, activations))
+            if graph[0].features != features:  # so the hospital's gradient is of another pass
+                log.warning("refuses a step, as the trunk gave other features the second time")
+                raise DeclinedError("model-failed")
         gradients = await self._compute(graph[0].finish, pulled)
         reach("trunk.backwarded")
         return gradients, graph[0].gradient_norm

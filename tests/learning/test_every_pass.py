@@ -1,0 +1,226 @@
+"""No trial vouches for a user's code: any pass may draw, write to its input or share a tensor."""
+
+import threading
+
+import numpy as np
+import pytest
+import safetensors.torch
+import torch
+from torch import nn
+from torch.utils.checkpoint import checkpoint
+
+from splitledger import SplitNetwork, load_model
+from splitledger.errors import BadInputError
+from splitledger.learning.network.check import check_network
+from splitledger.learning.tensors import decode, encode
+from splitledger.learning.trunk import Trunk
+from splitledger.results import export
+from tests.learning.one_site import OneSite, job_of
+
+shared = {}
+
+
+class Calling(nn.Module):
+    def __init__(self, function):
+        super().__init__()
+        self.function = function
+
+    def forward(self, values):
+        return self.function(values)
+
+
+def drawing(values):
+    return values * torch.rand(values.shape) if len(values) > 8 else values
+
+
+def clipping(values):
+    values.data.mul_(torch.where(values.abs() > 20, 0.5, 1))
+    return values
+
+
+def let_another_thread_try(values):
+    """The other thread ends within the wait only if nothing holds it back."""
+    if other := shared.pop("other", None):
+        other.start()
+        other.join(0.3)
+    return values
+
+
+def through_a_global(values):
+    shared["kept"] = values
+    let_another_thread_try(values)
+    return shared["kept"]
+
+
+class MaskingItsGradient(nn.Module):
+    def __init__(self, in_a_global=False):
+        super().__init__()
+        self.in_a_global = in_a_global
+
+    def forward(self, values):
+        place = shared if self.in_a_global else vars(self)
+        place["mask"] = values.detach() > 0
+        if values.requires_grad:
+            values.register_hook(lambda gradient: gradient * place["mask"])
+        return values
+
+
+class Renormalising(nn.BatchNorm2d):
+    def forward(self, maps):
+        shift = self.running_mean.clone()[:, None, None] if self.training else 0
+        return super().forward(maps) - shift
+
+
+class Tied(nn.Sequential):
+    def __init__(self, is_disjoint=False):
+        super().__init__(nn.Conv2d(4, 4, 1), nn.Conv2d(4, 4, 1))
+        both = torch.randn(2, 4, 4, 1, 1)
+        self[0].weight = nn.Parameter(both[0])
+        self[1].weight = nn.Parameter(both[int(is_disjoint)].transpose(0, 1))
+
+
+class Caching(nn.Conv2d):
+    def train(self, mode=True):
+        self.cached = None if mode else 2 * self.weight.detach()
+        return super().train(mode)
+
+    def forward(self, maps):
+        weight = 2 * self.weight if self.cached is None else self.cached
+        return self._conv_forward(maps, weight, self.bias)
+
+
+class Merging(nn.Conv2d):
+    def train(self, mode=True):
+        if mode != self.training:
+            self.weight.data += -1 if mode else 1
+        return super().train(mode)
+
+    def forward(self, maps):
+        return self._conv_forward(maps, self.weight + self.training, self.bias)
+
+
+class KeptInEval(nn.Sequential):
+    def train(self, mode=True):
+        return super().train(False)
+
+
+LAYERS = {
+    "": nn.Identity,
+    "draws": lambda: Calling(drawing),
+    "draws from NumPy": lambda: Calling(lambda x: x + np.random.rand() if len(x) > 16 else x),
+    "writes": lambda: Calling(clipping),
+    "shares": lambda: Calling(through_a_global),
+    "masks": MaskingItsGradient,
+    "masks by a global": lambda: MaskingItsGradient(in_a_global=True),
+    "renormalises": lambda: Renormalising(4),
+    "ties": Tied,
+    "splits": lambda: Tied(is_disjoint=True),
+    "strides": lambda: Calling(lambda x: x.as_strided(x.shape, (16, 4, 2, 1))),
+    "recomputes": lambda: Calling(lambda x: checkpoint(nn.Dropout(), x, use_reentrant=False)),
+    "caches": lambda: Caching(4, 4, 1),
+    "merges": lambda: Merging(4, 4, 1),
+    "is frozen": lambda: KeptInEval(Caching(4, 4, 1)).requires_grad_(False),
+}
+
+
+def build(setting, bottom="", trunk="", head="", loss="", by_hand=False):
+    def own_loss(logits, labels):
+        return nn.functional.binary_cross_entropy_with_logits(LAYERS[loss]()(logits), labels)
+
+    model = nn.Sequential(
+        nn.Sequential(nn.Conv2d(1, 4, 4, 4), LAYERS[bottom]()),
+        nn.Sequential(LAYERS[trunk](), nn.Flatten(), nn.Linear(16, 8)),
+        nn.Sequential(LAYERS[head](), nn.Linear(8, 3)),
+    )
+    parts = dict(zip(("bottom", "trunk", "head"), model, strict=True))
+    return SplitNetwork(
+        **parts if by_hand else {"model": model}, input_shape=(1, 8, 8), loss=own_loss
+    )
+
+
+def job_with(**options):
+    return job_of(build, options, {} if "by_hand" in options else {"cut_after": ("0", "1")})
+
+
+def site_with(brightness=1, **options):
+    draws = np.random.default_rng(0)
+    scans = draws.normal(0, brightness, (128, 1, 8, 8))
+    return OneSite(job_with(**options), scans, draws.random((128, 3)) < 0.9)
+
+
+@pytest.mark.parametrize("place", ["bottom", "trunk", "head", "loss"])
+def test_what_only_a_full_batch_draws_is_drawn_again(place):
+    own = site_with(**{place: "draws"})
+    assert own.step() == own.step() != site_with().step()
+
+
+def test_a_trunk_that_writes_only_to_real_activations_leaves_them_for_a_second_pass():
+    own = site_with(brightness=100, trunk="writes")
+    sent = bytes(own.site.begin(own.state, 0).activations)
+    room = torch.frombuffer(bytearray(sent), dtype=torch.uint8).clone().numpy().data
+    own.trunk.forward(own.served, room)
+    assert room == sent
+
+
+@pytest.mark.parametrize("place", ["bottom", "head", "loss"])
+def test_two_threads_never_mix_up_their_steps(place):
+    own = site_with(**{place: "shares"})
+    alone = own.step()
+    shared["other"] = other = threading.Thread(target=own.step, args=(1,))
+    together = own.step()
+    other.join()
+    assert together == alone
+
+
+def test_a_bottom_keeps_its_attributes_until_its_own_step_goes_back():
+    own = site_with(bottom="masks")
+    outer, _ = (own.site.begin(own.state, batch) for batch in (0, 1))
+    inner = own.trunk.forward(own.served, outer.activations)
+    assert outer.finish(inner.backward(outer.turn(inner.features))[0]) == own.step()[0]
+
+
+@pytest.mark.parametrize(
+    ("options", "words"),
+    [
+        ({"bottom": "masks by a global"}, "Steps in flight would mix theirs up"),
+        ({"trunk": "renormalises", "by_hand": True}, "reads its running statistics in training"),
+        ({"trunk": "ties"}, r"`1\.0\.0\.weight` and `1\.0\.1\.weight` share their memory"),
+        ({"trunk": "strides"}, "other outputs than plain PyTorch"),
+        ({"trunk": "recomputes"}, "backward pass draws random numbers"),
+        ({"head": "draws from NumPy"}, "draws from `random` or NumPy"),
+    ],
+    ids=str,
+)
+def test_what_cannot_be_trained_as_it_was_written_is_refused(options, words):
+    with pytest.raises(BadInputError, match=words):
+        check_network(job_with(**options))
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"trunk": "splits"}, {"trunk": "is frozen"}, {"bottom": "masks"}, {"bottom": "shares"}],
+    ids=str,
+)
+def test_its_harmless_twin_is_accepted(options):
+    check_network(job_with(**options))
+
+
+def test_a_layer_that_is_kept_in_eval_caches_the_weights_that_it_is_trained_with():
+    own = site_with(trunk="is frozen")
+    start = encode({name: each + 1 for name, each in decode(own.trunk_part).items()})
+    trunk, sent = Trunk(own.job, start), own.site.begin(own.state, 0).activations
+    served = trunk.served(trunk.initial_state())
+    assert trunk.forward(served, sent).features == trunk.infer(served, sent)
+
+
+@pytest.mark.parametrize("layer", ["caches", "merges"])
+def test_a_layer_that_changes_in_eval_is_exported_with_the_offsets(layer, tmp_path):
+    own, path = site_with(trunk=layer), tmp_path / "model.safetensors"
+    own.state = own.site.apply(own.state, own.step()[0], 0)
+    state = own.settled()
+    assert decode(state)["offsets"].any()
+    path.write_bytes(export.as_weights(own.model(state), own.trunk_part))
+    found = load_model(path, build)(torch.tensor(own.scans))
+    np.testing.assert_allclose(found, own.predictions(state), atol=1e-5)
+    wanted = decode(own.trunk_part)["trunk.1.0.weight"]
+    assert safetensors.torch.load_file(path)["1.0.weight"].equal(wanted)
