@@ -10,6 +10,7 @@ from torch import nn
 from torch.utils.checkpoint import checkpoint
 
 from splitledger import SplitNetwork, load_model
+from splitledger.config.job import Data, require_same_outputs
 from splitledger.errors import BadInputError
 from splitledger.learning.network.check import check_network
 from splitledger.learning.tensors import decode, encode
@@ -117,6 +118,7 @@ LAYERS = {
     "splits": lambda: Tied(is_disjoint=True),
     "strides": lambda: Calling(lambda x: x.as_strided(x.shape, (16, 4, 2, 1))),
     "recomputes": lambda: Calling(lambda x: checkpoint(nn.Dropout(), x, use_reentrant=False)),
+    "branches": lambda: Calling(lambda x: 2 * x if x.shape[0] > 64 else x),
     "caches": lambda: Caching(4, 4, 1),
     "merges": lambda: Merging(4, 4, 1),
     "is frozen": lambda: KeptInEval(Caching(4, 4, 1)).requires_grad_(False),
@@ -224,3 +226,39 @@ def test_a_layer_that_changes_in_eval_is_exported_with_the_offsets(layer, tmp_pa
     np.testing.assert_allclose(found, own.predictions(state), atol=1e-5)
     wanted = decode(own.trunk_part)["trunk.1.0.weight"]
     assert safetensors.torch.load_file(path)["1.0.weight"].equal(wanted)
+
+
+class Traced(nn.Sequential):
+    def forward(self, scans):
+        is_flipped = torch.rand(()) < 0.001 if self.habit == "shares a draw" else 0
+        maps = self[0](scans + is_flipped)
+        if self.habit == "clips" and maps.requires_grad:
+            maps.register_hook(lambda gradient: gradient.clamp(-10, 10))
+        return self[2](self[1](maps)) - 1.0 * is_flipped
+
+
+def build_traced(setting, habit):
+    model = Traced(*build(setting).model)
+    model.habit = habit
+    return SplitNetwork(model=model, input_shape=(1, 8, 8))
+
+
+@pytest.mark.parametrize(
+    ("habit", "words"), [("shares a draw", "same random number"), ("clips", "other gradients")]
+)
+def test_what_a_traced_forward_would_lose_only_now_and_then_is_refused(habit, words):
+    with pytest.raises(BadInputError, match=words):
+        check_network(job_of(build_traced, {"habit": habit}, {"cut_after": ("0", "1")}))
+
+
+def test_no_program_is_exported_that_forgets_a_branch_above_the_jobs_batch_size():
+    own = site_with(head="branches")
+    state = own.site.apply(own.state, own.step()[0], 0)
+    with pytest.raises(BadInputError, match="other scores for a batch of 65"):
+        export.as_program(own.model(state), own.trunk_part)
+
+
+def test_a_job_does_not_start_from_the_output_of_a_finding_that_it_replaces(tmp_path):
+    job = job_of(build, data=Data(findings=("A", "b", "d")))
+    with pytest.raises(BadInputError, match=r"has d where `start\.run` has c"):
+        require_same_outputs(job, job_of(build), tmp_path)

@@ -9,11 +9,12 @@ from splitledger.audit.models import evaluate, train_step
 from splitledger.config.job import Data, Job
 from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training
+from splitledger.config.versions import SECOND
 from splitledger.data.opening import open_hospital
 from splitledger.learning.network.building import network_of
 from splitledger.learning.tensors import decode, encode
 from splitledger.learning.trunk import Trunk
-from splitledger.protocol.models import RoundFacts
+from splitledger.protocol.models import NonFiniteError, RoundFacts
 
 PLAIN = Job(studies=(64,), training=Training(round_steps=1, schedule="constant"))
 BATCH_NORM = replace(
@@ -75,10 +76,20 @@ def test_no_sum_makes_a_state_that_is_not_finite(optimiser: str, value: float) -
         assert run.is_finite()
 
 
-def test_a_round_that_is_skipped_is_reported_and_training_goes_on(
+def test_no_step_is_trained_after_a_round_that_was_skipped() -> None:
+    run = Rounds(BATCH_NORM)
+    in_flight = run.honest_gradient()
+    for gradient in filled(in_flight, 1e30), in_flight:
+        run.close_round(gradient)
+        with pytest.raises(NonFiniteError, match="skipped a round"):
+            run.honest_gradient()
+    assert evaluate(run.hospital, run.hospital.initial_state(), run.trunk, run.served).loss < 9
+
+
+def test_a_stored_job_reports_a_round_that_is_skipped_and_trains_on(
     caplog: pytest.LogCaptureFixture,
 ) -> None:
-    run = Rounds(BATCH_NORM)
+    run = Rounds(BATCH_NORM.with_versions(SECOND))
     run.close_round(run.honest_gradient())
     before = run.served
     run.close_round(filled(run.honest_gradient(), 1e30))

@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from splitledger.config.job import Job
+from splitledger.config.training import Training
 from splitledger.config.versions import FIRST
 from splitledger.protocol.entries import (
     TRUNK,
@@ -180,6 +181,15 @@ def test_a_site_that_begins_first_raises_the_bound_only_if_it_is_alone(is_alone:
         entry = prepare(step(number), private_version=number)
         [saved] = land(state, sealed(msgspec.structs.replace(entry, gradient_norm=1e4)))
     assert saved.weight == pytest.approx(1 if is_alone else 1e-4)
+
+
+@pytest.mark.parametrize(("studies", "weight"), [((3200,), 1), ((3200, 3200), 0.25)])
+def test_only_a_lone_site_without_staleness_has_no_bound_on_its_gradient(studies, weight) -> None:
+    training = Training(round_steps=1, staleness_steps=0)
+    state = State.initial(Job(studies=studies, training=training), "run")
+    land(state, Begin("job", "numerics"), Join(A, 1, DIGEST, ()))
+    [saved] = land(state, sealed(msgspec.structs.replace(save(step(0)), gradient_norm=200.0)))
+    assert saved.weight == weight
 
 
 def test_a_round_knows_what_share_of_the_job_belongs_to_unfinished_hospitals(state: State) -> None:

@@ -177,6 +177,25 @@ def test_a_module_that_is_imported_late_goes_with_the_network(tmp_path: Path, ke
     assert "late_helper.py" in in_child(listing_files, job).network.files
 
 
+@pytest.mark.parametrize(
+    ("argument", "base", "method"),
+    [
+        ('optimisers={"head": Late}', "torch.optim.SGD", "step"),
+        ("task=Late()", "Findings", "plots"),
+    ],
+)
+def test_so_does_one_that_an_optimiser_or_a_plot_imports(tmp_path, argument, base, method) -> None:
+    write_code(tmp_path)
+    late = f"import torch\nfrom splitledger import Findings\nclass Late({base}):\n"
+    late += f"    def {method}(self, *given):\n        import late_helper\n"
+    (tmp_path / "late.py").write_text(
+        CHEST.replace("input_shape=", f"{argument}, input_shape=") + late
+    )
+    (tmp_path / "late_helper.py").touch()
+    job = Job(studies=(64,), network=NetworkChoice(build="late:build", path=str(tmp_path)))
+    assert "late_helper.py" in in_child(listing_files, job).network.files
+
+
 @pytest.mark.parametrize("other", ["original", "site-packages"])
 def test_a_run_uses_its_own_copy_though_the_project_is_on_the_path(tmp_path, other: str) -> None:
     """Or though the helper is a changed copy of a package that is installed."""

@@ -26,6 +26,7 @@ from splitledger.learning.layout import (
 from splitledger.protocol.models import Buffer
 
 KEPT = "optimiser."  # begins the name of all in a state that is not a weight
+HALTED = f"{KEPT}halted"  # marks every version after a skipped round. No step may train on those.
 
 # PyTorch's optimisers pass over a weight with no gradient, but decay one whose gradient is zero.
 # So a gradient that is missing has this for every value, and no other gradient has.
@@ -38,6 +39,7 @@ def served_of(state: Buffer, allocate: Allocate = private_memory) -> memoryview:
     """Returns the weights that passes read, as a table in memory that `allocate` gives."""
     arrays = views(state)
     weights = {name: each for name, each in arrays.items() if not name.startswith(KEPT)}
+    weights |= {name: arrays[name] for name in arrays.keys() & {HALTED}}
     table = empty_like(weights, allocate)
     for name, room in views(table).items():
         ahead(arrays, name, out=room)

@@ -24,6 +24,7 @@ again. Only a snapshot's part is `whole`, so that it can be used without the run
 Every version is finite, whatever the hospitals send. `advance` is the only place that makes one,
 and it *skips* a round whose result is not finite: the weights and the optimiser stay as they were.
 That depends on nothing but the round's inputs, so every server and every replay skips the same.
+The hospitals have applied that round's steps, so the trunk then takes no more, and the job stops.
 """
 
 import contextlib
@@ -38,7 +39,7 @@ from splitledger.config.job import Job
 from splitledger.config.versions import FIRST, SECOND
 from splitledger.errors import BadInputError
 from splitledger.learning import hyperparameters, optimisers, owners, pooling
-from splitledger.learning.adding import KEPT, add_up, pack_narrowly, served_of
+from splitledger.learning.adding import HALTED, KEPT, add_up, pack_narrowly, served_of
 from splitledger.learning.chains.routing import giving_up
 from splitledger.learning.fine_tuning import FineTuning, last_layer_rules
 from splitledger.learning.layout import Allocate, Arrays, header_of, pack, private_memory, views
@@ -136,10 +137,12 @@ class Trunk:
         self, served: Buffer, activations: Buffer, may_overwrite: bool = False
     ) -> TrunkPass:
         """Begins a pass. If it `may_overwrite` the activations, their gradient may replace them."""
+        if HALTED in (weights := self._weights(served)):
+            raise NonFiniteError("the trunk has skipped a round, whose result was not finite")
         with self._precision():
             return _Pass(
                 self._network,
-                self._weights(served),
+                weights,
                 activations,
                 self._centring,
                 self._pack,
@@ -219,6 +222,8 @@ class Trunk:
             log.warning("skips round %d, which would make `%s` not finite", facts.number, error)
         counters = {key: torch.tensor(arrays[key]) for key in arrays.keys() & optimisers.COUNTERS}
         optimisers.skip(counters)
+        if self._job.versions.arithmetic > SECOND.arithmetic:
+            counters[HALTED] = torch.ones(1)
         return pack(arrays | {key: each.numpy() for key, each in counters.items()}, allocate)
 
     @_users_code()

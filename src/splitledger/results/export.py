@@ -14,6 +14,7 @@ import dataclasses
 import io
 import json
 import logging
+import re
 from collections.abc import Callable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any, cast
@@ -47,6 +48,7 @@ from splitledger.learning.trunk import Trunk
 from splitledger.results.exported import task_in_words
 from splitledger.results.model import OwnModel
 
+_MOST_TRIED = 513  # studies in a batch. PyTorch's own limits on a tensor's size lie far above.
 WAY_OUT = "`export --out NAME.safetensors` writes its weights instead: see docs/how-to/results.md."
 
 
@@ -189,8 +191,7 @@ def _program(whole: nn.Module, job: Job, network: BuiltNetwork, about: dict[str,
             program.example_inputs = None  # which would be pickled
             torch.export.save(program, file, extra_files={"about.json": json.dumps(about)})
             loaded = torch.export.load(io.BytesIO(file.getvalue())).module()
-            every_size = range(1, job.batch_size + 1) if _assumes_a_size(program) else ()
-            for studies in sorted({1, 3, job.batch_size, *every_size}):
+            for studies in sorted(_sizes_to_try(program, job.batch_size)):
                 _require_alike(loaded, whole, network.made_up_scans(studies))
     except Exception as error:
         raise UnexportableError(
@@ -206,10 +207,16 @@ def cause_of(error: Exception) -> str:
     return f"{type(error).__name__}: {first_line[:200]}".rstrip(".")
 
 
-def _assumes_a_size(program: torch.export.ExportedProgram) -> bool:
-    """Of a branch on the batch's size it keeps one arm, which it then takes for every batch."""
-    is_bounded = any(each.upper.is_Integer for each in program.range_constraints.values())
-    return is_bounded or bool(getattr(program, "_guards_code", True))
+def _sizes_to_try(program: torch.export.ExportedProgram, batch_size: int) -> set[int]:
+    """Of a branch on the batch's size it keeps one arm, which it then takes for every batch.
+
+    The numbers in what it has assumed show where another arm may begin.
+    """
+    bounds = [each.upper for each in program.range_constraints.values() if each.upper.is_Integer]
+    if not (assumed := [*bounds, *getattr(program, "_guards_code", ["unknown"])]):
+        return {1, 3, batch_size}
+    named = (int(number) + more for number in re.findall(r"\d+", str(assumed)) for more in (0, 1))
+    return {3, *range(1, batch_size + 1), *(size for size in named if 0 < size <= _MOST_TRIED)}
 
 
 def _require_alike(copy: nn.Module, original: nn.Module, scans: Tensor) -> None:

@@ -99,7 +99,7 @@ def checks_of(job: Job, findings: int | None = None, node: str = "") -> list[Che
         checks.append(given(place, _check_short_batch, network, part, fewest))
         checks.append(given(place, _check_pure, network, part))
     for part in network.in_rounds if job.network.one_model else network.parts:
-        checks.append(functools.partial(_check_optimiser, network, part))
+        checks.append(functools.partial(check_optimiser, network, part))
     if job.network.cut_after:
         for trial in agreement_trials(fewest, job.batch_size):
             checks.append(functools.partial(_check_agreement, network, whole, trial))
@@ -256,7 +256,7 @@ def _check_every_size(network: BuiltNetwork, fewest: int, batch_size: int) -> No
             require_same_calls(whole, cut_after, sizes, training=False)
 
 
-def _check_optimiser(network: BuiltNetwork, part: Part) -> None:
+def check_optimiser(network: BuiltNetwork, part: Part) -> None:
     if not part.trained or part.name not in network.optimisers:
         return
 

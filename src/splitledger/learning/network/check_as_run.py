@@ -19,25 +19,27 @@ from splitledger.learning import draws
 from splitledger.learning.network.agreement import DrawsInAnyLayout, move_weights
 from splitledger.learning.network.building import (
     BuiltNetwork,
+    as_cut,
     as_received,
     as_returned,
     blamed,
     build_network,
     fault,
 )
-from splitledger.learning.network.cutting import InParts
+from splitledger.learning.network.cutting import CutError, InParts, Piece
 from splitledger.learning.network.joined import layers_of
 from splitledger.learning.network.parts import Part
 from splitledger.learning.tensors import Tensors, encode, is_missing, tensors_of
 
 _MOST_WITH_GRADIENTS = 4  # studies. More could take more memory than any node has been promised.
 _ALLOWED = 0.02  # share of a result by which it may differ, beside what rounding does to the model
+_PULL = 2.0**16  # on the outputs. So large a gradient shows whether a hook that clips it is lost.
 _NUDGE = 1e-4  # of the scans, to see what rounding may do
 _BY_HAND = "Move whatever `forward` does besides calling layers into a layer of its own."
 
 
 def checks_as_run(network: BuiltNetwork, batch_size: int) -> list[Callable[[], None]]:
-    checks = [_check_ties, _check_statistics_unread, _check_steps_apart]
+    checks = [_check_ties, _check_draws_apart, _check_statistics_unread, _check_steps_apart]
     sizes = sorted({1, min(batch_size, _MOST_WITH_GRADIENTS), batch_size})
     return [
         *(functools.partial(check, network) for check in checks),
@@ -70,6 +72,19 @@ def _overlap(one: Tensor, other: Tensor) -> bool:
     marks = torch.zeros(one.untyped_storage().nbytes() // one.element_size(), dtype=torch.bool)
     marks.as_strided(one.shape, one.stride(), one.storage_offset()).fill_(True)
     return bool(marks.as_strided(other.shape, other.stride(), other.storage_offset()).any())
+
+
+def _check_draws_apart(network: BuiltNetwork) -> None:
+    """Each part computes for itself whatever does not depend on the scans, with its own draws."""
+    if not network.choice.cut_after:
+        return
+    modules = nn.ModuleDict(as_cut(network.choice, network.setting).parts).modules()
+    drawn = [node for each in modules if isinstance(each, Piece) for node in each.draws]
+    if len(set(drawn)) < len(drawn):
+        raise CutError(
+            "two parts use the same random number, which each would draw anew",
+            "Move a cut so that one part has all its uses.",
+        )
 
 
 def _check_statistics_unread(network: BuiltNetwork) -> None:
@@ -145,9 +160,8 @@ def _check_against_the_model(network: BuiltNetwork, studies: int) -> None:
     if name := _differing(found, wanted, nudged):
         raise fault(
             network.choice,
-            f"the parts give other {name} than plain PyTorch does, on a batch of {studies}. They "
-            "get their maps channels last, so call `contiguous()` before any code that depends "
-            "on a tensor's strides.",
+            f"the parts give other {name} than plain PyTorch does, on a batch of {studies}. "
+            f"{_BY_HAND} Call `contiguous()` before any code that depends on a tensor's strides.",
         )
 
 
@@ -170,7 +184,7 @@ def _as_written(model: nn.Module, trained: Tensors, scans: Tensor) -> Tensors:
         outputs = model(scans.clone(memory_format=torch.contiguous_format))
     results = {"outputs": outputs.detach()}
     if outputs.requires_grad and trained:
-        pull = (outputs * _noise(outputs)).sum()
+        pull = (outputs * _PULL * _noise(outputs)).sum()
         found = torch.autograd.grad(pull, [*trained.values()], materialize_grads=True)
         results |= zip(trained, found, strict=True)
     return results
@@ -190,7 +204,7 @@ def _in_parts(
     results = {"outputs": head.output.detach()}
     if not torch.is_grad_enabled():
         return results
-    found = head.gradients(head.output, _noise(head.output), features=features)
+    found = head.gradients(head.output, _PULL * _noise(head.output), features=features)
     pulled = as_received(found.pop("features")).detach()
     found |= trunk.gradients(trunk.output, pulled, activations=activations)
     found |= bottom.gradients(bottom.output, as_received(found.pop("activations")).detach(), head)

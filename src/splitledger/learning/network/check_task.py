@@ -22,7 +22,7 @@ from splitledger.protocol.steps import digest
 
 _AUGMENTED_STUDIES = 32  # so that a transform with a small probability takes its turn
 _SCHEDULE_POINTS = 1000
-_SUMMED_STUDIES = 16
+_MADE_UP_STUDIES = 16
 
 
 def check_outputs(network: BuiltNetwork) -> None:
@@ -44,7 +44,7 @@ def check_outputs(network: BuiltNetwork) -> None:
 
 
 def check_task(job: Job, network: BuiltNetwork, logits: Tensor) -> None:
-    findings = job.data.findings or [*map(str, range(network.findings))]
+    findings = _findings(job, network)
     _check_scoring(network, logits.detach(), findings)
     if job.privacy.label_epsilon is not None:
         _check_answers(network, logits.detach(), findings, job.privacy.label_epsilon)
@@ -52,6 +52,21 @@ def check_task(job: Job, network: BuiltNetwork, logits: Tensor) -> None:
         _check_augment(network, network.augment)
     if network.schedule is not None:
         _check_schedule(network, network.schedule)
+
+
+def try_evaluation(job: Job, network: BuiltNetwork) -> None:
+    """Calls those methods of the task that only `splitledger evaluate` needs."""
+    task, findings = network.task, _findings(job, network)
+    logits = torch.tensor(draws.uniform((_MADE_UP_STUDIES, *network.logit_shape), "logits"))
+    kept = task.condense(task.predict(logits.double()), torch.tensor(_labels(network, len(logits))))
+    predictions, labels = (each.numpy() for each in kept)
+    task.plots(predictions, labels, findings)
+    task.figures(predictions, labels, findings, [0.9])
+    task.held_out_row(predictions[0], labels[0], findings)
+
+
+def _findings(job: Job, network: BuiltNetwork) -> Sequence[str]:
+    return job.data.findings or [*map(str, range(network.findings))]
 
 
 def _check_scoring(network: BuiltNetwork, logits: Tensor, findings: Sequence[str]) -> None:
@@ -91,7 +106,7 @@ def _check_answers(
 
 def _adds_up_over_labels(network: BuiltNetwork) -> bool:
     """If it does, any labels and their opposites have the same two losses in sum."""
-    shape = (_SUMMED_STUDIES, *network.logit_shape)
+    shape = (_MADE_UP_STUDIES, *network.logit_shape)
     logits = torch.tensor(4 * draws.uniform(shape, "logits") - 2)
 
     def with_opposites(share: float) -> float:

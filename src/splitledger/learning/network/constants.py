@@ -6,6 +6,7 @@ choice of a common start and the file of pretrained weights, and the trained wei
 All that a build draws comes from one stream, so an edit that draws more or less changes it too.
 """
 
+import contextlib
 import logging
 from pathlib import Path
 
@@ -94,7 +95,11 @@ def _constants(job: Job, findings: int, seed: int) -> set[tuple[tuple[int, ...],
     saved = {id(each) for layer in norms for each in (layer.running_mean, layer.running_var)}
     # The one model is exported with the bottom of the build, and not with a snapshot's.
     bottom = network.parts["bottom"].state_dict() if job.network.one_model else {}
-    for each in tree_leaves([bottom, *(vars(layer) for layer in whole.modules())]):
+    held = [each for layer in whole.modules() for each in _held_by(layer)]
+    numbers = (
+        [each for each in tree_leaves(value) if type(each) in (int, float)] for value in held
+    )
+    for each in tree_leaves([bottom, held, [np.array(each) for each in numbers if each]]):
         if id(each) in saved:  # running statistics are in the snapshot
             continue
         if isinstance(each, Tensor) and not (isinstance(each, nn.Parameter) or each.requires_grad):
@@ -102,6 +107,16 @@ def _constants(job: Job, findings: int, seed: int) -> set[tuple[tuple[int, ...],
         if isinstance(each, np.ndarray) and not each.dtype.hasobject:
             found.add((each.shape, digest(each.tobytes())))
     return found
+
+
+def _held_by(layer: nn.Module) -> list[object]:
+    """Returns its attributes, and what the closures among its functions and hooks have captured."""
+    held = [*vars(layer).values()]
+    for function in tree_leaves([held, type(layer).forward]):
+        for cell in getattr(function, "__closure__", None) or ():
+            with contextlib.suppress(ValueError):  # its variable was never set
+                held.append(cell.cell_contents)
+    return held
 
 
 def _weights_of(job: Job) -> str | None:

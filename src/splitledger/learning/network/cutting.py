@@ -121,6 +121,12 @@ class Piece(nn.Module):
             module.training = modes.get(name, mode) if name else mode
         return self
 
+    @property
+    def draws(self) -> set[fx.Node]:
+        """Those of its calls that drew random numbers when the model was recorded."""
+        nodes = (node for program in self._programs.values() for node in program.nodes)
+        return {node for node in nodes if node.meta.get("draws")}
+
     def tensors_in(self, payload: Tensor) -> list[Tensor]:
         """Those of which it has made this output."""
         return self._sent.unpack(payload) if self._sent else [payload]

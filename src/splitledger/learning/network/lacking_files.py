@@ -22,7 +22,8 @@ from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN, NetworkChoice
 from splitledger.errors import BadInputError, is_passing
 from splitledger.learning.network.building import as_defined, fault, network_of
-from splitledger.learning.network.check_task import check_task
+from splitledger.learning.network.check import check_optimiser
+from splitledger.learning.network.check_task import check_task, try_evaluation
 from splitledger.learning.network.definition import Setting
 from splitledger.learning.network.joined import layers_of
 from splitledger.learning.network.own_files import how_to_list, watched, with_files
@@ -49,6 +50,11 @@ def listing_files(job: Job) -> Job:
                 values = part.train(part.initial, values, skips=skips).output
             network.loss(values, torch.zeros(2, *network.label_shape))
             check_task(job, network, values)  # which calls its task, `augment` and `schedule`
+        for part in network.in_rounds if job.network.one_model else network.parts:
+            with contextlib.suppress(Exception):
+                check_optimiser(network, part)
+        with contextlib.suppress(Exception):
+            try_evaluation(job, network)
     return replace(job, network=with_files(job.network))
 
 

@@ -112,7 +112,7 @@ class _Recorder(TorchFunctionMode):
         super().__init__()
         self.model = copy.deepcopy(model)  # weights too, which `train` or `forward` may write to
         self.model.train(training)
-        self.graph = fx.Graph()
+        self.graph, self._chance = fx.Graph(), KeyedDraws("recording")
         self.returns: dict[str, list[int]] = collections.defaultdict(list)
         self._opened = {"", *opened}
         self._running = [""]  # the modules that have been called and have yet to return
@@ -131,8 +131,8 @@ class _Recorder(TorchFunctionMode):
             module.register_forward_hook(leave)
 
     def run(self, input_shape: tuple[int, ...], studies: int) -> fx.Node:
-        with KeyedDraws("recording"), torch.enable_grad():
-            scans = torch.rand(studies, *input_shape)
+        with self._chance, torch.enable_grad():
+            scans, self._chance.has_drawn = torch.rand(studies, *input_shape), False
             self._define(scans, self.scans)
             self._sources[_memory(scans)] = Source.SCANS
             with self:
@@ -221,6 +221,7 @@ class _Recorder(TorchFunctionMode):
         node = self.graph.create_node(op, target, args, kwargs, name=f"node_{place}")
         caller = self._running[-2 if self._closed_call else -1]
         node.meta |= {"place": place, "caller": caller, "grad": torch.is_grad_enabled()}
+        node.meta["draws"], self._chance.has_drawn = self._chance.has_drawn, False
         return node
 
     def _define(self, tensor: Tensor, node: fx.Node) -> None:
