@@ -95,3 +95,17 @@ def test_an_offset_is_dropped_if_it_harms_the_studies_that_did_not_fit_it():
         Scored(logits, (torch.arange(64) < n).float()[:, None].repeat(1, 3)) for n in (60, 26)
     ]
     assert not checked_offsets(Metric(task, FINDINGS), task.loss, batches).any()
+
+
+@pytest.mark.parametrize(
+    "option",
+    [{"reduction": "sum"}, {"weight": torch.tensor([300, 1, 1])}],
+    ids=["summed", "weighted"],
+)
+def test_a_loss_of_any_scale_leaves_a_rare_finding_alone_and_cures_a_drift(option):
+    torch.manual_seed(0)
+    labels = torch.bernoulli(torch.tensor([0, 0.3, 0.3]).repeat(1024, 1))
+    logits = torch.tensor([1.5 / 1024, 0.3, 0.8]).logit().repeat(1024, 1)
+    batches = list(map(Scored, logits.split(32), labels.split(32)))
+    found = checked_offsets(Metric(Findings(), FINDINGS), nn.BCEWithLogitsLoss(**option), batches)
+    assert found[0] == 0 and found[2] == pytest.approx(-2.2, abs=0.2)

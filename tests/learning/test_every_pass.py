@@ -9,10 +9,12 @@ import torch
 from torch import nn
 from torch.utils.checkpoint import checkpoint
 
-from splitledger import SplitNetwork, load_model
+from splitledger import Regression, SplitNetwork, load_model
 from splitledger.config.job import Data, require_same_outputs
 from splitledger.errors import BadInputError
+from splitledger.learning.augmentation import augmented
 from splitledger.learning.network.check import check_network
+from splitledger.learning.network.constants import require_same_constants
 from splitledger.learning.tensors import decode, encode
 from splitledger.learning.trunk import Trunk
 from splitledger.results import export
@@ -118,7 +120,7 @@ LAYERS = {
     "splits": lambda: Tied(is_disjoint=True),
     "strides": lambda: Calling(lambda x: x.as_strided(x.shape, (16, 4, 2, 1))),
     "recomputes": lambda: Calling(lambda x: checkpoint(nn.Dropout(), x, use_reentrant=False)),
-    "branches": lambda: Calling(lambda x: 2 * x if x.shape[0] > 64 else x),
+    "branches": lambda: Calling(lambda x: 2 * x if x.shape[0] == 64 else x),
     "caches": lambda: Caching(4, 4, 1),
     "merges": lambda: Merging(4, 4, 1),
     "is frozen": lambda: KeptInEval(Caching(4, 4, 1)).requires_grad_(False),
@@ -254,7 +256,7 @@ def test_what_a_traced_forward_would_lose_only_now_and_then_is_refused(habit, wo
 def test_no_program_is_exported_that_forgets_a_branch_above_the_jobs_batch_size():
     own = site_with(head="branches")
     state = own.site.apply(own.state, own.step()[0], 0)
-    with pytest.raises(BadInputError, match="other scores for a batch of 65"):
+    with pytest.raises(BadInputError, match="other scores for a batch of 64"):
         export.as_program(own.model(state), own.trunk_part)
 
 
@@ -262,3 +264,37 @@ def test_a_job_does_not_start_from_the_output_of_a_finding_that_it_replaces(tmp_
     job = job_of(build, data=Data(findings=("A", "b", "d")))
     with pytest.raises(BadInputError, match=r"has d where `start\.run` has c"):
         require_same_outputs(job, job_of(build), tmp_path)
+
+
+def build_measuring(setting, high):
+    return SplitNetwork(
+        **build(setting, by_hand=True).parts, input_shape=(1, 8, 8), task=Regression(0, high)
+    )
+
+
+def test_nor_from_a_measurement_of_another_range(tmp_path):
+    earlier, same, wider = (job_of(build_measuring, {"high": n}) for n in (9, [9] * 3, [9, 9, 18]))
+    require_same_constants(same, earlier, tmp_path)
+    with pytest.raises(BadInputError, match="another `low` or `high`"):
+        require_same_constants(wider, earlier, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("note", "rewind"),
+    [
+        (torch.get_rng_state, torch.set_rng_state),
+        (lambda: torch.randint(999, ()), torch.manual_seed),
+    ],
+)
+def test_a_transform_may_rewind_the_generator_to_keep_a_mask_on_its_scan(note, rewind):
+    def augment(study):
+        noted = note()
+        for field in study:
+            rewind(noted)
+            study[field] = study[field] + torch.rand(())
+        return study
+
+    before, blank = torch.get_rng_state(), torch.zeros(4, 1, 2, 2)
+    scans, masks = augmented(augment, blank, blank.numpy(), "key")
+    assert (scans == masks).all() and len(np.unique(scans)) == 4
+    assert torch.get_rng_state().equal(before)

@@ -188,7 +188,7 @@ def test_only_a_lone_site_without_staleness_has_no_bound_on_its_gradient(studies
     training = Training(round_steps=1, staleness_steps=0)
     state = State.initial(Job(studies=studies, training=training), "run")
     land(state, Begin("job", "numerics"), Join(A, 1, DIGEST, ()))
-    [saved] = land(state, sealed(msgspec.structs.replace(save(step(0)), gradient_norm=200.0)))
+    [saved] = land(state, sealed(msgspec.structs.replace(prepare(step(0)), gradient_norm=200.0)))
     assert saved.weight == weight
 
 

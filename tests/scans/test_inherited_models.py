@@ -2,6 +2,7 @@
 
 import shutil
 from pathlib import Path
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -21,6 +22,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.learning.network.building import as_defined, network_of
 from splitledger.learning.network.constants import require_same_constants
 from splitledger.learning.network.lacking_files import listing_files
+from splitledger.learning.terms import own_terms
 from splitledger.operations import orders
 from splitledger.storage.files import part_path
 from tests.clusters import splitledger
@@ -124,6 +126,38 @@ def test_an_edit_is_refused_only_if_it_would_draw_a_constant_anew(
             require_same_constants(job, earlier, tmp_path)
     else:
         require_same_constants(job, earlier, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("kept", "used"),
+    [
+        ("torch.randn(8, 8).tolist()", "torch.tensor(self.matrix)"),
+        ("(lambda drawn: lambda: drawn)(torch.randn(8, 8))", "self.matrix()"),
+    ],
+)
+def test_so_is_an_edit_that_draws_a_plain_number_or_a_closures_tensor_anew(tmp_path, kept, used):
+    jobs = []
+    for place, code in ("earlier", PROJECTING), ("edited", DRAWING_MORE):
+        (home := tmp_path / place).mkdir()
+        jobs.append(projecting(home, place="bottom", is_buffer=False))
+        edited = code.replace("= torch.randn(8, 8)", f"= {kept}")
+        (home / "projecting.py").write_text(edited.replace("@ self.matrix", f"@ {used}"))
+    with pytest.raises(BadInputError, match="draws other constants"):
+        require_same_constants(jobs[1], jobs[0], tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("place", "bits"), [("trunk", "other"), ("trunk", ""), ("nowhere", "other")]
+)
+def test_another_pytorch_must_draw_the_same_constants(tmp_path, place, bits) -> None:
+    own = own_terms(job := projecting(tmp_path, place=place))
+    terms = replace(own, numerics=own.numerics.replace(own.torch, "torch-1.0.0") + bits)
+    log = SimpleNamespace(job=job, state=SimpleNamespace(terms=terms))
+    if (place, bits) == ("trunk", "other"):
+        with pytest.raises(BadInputError, match="random constants differently"):
+            from_snapshot._require_same_draws(job, log, tmp_path)
+    else:
+        from_snapshot._require_same_draws(job, log, tmp_path)
 
 
 def test_so_is_an_edit_of_a_module_that_the_network_imports(tmp_path: Path) -> None:

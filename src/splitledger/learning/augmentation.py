@@ -14,17 +14,24 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from splitledger.config.versions import NEWEST
 from splitledger.learning import draws
 from splitledger.learning.network.definition import Augment
-from splitledger.learning.network.torch_draws import KeyedDraws
+from splitledger.learning.network.torch_draws import draws_of
 from splitledger.learning.studies import Batch, Floats
 
 _GENERATORS = np.random.RandomState, np.random.Generator, random.Random, torch.Generator
 
 
-def augmented(augment: Augment, images: Tensor, labels: Floats, *key: draws.Key) -> Batch:
+def augmented(
+    augment: Augment,
+    images: Tensor,
+    labels: Floats,
+    *key: draws.Key,
+    arithmetic: int = NEWEST.arithmetic,
+) -> Batch:
     own = _seeded_copy(augment, key)
-    with KeyedDraws("augmentation", *key):
+    with draws_of(arithmetic)("augmentation", *key):
         studies = [
             own({"image": image.clone(memory_format=torch.contiguous_format), "label": label})
             for image, label in zip(images, torch.tensor(labels), strict=True)

@@ -19,7 +19,8 @@ from torch.nn.functional import cross_entropy
 
 from splitledger.errors import is_passing
 from splitledger.learning.losses import Loss
-from splitledger.learning.offsets import Scored, fit_offsets, shifted, total_loss
+from splitledger.learning.offsets import Scored, fit_offsets, shifted, slopes_by_study, total_loss
+from splitledger.learning.tasks.classes import Classes
 from splitledger.learning.tasks.segmentation import Segmentation
 from splitledger.learning.tasks.task import Task
 
@@ -76,14 +77,25 @@ def checked_offsets(
     if metric.task.label_kind == "mask":
         return _for_pixels(metric, loss, batches, zeros)
     are_flipped = are_protected and metric.task.label_kind == "yes or no"
-    if not (offsets := fit_offsets(loss, batches, are_flipped)).any():
+    units = _units(metric.task, loss, batches)
+    if not (offsets := fit_offsets(loss, batches, are_flipped, units=units)).any():
         return zeros
     # A metric of protected labels would reward their noise.
     judge, moved = None if are_protected else metric, offsets != 0
-    found = _verdict(judge, loss, batches, lambda each: each * moved, are_flipped)
+    found = _verdict(judge, loss, batches, lambda each: each * moved, are_flipped, units)
     is_plain = 0 <= found.loss_after < (1 - _PLAIN_DRIFT) * found.loss_before
     is_harmless = found.loss_after < found.loss_before and min(found.gains) >= -_ROUNDING
     return offsets if is_plain or is_harmless else zeros
+
+
+def _units(task: Task, loss: Loss, batches: Sequence[Scored]) -> Tensor | int:
+    """Returns how much one label weighs. That is more than 1 in a summed or a weighted loss."""
+    if task.label_kind != "yes or no":
+        return 1
+    others = [Scored(x, y.roll(1, 1) if isinstance(task, Classes) else 1 - y) for x, y in batches]
+    changes = slopes_by_study(loss, others) - slopes_by_study(loss, batches)
+    most = changes.nan_to_num(0, 0, 0).abs().amax(0).float()
+    return most.where(most > 0, most.max()).clamp(min=1)
 
 
 def _for_pixels(metric: Metric, own_loss: Loss, batches: Sequence[Scored], zeros: Tensor) -> Tensor:
@@ -123,6 +135,7 @@ def _verdict(
     batches: Sequence[Scored],
     tied: Callable[[Tensor], Tensor],
     are_flipped: bool = False,
+    units: Tensor | int = 1,
 ) -> _Verdict:
     if len(batches) == 1:
         batches = [Scored(*(each[first::2] for each in batches[0])) for first in (0, 1)]
@@ -130,7 +143,9 @@ def _verdict(
     before, after, gains = 0.0, 0.0, []
     for fitting, judging in halves, halves[::-1]:
         # All the studies have ruled out chance, which half of them might be too few to do.
-        offsets = fit_offsets(loss, fitting, are_flipped, tied, allows_for_chance=False)
+        offsets = fit_offsets(
+            loss, fitting, are_flipped, tied, allows_for_chance=False, units=units
+        )
         before += total_loss(loss, judging, torch.zeros_like(offsets))
         after += total_loss(loss, judging, offsets)
         gains.append(metric.gains(judging, offsets) if metric else [0.0])

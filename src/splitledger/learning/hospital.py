@@ -107,7 +107,8 @@ class BottomAndHead:
         scans = self._noisy(true.scans)
         if (augment := self._network.augment) is None:
             return Batch(scans, labels)
-        return augmented(augment, self._network.images(scans), labels, *self.chance_key(batch))
+        images, key = self._network.images(scans), self.chance_key(batch)
+        return augmented(augment, images, labels, *key, arithmetic=self._network.arithmetic)
 
     def begin(self, state: bytes, batch: int) -> HospitalPass:
         weights, read, key = decode(state), self.read(batch), self.chance_key(batch)

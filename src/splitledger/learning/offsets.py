@@ -73,18 +73,20 @@ def fit_offsets(
     are_flipped: bool = False,
     tied: Tie = _UNTIED,
     allows_for_chance: bool = True,
+    units: Tensor | int = 1,
 ) -> Tensor:
     """Returns the best offsets that the search has met. It begins at zero, so none are worse.
 
     `are_flipped` says that the labels are yes or no, and that some were flipped to protect them.
-    `tied` makes the offsets from the numbers that are searched for.
+    `tied` makes the offsets from the numbers that are searched for. `units` has, for each output,
+    the slope that one surprising label gives.
     """
     zeros = torch.zeros(batches[0].logits.shape[1])
     try:
         for far in -_FAR, _FAR:  # any offset could take a later study's output out of its range
             _losses(loss, batches[:1], zeros + far)
         losses = functools.partial(_losses, loss, batches, tied=tied)
-        return tied(_search(losses, zeros, are_flipped, STANDARD_ERRORS * allows_for_chance))
+        return tied(_search(losses, zeros, are_flipped, STANDARD_ERRORS * allows_for_chance, units))
     except Exception as error:
         if is_passing(error):
             raise
@@ -92,33 +94,39 @@ def fit_offsets(
         return zeros
 
 
+def slopes_by_study(loss: Loss, batches: Sequence[Scored]) -> Tensor:
+    return _losses(loss, batches, torch.zeros(batches[0].logits.shape[1]))[1]
+
+
 def total_loss(loss: Loss, batches: Sequence[Scored], offsets: Tensor) -> float:
     return _losses(loss, batches, offsets)[0]
 
 
-def _search(losses: _Losses, zeros: Tensor, are_flipped: bool, standard_errors: float) -> Tensor:
+def _search(
+    losses: _Losses, zeros: Tensor, are_flipped: bool, standard_errors: float, units: Tensor | int
+) -> Tensor:
     best = offsets = zeros
     least, by_study = losses(offsets)
     if len(by_study) < 2:  # so nothing says what chance can do
         return best
     at_zero, variance = by_study.sum(0), _variance(by_study)
     if not are_flipped:
-        # One more surprising label is counted, whose slope would be 1. Otherwise a rare finding
-        # that none of these studies has would seem to owe nothing to chance.
-        variance += 1
+        # One more surprising label is counted. Otherwise a rare finding that none of these studies
+        # has would seem to owe nothing to chance.
+        variance += units**2
     # These outweigh a slope at zero just if it is within the standard errors.
     prices = standard_errors**2 * variance / at_zero.abs().clamp(min=1e-30)
-    signs = _uphill(at_zero, offsets, prices)
+    signs = _uphill(at_zero, units * offsets, prices)
     strides = torch.full_like(offsets, _FIRST_STRIDE)
     for _ in range(_MOST_STRIDES):
         if not ((signs != 0) & (strides >= _LAST_STRIDE)).any():
             break
         offsets = offsets - signs * strides
         total, by_study = losses(offsets)
-        total += float((offsets.square() / 2 + prices * offsets.abs()).sum())
+        total += float((units * offsets.square() / 2 + prices * offsets.abs()).sum())
         if total < least:  # which is false of NaN
             least, best = total, offsets
-        before, signs = signs, _uphill(by_study.sum(0), offsets, prices)
+        before, signs = signs, _uphill(by_study.sum(0), units * offsets, prices)
         strides = strides * torch.where(before * signs < 0, _SHORTER, _LONGER).where(before != 0, 1)
     return _tamed(losses, best, at_zero, variance) if best.any() else best
 

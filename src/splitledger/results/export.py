@@ -210,10 +210,11 @@ def cause_of(error: Exception) -> str:
 def _sizes_to_try(program: torch.export.ExportedProgram, batch_size: int) -> set[int]:
     """Of a branch on the batch's size it keeps one arm, which it then takes for every batch.
 
-    The numbers in what it has assumed show where another arm may begin.
+    The numbers in what it has assumed show where another arm may begin. The program itself
+    refuses a batch that is beyond its upper bound.
     """
-    bounds = [each.upper for each in program.range_constraints.values() if each.upper.is_Integer]
-    if not (assumed := [*bounds, *getattr(program, "_guards_code", ["unknown"])]):
+    is_bounded = any(each.upper.is_Integer for each in program.range_constraints.values())
+    if not ((assumed := getattr(program, "_guards_code", True)) or is_bounded):
         return {1, 3, batch_size}
     named = (int(number) + more for number in re.findall(r"\d+", str(assumed)) for more in (0, 1))
     return {3, *range(1, batch_size + 1), *(size for size in named if 0 < size <= _MOST_TRIED)}

@@ -9,6 +9,7 @@ from splitledger.audit.snapshots import describe_pending, part_digest
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import role_of
 from splitledger.learning import optimisers, tensors
+from splitledger.learning.adding import HALTED
 from splitledger.protocol.entries import TRUNK
 from splitledger.storage.files import part_path, settlement_path
 
@@ -59,13 +60,14 @@ def check_parts(
 
 
 def _note_skipped(state: bytes, snapshot: int, findings: Findings) -> None:
-    skipped = optimisers.skipped_in(tensors.decode_unaligned(state))
+    skipped = optimisers.skipped_in(held := tensors.decode_unaligned(state))
     note = (
         f"before snapshot {snapshot} the trunk skipped {skipped} of its rounds, which would have "
         "put NaN or infinity in its weights: check the learning rates and the trunk's optimiser"
     )
-    if skipped and note not in findings.notes:
-        findings.notes.append(note)
+    said = findings.problems if HALTED in held else findings.notes  # a stored job's rules allow it
+    if skipped and note not in said:
+        said.append(note)
 
 
 def flaw_in(state: bytes, expected: int | None) -> str | None:

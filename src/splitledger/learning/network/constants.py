@@ -8,7 +8,9 @@ All that a build draws comes from one stream, so an edit that draws more or less
 
 import contextlib
 import logging
+from collections.abc import Callable
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 import torch
@@ -24,8 +26,12 @@ from splitledger.learning.network.building import as_defined, as_received, build
 from splitledger.learning.network.definition import Setting
 from splitledger.learning.network.parts import Part
 from splitledger.learning.network.user_code import code_digest, own_modules
+from splitledger.learning.tasks.regression import Regression
 from splitledger.learning.tensors import encode
 from splitledger.protocol.steps import digest
+
+_Found = TypeVar("_Found")
+_Constants = set[tuple[tuple[int, ...], bytes]]
 
 
 def require_same_constants(job: Job, earlier: Job, job_file: Path) -> None:
@@ -52,6 +58,12 @@ def require_same_constants(job: Job, earlier: Job, job_file: Path) -> None:
             f"such as {kind}, that follow that key and are in no snapshot, so the earlier weights "
             "would not fit them. Set the key as it was in that run."
         )
+    if _has_another_range(job, earlier):
+        raise BadInputError(
+            f"{job_file}: the task has another `low` or `high` than in `start.run`, so the earlier "
+            "weights would give other measurements. Keep that run's task. To train with another "
+            "range, export its weights and give them as `network.weights`."
+        )
     if _draws_anew(job, earlier):
         raise BadInputError(
             f"{job_file}: `network` draws other constants, such as {kind}, than it did in "
@@ -63,30 +75,53 @@ def require_same_constants(job: Job, earlier: Job, job_file: Path) -> None:
 def has_drawn_constants(job: Job) -> bool:
     """Returns whether the network's build draws anything at random that no snapshot holds."""
     findings = network_of(job).setting.findings
-    return _constants(job, findings, job.seed) != _constants(job, findings, job.seed ^ 1)
+    return bool(_drawn_among(_constants(job, findings, job.seed), job, findings))
+
+
+def _drawn_among(own: _Constants, job: Job, findings: int) -> _Constants:
+    """Returns those that follow the seed. A serial number differs in every build instead."""
+    differing = own - _constants(job, findings, job.seed ^ 1)
+    return differing and differing & _constants(job, findings, job.seed)
 
 
 def _draws_anew(job: Job, earlier: Job) -> bool:
     """Whether a constant has given way to a random one. Any other change may well be meant."""
     findings = network_of(job).setting.findings
     now = _constants(job, findings, job.seed)
-    if not (drawn := now - _constants(job, findings, job.seed ^ 1)):
+    if not (drawn := _drawn_among(now, job, findings)):
         return False
+    then = _if_edited(job, earlier, lambda findings: _constants(earlier, findings, job.seed))
+    if then is None:
+        return False
+    return bool({shape for shape, _ in drawn - then} & {shape for shape, _ in then - now})
+
+
+def _has_another_range(job: Job, earlier: Job) -> bool:
+    now = network_of(job).task
+    then = _if_edited(job, earlier, lambda n: as_defined(earlier.network, Setting(n)).task) or now
+    if not (isinstance(now, Regression) and isinstance(then, Regression)):
+        return isinstance(now, Regression) or isinstance(then, Regression)
+    pairs = [(np.ravel(now.ranges[end]), np.ravel(then.ranges[end])) for end in now.ranges]
+    return any(len({1, len(a), len(b)}) > 2 or (a != b).any() for a, b in pairs)
+
+
+def _if_edited(job: Job, earlier: Job, ask: Callable[[int], _Found]) -> _Found | None:
+    """Calls `ask` with the earlier job's code and number of findings, if that code differs."""
     try:
         if code_digest(job.network) == code_digest(earlier.network):
-            return False
+            return None
+        findings = len(earlier.data.findings) or network_of(job).setting.findings
         with own_modules(earlier.network.path):  # or it would import this job's helpers
-            then = _constants(earlier, len(earlier.data.findings) or findings, job.seed)
+            return ask(findings)
     except BadInputError as error:
         if is_passing(error):
             raise
         words = "Warning: the network's constants cannot be compared with those of `start.run`. %s"
         logging.getLogger(__name__).warning(words, error)
-        return False
-    return bool({shape for shape, _ in drawn - then} & {shape for shape, _ in then - now})
+        return None
 
 
-def _constants(job: Job, findings: int, seed: int) -> set[tuple[tuple[int, ...], bytes]]:
+def _constants(job: Job, findings: int, seed: int) -> _Constants:
     """The shape and the digest of each. They go without names, as a layer may be moved."""
     network = build_network(job.network, Setting(findings, (seed,)))
     whole = nn.ModuleDict(network.parts) if network.model is None else network.model

@@ -13,7 +13,7 @@ from blake3 import blake3
 from torch import Tensor
 
 from splitledger.learning.losses import Loss
-from splitledger.learning.network.torch_draws import KeyedDraws
+from splitledger.learning.network.torch_draws import AsTheDefault
 
 _locks = [threading.RLock()]
 # The thread that holds the lock does not exist in a forked process.
@@ -32,7 +32,7 @@ def isolated(loss: Loss, keys_draws: bool) -> Loss:
 
     def call(outputs: Tensor, labels: Tensor) -> Tensor:
         key = blake3(outputs.numpy(force=True).tobytes()).digest() if keys_draws else None
-        with alone(), KeyedDraws("loss", key) if key else contextlib.nullcontext():
+        with alone(), AsTheDefault("loss", key) if key else contextlib.nullcontext():
             return loss(outputs, labels)
 
     return call

@@ -40,7 +40,7 @@ from splitledger.learning.chains.routing import using_chains
 from splitledger.learning.network.cutting import Piece
 from splitledger.learning.network.definition import PartName
 from splitledger.learning.network.isolation import alone
-from splitledger.learning.network.torch_draws import KeyedDraws, NoDraws
+from splitledger.learning.network.torch_draws import NoDraws, draws_of
 from splitledger.learning.network.views import ViewsBottom
 from splitledger.learning.norms import mending_norms
 from splitledger.learning.tensors import Tensors, pull_back
@@ -66,6 +66,7 @@ class Part:
     ) -> None:
         """A part that `is_fixed` runs in `eval` mode even in a step."""
         self.name, self._is_fixed, self.is_users = name, is_fixed, is_users
+        self._draws = draws_of(arithmetic)
         self._kernels = functools.partial(_kernels_of, arithmetic)
         # Until release 0.3.0, one trial said whether a part draws or writes. A stored job keeps
         # that guess, as PyTorch computes some layers in another order while draws are keyed.
@@ -185,7 +186,7 @@ class Part:
         lent = {each.partition(".")[2]: weights[each] for each in self.initial}
         if isinstance(module := self._module_for_a_pass(training), _EnteringEval):
             lent = {f"module.{name}": weight.clone() for name, weight in lent.items()}
-        chance = KeyedDraws(self.name, *key) if self.keys_draws else contextlib.nullcontext()
+        chance = self._draws(self.name, *key) if self.keys_draws else contextlib.nullcontext()
         with alone(self.is_users), self._kernels(), chance:
             output = torch.func.functional_call(module, lent, given)
         return list(output) if self.has_skips else [output]

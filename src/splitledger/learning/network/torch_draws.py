@@ -5,12 +5,14 @@ each random operation of this thread is handed a generator of its own instead.
 """
 
 import functools
+import threading
 from typing import Any
 
 import numpy as np
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 
+from splitledger.config.versions import SECOND
 from splitledger.learning import draws
 
 _TWISTER_WORDS = slice(3, 3 + 624)  # within a generator's state, read as 64-bit numbers
@@ -41,6 +43,37 @@ class KeyedDraws(TorchDispatchMode):
             return func(*args, **kwargs)
         self.has_drawn = True
         return variant(*args, **kwargs | {"generator": self._generator})
+
+
+class AsTheDefault(KeyedDraws):  # type: ignore[no-untyped-call]
+    """Its generator also takes this thread's `manual_seed`, `set_rng_state` and `fork_rng`.
+
+    Code rewinds the default generator to repeat a draw, as for a scan and then for its mask.
+    """
+
+    def __enter__(self) -> Any:
+        vars(torch.random)["default_generator"] = _default  # by which those functions find it
+        self._outer, _default.generator = _default.generator, self._generator
+        return super().__enter__()  # type: ignore[no-untyped-call]
+
+    def __exit__(self, *ending: Any) -> None:
+        _default.generator = self._outer
+        super().__exit__(*ending)  # type: ignore[no-untyped-call]
+
+
+class _Default(threading.local):
+    generator = torch.default_generator
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self.generator, name)
+
+
+_default = _Default()
+
+
+def draws_of(arithmetic: int) -> type[KeyedDraws]:
+    """Returns the context for a job's steps. Release 0.3.0 ignored a rewinding."""
+    return AsTheDefault if arithmetic > SECOND.arithmetic else KeyedDraws
 
 
 class NoDraws(KeyedDraws):  # type: ignore[no-untyped-call]
