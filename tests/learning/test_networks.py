@@ -27,6 +27,7 @@ from splitledger.learning.network.building import build_network, network_of
 from splitledger.learning.network.check import check_network
 from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.network.user_code import code_digest
+from splitledger.learning.norms import mending_norms
 from splitledger.learning.tasks.findings import auroc
 from splitledger.learning.tensors import decode
 from splitledger.learning.terms import own_terms
@@ -66,7 +67,7 @@ def test_batch_norm_and_torch_optimisers_train_as_in_plain_pytorch(monkeypatch) 
 
         scans, labels = hospital.read(batch)
         whole.zero_grad()
-        with using_chains():
+        with using_chains(), mending_norms():
             logits = plain.head(plain.trunk(plain.bottom(network_of(job).images(scans))))
             plain.task.loss(logits, torch.tensor(labels)).backward()
         with monkeypatch.context() as patch:  # ours take roots that are the same on any processor

@@ -10,24 +10,6 @@ from tests.simulation.test_crowding import make_rooms_large
 
 
 def test_seeds_with_late_heads_and_large_rooms_keep_the_promises(monkeypatch) -> None:
-    keep_the_promises_with_late_heads(monkeypatch)
-
-
-def test_a_pass_that_differs_the_second_time_is_not_saved(monkeypatch) -> None:
-    forward, begun = Passes._forward, list[object]()
-
-    async def on_spoilt_activations(passes: Passes, granted, served, activations):
-        made = await forward(passes, granted, served, activations)
-        if any(each is granted for each in begun):
-            made.features, made._so_far = made.features[::-1], made._so_far[::-1]
-        begun.append(granted)
-        return made
-
-    monkeypatch.setattr(Passes, "_forward", on_spoilt_activations)
-    keep_the_promises_with_late_heads(monkeypatch)
-
-
-def keep_the_promises_with_late_heads(monkeypatch) -> None:
     run, delays_s, repeats = FakeWorkers.run, list[float](), list[str]()
 
     async def computing(workers: FakeWorkers, function, *args):

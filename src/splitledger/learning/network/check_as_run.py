@@ -129,8 +129,10 @@ def _check_steps_apart(network: BuiltNetwork) -> None:
 def _check_against_the_model(network: BuiltNetwork, studies: int) -> None:
     built = build_network(network.choice, network.setting)
     move_weights(held := nn.ModuleDict(built.parts))
-    model = InParts(**built.parts) if network.choice.one_model else nn.Sequential(layers_of(built))
-    model.train()
+    model: nn.Module = nn.Sequential(layers_of(built)).train()
+    # `forward` may have a branch for one study, which `agreement.py` tries if a batch can take it.
+    if network.choice.one_model or studies == 1:
+        model = InParts(**built.parts).train()
     tensors, scans = tensors_of(held), network.made_up_scans(studies)
     weights = {name: tensors[name].detach().clone() for p in network.parts for name in p.initial}
     trained = {name: tensors[name] for part in network.parts for name in part.trained}
