@@ -121,8 +121,14 @@ class OwnStudies:
         return identities_of(studies, self._relations, self.known)
 
     def sides(self) -> Sides:
-        each = (self.known[study.name].digest + study.labels.tobytes() for study in self.held_out)
-        scored = digest(b"".join(sorted(each)))
+        def content(study: Study) -> bytes:
+            first = self.known[study.name].digest + study.labels.tobytes()
+            if self._wanted.arithmetic < 3:  # whose records have digests of only this much
+                return first
+            further = b"".join(self.known[view.name].digest for view in study.further)
+            return first + further + np.array(study.variables, np.float32).tobytes()
+
+        scored = digest(b"".join(sorted(map(content, self.held_out))))
         return replace(self._relations.sides(self._division), scored=scored, window=self._window)
 
     def require_untrained(self) -> None:
@@ -333,6 +339,8 @@ def scan_and_digests(has_masks: bool, arithmetic: int, study: Study) -> tuple[Fl
     if isinstance(scan := attempt(study.decode), str):
         return scan
     whole, patient = digest(scan.tobytes()), study.read_patient()
+    if study.as_listed not in (None, whole):
+        return sources.IS_RANDOM
     pixels = sources.digest_picture(scan[:-1] if has_masks else scan)
     own = patients.digest_in(arithmetic, patient)
     spellings = patients.digest_as_spelt(patient), *patients.alike(patient)

@@ -9,9 +9,11 @@ import functools
 import logging
 import random
 import threading
+import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from types import ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -37,6 +39,10 @@ _IN_THE_CACHE = np.empty(0, np.float32)  # the labels of a study that has a mask
 _WAY_OF_READING = {1: 6, 2: 7, 3: 9}  # by the arithmetic, so that no run takes another's scans
 _ITEMS_READ_TWICE = 8
 _FEW_FILES = 10  # if more are missing and none is there, the folder is at fault
+IS_RANDOM = (
+    "it differs each time that it is read. Move the random transforms to the network's `augment`, "
+    "where they can be replayed."
+)
 _WHOSE_STUDY = (
     "it has no patient, and other patients' studies may have the same number. Give the row its "
     "patient, name that column in `scans.patient_column`, or give each study an ID of its own, "
@@ -44,6 +50,7 @@ _WHOSE_STUDY = (
 )
 # Several steps may read at once if the cache is gone, and a `Dataset` may share a file's position.
 _reading_an_item = threading.RLock()
+_after_import = weakref.WeakKeyDictionary[ModuleType, Callable[[], None]]()
 
 
 class Study(NamedTuple):
@@ -61,6 +68,7 @@ class Study(NamedTuple):
     subgroups: tuple[str, ...] = ()  # its cells in the columns of `Wanted.by`
     further: tuple["Study", ...] = ()  # its views after the first, which the fields above describe
     variables: tuple[float, ...] = ()  # as `variables.values_of` gives them
+    as_listed: bytes | None = None  # the digest that decoding an item must give again
 
     @property
     def views(self) -> tuple["Study", ...]:
@@ -279,7 +287,8 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
                 labels, is_by_place = _labels_of(item, wanted, names, doubts)
                 study, *further = _views_in(name, dataset, index, item, wanted)
                 patient = _patient_of(item, scans.patient_column, wanted.arithmetic_of_labels)
-                cells = tuple(str(np.asarray(_field(item, key)).item()) for key in wanted.by)
+                given = (np.asarray(_field(item, key)).item() for key in wanted.by)
+                cells = tuple("" if each is None else str(each) for each in given)
                 study = study._replace(labels=labels, is_by_place=is_by_place, subgroups=cells)
                 study = study._replace(
                     further=tuple(further), variables=_variables(item, wanted, doubts)
@@ -313,15 +322,14 @@ def _views_in(name: str, dataset: Any, index: int, item: Any, wanted: Wanted) ->
 def _view_in(name: str, dataset: Any, index: int, item: Any, wanted: Wanted) -> Study:
     decode = functools.partial(_decoded, dataset, index, wanted)
     if index < _ITEMS_READ_TWICE and decode().tobytes() != decode().tobytes():
-        raise BadInputError(
-            "it differs each time that it is read. Move the random transforms to the "
-            "network's `augment`, where they can be replayed."
-        )
+        raise BadInputError(IS_RANDOM)
     given = _with_four_axes(item, "image", wanted.shape)
     if wanted.arithmetic >= 2:
         channels.require_enough(len(given), wanted.shape)
     digest_file = functools.partial(bytes, digest_picture(given))
     view = Study(name, np.empty(0, np.float32), None, decode, None, digest_file=digest_file)
+    if wanted.arithmetic >= 3 and not wanted.is_for_a_test:
+        view = view._replace(as_listed=digest(_decoded([item], 0, wanted).tobytes()))
     if len(given) == 1 or (given != given[:1]).any():
         return view._replace(has_separate_channels=functools.partial(bool, len(given) > 1))
     return view
@@ -351,7 +359,10 @@ def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool |
     module, _, function = str(scans.dataset).partition(":")
     try:
         with own_modules(scans.path), _seeded():
-            made = getattr(imported(module, scans.path), function)(hospital)
+            # A module may seed or draw as it is imported, which only a process's first call sees.
+            code = imported(module, scans.path)
+            _after_import.setdefault(code, _generators_now())()
+            made = getattr(code, function)(hospital)
         found: list[tuple[str, bool | None, Any]] = [("item", None, made)]
         if isinstance(made, tuple) or _is_a_list_of_two(made):
             training, held_out = made
@@ -374,16 +385,28 @@ def _seeded() -> Iterator[None]:
     """Or a function that shuffles its studies would divide them anew in every process."""
     import torch
 
-    pythons, numpys = random.getstate(), np.random.get_state()
-    with torch.random.fork_rng(devices=[]):
-        torch.default_generator.manual_seed(0)
-        random.seed(0)
-        np.random.seed(0)
-        try:
-            yield
-        finally:
-            random.setstate(pythons)
-            np.random.set_state(numpys)
+    restore = _generators_now()
+    torch.default_generator.manual_seed(0)
+    random.seed(0)
+    np.random.seed(0)
+    try:
+        yield
+    finally:
+        restore()
+
+
+def _generators_now() -> Callable[[], None]:
+    """Returns a function that puts the default generators back as they are now."""
+    import torch
+
+    pythons, numpys, torchs = random.getstate(), np.random.get_state(), torch.get_rng_state()
+
+    def restore() -> None:
+        random.setstate(pythons)
+        np.random.set_state(numpys)
+        torch.set_rng_state(torchs)
+
+    return restore
 
 
 def _is_a_list_of_two(made: Any) -> bool:

@@ -208,22 +208,19 @@ class Table:
         elif not self.mask_column:
             meanings |= {c: functools.partial(self._compared, column=c) for c in self._own_columns}
         for column in filter(None, dict.fromkeys([*self.subgroup_columns, *meanings])):
-            unread = [row[column] for row in rows if self._is_unread(row[column])]
-            given = (row[column] for row in rows if not cells.is_blank(row[column], 2))
-            given = (cell for cell in given if cell not in unread)
+            is_label = column in (self._names_column, *self._own_columns)
+            unread = [row[column] for row in rows if is_label and self._is_unread(row[column])]
+            given = (row[column] for row in rows if self._has_a_value(row[column], column))
             said = [*{meanings.get(column, cells.folded)(cell): cell for cell in given}.values()]
             if of == "study" and column not in meanings:  # such as each view's own projection
                 said = [" + ".join(sorted(said, key=cells.folded))]
             if len(said) > 1:
                 problem = _disagreement(column, said[0], said[1], of)
-                of_values = self._names_column, *self._own_columns, *self._variable_columns.values()
-                if column not in of_values:
+                if not (is_label or column in self._variable_columns.values()):
                     raise problem
                 self.doubts.note(problem)
                 said = [_UNKNOWN]
-            # A word for no value may be one of the job's own classes or categories.
-            words = sorted(row[column] for row in rows if row[column] and self._arithmetic >= 3)
-            merged[column] = next(iter(said or unread or words), "")
+            merged[column] = next(iter(said or unread), "")
         return merged
 
     def require_names_mean_presence(self, files: list[list[Row]]) -> None:
@@ -242,6 +239,16 @@ class Table:
         unknown = [each for each in unknown if cells.bare(each) not in usual]
         if found := found + [each for each in unknown if mentions.may_say(each, are_classes)]:
             raise mentions.refusal(found, self._scans.other_columns if is_new else None)
+
+    def _has_a_value(self, cell: str, column: str) -> bool:
+        """A word for no value, such as `-`, may be one of the job's own classes or categories."""
+        if not (cells.is_blank(cell, 2) or self._is_unread(cell)):
+            return True
+        own = [*self._findings] if column == self._names_column and self._arithmetic >= 3 else []
+        for name, variable in self._packing.variables.items():
+            if self._variable_columns[name] == column and self._wanted.arithmetic >= 3:
+                own += map(str, variable)
+        return bool(cell) and any(cells.match(cell, each) == cells.Match.TEXT for each in own)
 
     def _is_unread(self, cell: str) -> bool:
         return cells.is_unread(cell, self._scans.unread, self._arithmetic)

@@ -113,7 +113,10 @@ def in_dataset(function: str, model: Model) -> NewScans:
     config = None if isinstance(model, ExportedModel) else model.config
     own, shape = config and config.scans, model.network.input_shape
     hospital = config.name if config else EXTERNAL
-    scans = Scans(dataset=function, path=(own and own.path) or str(Path.cwd()))
+    # The working folder comes first, as for an exported model: it may have a new cohort's copy.
+    package, here = re.split("[.:]", function)[0], Path.cwd()
+    is_here = (here / f"{package}.py").exists() or any((here / package).glob("*.py"))
+    scans = Scans(dataset=function, path=(not is_here and own and own.path) or str(here))
     if not model.network.packing.is_plain:
         return _listed(functools.partial(sources.list_dataset, scans, hospital), model)
     return {
