@@ -1,6 +1,6 @@
 rule_files: [alerts.yml]
 tests:
-  - name: a run that stands still alerts, unless it is paused or finished
+  - name: a run that stands still alerts, unless it is paused, and so does a server between jobs
     interval: 1m
     input_series:
       - {series: 'splitledger_saved_steps_total{run="stuck"}', values: 0+60x5 300x20}
@@ -19,6 +19,7 @@ tests:
           - {labels: '{alertname="NothingSaved", run="stuck"}', value: 1}
           - {labels: '{alertname="QueueNeedsOperator", run="earlier"}', value: 1}
           - {labels: '{alertname="TrunkServerDown", run="stuck"}', value: 1}
+          - {labels: '{alertname="TrunkServerDown", run="over"}', value: 1}
   - name: a node that is slow most of the time is named, and one that was slow once is not
     interval: 1m
     input_series:

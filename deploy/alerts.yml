@@ -22,7 +22,7 @@ groups:
         expr: splitledger_hospital_not_saving == 1
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.hospital }} has steps left and saves none."}
+        annotations: {summary: "{{ $labels.hospital }} is out of touch, or has steps left and saves none."}
       - alert: HospitalOftenRefused
         expr: |
           rate(splitledger_hospital_refused_steps_total[15m])
@@ -31,7 +31,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Over a fifth of the steps of {{ $labels.hospital }} are refused."}
       - alert: TrunkServerDown
-        expr: splitledger_trunk_ready == 0 unless on (run) splitledger_phase{phase="finished"} == 1
+        expr: splitledger_trunk_ready == 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.server }} takes no steps. Start it, or retire it."}
@@ -58,7 +58,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A snapshot has lacked a part for an hour."}
 
-  - name: splitledger-site  # for a hospital's IT, from `start --metrics-file`
+  - name: splitledger-site  # for a hospital's IT, from `--metrics-file`
     rules:
       - alert: SiteNotRunning
         expr: time() - splitledger_site_written_timestamp_seconds > 60 and splitledger_site_done == 0

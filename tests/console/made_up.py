@@ -64,7 +64,7 @@ class MadeUp:
     def refuse(self, hospital: str, reason: Reason) -> None:
         self.write(Refuse(self._next(hospital), reason))
 
-    def look(self, after_s: float = 2) -> Overview:
+    def look(self, after_s: float = 2, **otherwise: object) -> Overview:
         self.time += after_s
         each = Vitals(
             0, 0, True, 0.5, 0, 0, self.waiting, list(self.connected), self.disk, self.slow
@@ -72,7 +72,9 @@ class MadeUp:
         vitals = dict.fromkeys(self.job.servers, each)
         around = Surroundings(dict.fromkeys(self.job.members, "follower"))
         self.chronicle.note_all_read(self.time)
-        overview = survey(self.job, "run", self.chronicle, Look(self.time, vitals, around))
+        overview = survey(
+            self.job, "run", self.chronicle, Look(self.time, vitals, around)._replace(**otherwise)
+        )
         overview.notices = list(notices(overview, None))
         self.store.write(self.chronicle, overview, self._steps, self._rounds)
         self._steps, self._rounds = [], []

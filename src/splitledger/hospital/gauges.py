@@ -19,6 +19,31 @@ from splitledger.transport.trust import Trust
 log = logging.getLogger(__name__)
 
 
+def write_metrics(path: Path, exposition: bytes) -> None:
+    try:
+        # node_exporter runs as another user, so the folder must limit who reads the file.
+        write_durably(path, exposition, mode=0o644)
+    except OSError as error:
+        log.warning("could not write the metrics to %s: %s", path, error.strerror)
+
+
+def of_the_site(name: str, run: str, trust: Trust, waits: Waits, is_done: bool) -> Metrics:
+    """Returns the metrics that a hospital has between jobs too."""
+    metrics = Metrics("splitledger_site", run=run, hospital=name)
+    metrics.gauge("written_timestamp_seconds", "When this file was written", time.time())
+    metrics.gauge("done", "1 if the hospital has finished, and need not run any more", is_done)
+    metrics.gauge("waiting", "1 if the hospital is waiting", bool(waits.describe()))
+    expires = trust.own.expires.timestamp()
+    metrics.gauge("certificate_expiry_timestamp_seconds", "When the certificate expires", expires)
+    return metrics
+
+
+def add_progress(metrics: Metrics, saved: int, total: int, is_paused: bool) -> None:
+    metrics.gauge("job_steps", "This hospital's steps in the job", total)
+    metrics.gauge("saved_steps", "Saved steps applied to the weights", saved)
+    metrics.gauge("paused", "1 if the operator has paused the run", is_paused)
+
+
 @dataclass
 class Gauges:
     _path: Path
@@ -33,30 +58,15 @@ class Gauges:
         """And once more at the end, so that a hospital that is done does not look dead."""
         try:
             while True:
-                await asyncio.to_thread(self._write, self._exposition())
+                await asyncio.to_thread(write_metrics, self._path, self._exposition())
                 await asyncio.sleep(METRICS_EVERY_S)
         finally:
-            self._write(self._exposition())
-
-    def _write(self, exposition: bytes) -> None:
-        try:
-            # node_exporter runs as another user, so the folder must limit who reads the file.
-            write_durably(self._path, exposition, mode=0o644)
-        except OSError as error:
-            log.warning("could not write the metrics to %s: %s", self._path, error.strerror)
+            write_metrics(self._path, self._exposition())
 
     def _exposition(self) -> bytes:
-        metrics = Metrics("splitledger_site", run=self._config.run, hospital=self._config.name)
-        state, latest, expires = self._state, self._latest, self._trust.own.expires.timestamp()
-        metrics.gauge("written_timestamp_seconds", "When this file was written", time.time())
-        metrics.gauge("job_steps", "This hospital's steps in the job", state.batches.total)
-        metrics.gauge("saved_steps", "Saved steps applied to the weights", state.batches.saved)
-        metrics.gauge("paused", "1 if the operator has paused the run", state.paused)
-        metrics.gauge("done", "1 if the hospital has finished", state.scored)
-        metrics.gauge("waiting", "1 if the hospital is waiting", bool(self._waits.describe()))
-        metrics.gauge(
-            "certificate_expiry_timestamp_seconds", "When the certificate expires", expires
-        )
+        state, latest, config = self._state, self._latest, self._config
+        metrics = of_the_site(config.name, config.run, self._trust, self._waits, state.scored)
+        add_progress(metrics, state.batches.saved, state.batches.total, state.paused)
         for event in ("submitted", "saved", "refused"):
             metrics.counter(
                 "steps", "Steps since the process started", self._told[event], event=event

@@ -33,9 +33,11 @@ from splitledger.protocol.messages import (
     AskRevoked,
     Done,
     FetchCode,
+    LookAround,
     QueueNews,
     Revoked,
     StoreCode,
+    Surroundings,
 )
 from splitledger.protocol.notices import (
     Answer,
@@ -53,7 +55,7 @@ from splitledger.transport.network import TlsNetwork
 log = logging.getLogger(__name__)
 
 _LONGEST_S = 60.0  # of a conversation that carries no code
-Opening = AskQueue | AskRevoked | AskEarlier | FetchCode | StoreCode | Notice
+Opening = AskQueue | AskRevoked | AskEarlier | FetchCode | StoreCode | LookAround | Notice
 
 
 class Contacts(contextlib.ExitStack):
@@ -212,6 +214,10 @@ class Contacts(contextlib.ExitStack):
         async with self.opened(server, AskRevoked()) as channel:
             return await channel.receive(Revoked)
 
+    async def surroundings(self, server: str) -> Surroundings:
+        async with self.opened(server, LookAround()) as channel:
+            return await channel.receive(Surroundings)
+
     async def _compare(
         self, server: str, may_wait: bool = False, reads_on: bool = False
     ) -> list[Record] | None:
@@ -290,5 +296,5 @@ def _outgoing(opening: Opening) -> AskQueue | AskRevoked | FetchCode | SiteNotic
     if isinstance(opening, Notice):
         assert isinstance(opening.statement, Answer | SiteReport | Serving)
         return SiteNotice(opening.statement, opening.certificate, opening.proof)
-    assert not isinstance(opening, StoreCode | AskEarlier)
+    assert not isinstance(opening, StoreCode | AskEarlier | LookAround)
     return opening

@@ -33,10 +33,13 @@ from splitledger.protocol.messages import (
     Done,
     FetchCode,
     Inspect,
+    LookAround,
     Message,
     QueueNews,
+    RaftRole,
     Status,
     StoreCode,
+    Surroundings,
 )
 from splitledger.protocol.notices import Answer, Notice, SiteNotice
 from splitledger.protocol.ports import Channel, DeclinedError
@@ -107,6 +110,8 @@ class Desk:
                     await channel.send(self._check_in(channel.peer, opening))
                 case Inspect() if role_of(channel.peer) == "operator":
                     await channel.send(await self._status(opening))
+                case LookAround() if role_of(channel.peer) == "operator":
+                    await channel.send(await self._surroundings())
                 case _:
                     await upgrade.answer(self._copy, channel, opening)
         except (OSError, BadInputError) as error:
@@ -173,6 +178,13 @@ class Desk:
         since_s, number = now_s() - 1.5 * CHECK_IN_EVERY_S, self._scribe.generation.number
         fresh = ((member, said) for member, (said, at_s) in self._members.items() if at_s > since_s)
         return {member: said.waiting for member, said in fresh if said.generation == number}
+
+    async def _surroundings(self) -> Surroundings:
+        """A member without a quorum may run no etcd, but still calls each server in turn."""
+        since_s = now_s() - 2 * CHECK_IN_EVERY_S * len(self._copy.servers)
+        running = (member for member, (_, at_s) in self._members.items() if at_s > since_s)
+        roles: dict[str, RaftRole] = dict.fromkeys(running, "leaderless")
+        return Surroundings(roles | await self._scribe.raft_roles())
 
     async def _status(self, request: Inspect) -> Status:
         """Tells `recover` of the queue, as a job's process tells it of that job's log."""

@@ -29,7 +29,7 @@ from splitledger.ledger.client import EtcdLedger
 from splitledger.protocol.alliance import Record, chain_after
 from splitledger.protocol.entries import encode
 from splitledger.protocol.generations import AWAITED_LOG, AWAITED_RECOVERY, Generation
-from splitledger.protocol.messages import QueueNews
+from splitledger.protocol.messages import QueueNews, RaftRole
 from splitledger.protocol.notices import Imported, Notice, Statement
 from splitledger.protocol.ports import (
     LedgerBehindError,
@@ -128,6 +128,9 @@ class Scribe:
         earlier = sum(news.is_in_touch and news.generation < number for news in heard)
         alike = 1 + sum(news.generation >= number for news in heard)
         return self.is_in_touch or (earlier < alike and self._asked.keys() >= {*self._others})
+
+    async def raft_roles(self) -> dict[str, RaftRole]:
+        return await self._ledger.raft_roles() if self._ledger else {}
 
     async def run(self, ledger: EtcdLedger, generation: Generation) -> None:
         """Reads one generation of the ledger, until it is cancelled."""

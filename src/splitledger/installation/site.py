@@ -21,6 +21,7 @@ from splitledger.config.timing import (
     FAILED_APART_S,
     FAILING_APART_S,
     LOOK_S,
+    METRICS_EVERY_S,
     REFILL_TURN_S,
 )
 from splitledger.errors import BadInputError, FatalError, LostStartError
@@ -37,6 +38,7 @@ from splitledger.installation.folders import (
     note_servers,
     policy_of,
 )
+from splitledger.installation.site_gauges import SiteGauges
 from splitledger.installation.twins import Twins
 from splitledger.outcomes import Outcome
 from splitledger.protocol.alliance import Alliance
@@ -53,7 +55,8 @@ class Site(Node):
         self, copy: Copy, contacts: Contacts, log_format: str, metrics_file: Path | None
     ) -> None:
         super().__init__(copy, contacts, log_format)
-        self._metrics_file = metrics_file
+        trust = contacts.network.trust
+        self._gauges = SiteGauges(metrics_file, copy, trust, self._waits) if metrics_file else None
         self._laid_out: object = None
         self._mirror_due_s: dict[str, float] = {}  # by run: when it is next checked
         self._sealed: dict[str, tuple[object, float]] = {}  # by run: as it stood, and until when
@@ -64,7 +67,21 @@ class Site(Node):
 
     async def run(self, *beside: Work) -> None:
         self._twins.require_not_replaced()
-        await super().run(*beside)
+        try:
+            await super().run(*beside, self._keep_doing(self._write_gauges))
+        except JobEndedError as end:
+            if self._gauges and not end.status:
+                await self._gauges.write(None, is_done=True)
+            raise
+
+    async def _write_gauges(self) -> None:
+        if self._gauges:
+            own = (job for job in self._copy.queue.open if job.is_first or not self.is_for_one_job)
+            unfinished = (
+                job for job in own if not (job.finished or job.site_is(self._name, "done"))
+            )
+            await self._gauges.write(next(filter(self._takes_part_in, unfinished), None))
+        await asyncio.sleep(METRICS_EVERY_S / 2)
 
     async def _start_up(self) -> None:
         with contextlib.suppress(OSError):  # it asks again soon
@@ -320,7 +337,7 @@ class Site(Node):
             return ["--ended", "--rebuilds"]
         if self._job(duty).is_over:
             return ["--ended"]
-        metrics = ["--metrics-file", self._metrics_file] if self._metrics_file else []
+        metrics = ["--metrics-file", self._gauges.file_of_the_process()] if self._gauges else []
         return ["--served", self._twins.serving().turn, *metrics]
 
     def _questions_about(self, job: Queued) -> list[str]:

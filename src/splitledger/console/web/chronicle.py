@@ -4,6 +4,7 @@ It reads the log with the rules of every server. The log has no times, so a fact
 look that found it, and not at all if it happened while nobody was looking.
 """
 
+from collections.abc import Mapping
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -46,6 +47,8 @@ class Look(NamedTuple):
     time: float
     vitals: dict[str, Vitals]  # of those that answer
     surroundings: Surroundings | None  # the ledger members, as one server sees them
+    serving: Mapping[str, bool] = {}  # whether each server's `serve` answers, if there is a queue
+    has_ended: bool = False  # the queue says that the job is over, whatever its log says
 
 
 class Decided(NamedTuple):

@@ -25,11 +25,13 @@ from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import folder_of, lay_out
 from splitledger.protocol.alliance import Alliance
+from splitledger.protocol.messages import RaftRole, Surroundings
 from splitledger.protocol.queue import Queued
 
 log = logging.getLogger(__name__)
 
 _ASK_EVERY_S = 2.0
+_ASKED_OF_MEMBERS = 3  # servers
 _SEEK_EVERY_S = 10.0  # while it is not known whether the servers keep a queue at all
 
 
@@ -38,6 +40,8 @@ class Following:
         self.home = self.folder = home  # the one that was named, and that of the job shown
         self._queue: Alliance | None = None  # None unless the servers are known to keep one
         self._is_answered = True
+        self.serving: dict[str, bool] = {}  # with the next, how the nodes are, also between jobs
+        self.surroundings: Surroundings | None = None
 
     async def run(self) -> None:
         credentials = Credentials(Path(self.home.node(OPERATOR).credentials))
@@ -48,17 +52,21 @@ class Following:
                 await self._follow(Copy(self.home.node_file(OPERATOR)))
             except (OSError, BadInputError, FatalError) as error:
                 log.warning("the console cannot read the queue of jobs: %s", error)
-                self._is_answered = False
+                self._is_answered, self.serving, self.surroundings = False, {}, None
                 await asyncio.sleep(_SEEK_EVERY_S)
 
     def notices(self, overview: Overview) -> Iterator[Notice]:
         if self._queue:
             yield from queue_notices(self._queue, overview, self._is_answered)
 
+    def has_ended_unfinished(self, run: str) -> bool:
+        job = self._queue.by_run.get(run) if self._queue else None
+        return bool(job and job.is_over and not job.has_final_snapshot)
+
     def has_ended(self, run: str, position: int) -> bool:
         """Whether that is all of a closed job's log, so no server need keep it open to be asked."""
         job = self._queue.by_run.get(run) if self._queue else None
-        return bool(job and job.has_final_snapshot and position >= job.end)
+        return bool(job and (job.is_removed or (job.is_over and position >= job.end)))
 
     async def _follow(self, copy: Copy) -> None:
         with Contacts(copy, copy.config.answers_egress_path) as contacts:
@@ -66,8 +74,11 @@ class Following:
                 self._take(copy)
                 # A server that keeps no queue logs each question about one.
                 if copy.is_in_use or not await asyncio.to_thread(self._is_job_at_work):
-                    self._is_answered = bool(await contacts.compare_with_all())
+                    self._is_answered = bool(answered := await contacts.compare_with_all())
                     self._take(copy)
+                    if copy.is_in_use:
+                        self.serving = {name: name in answered for name in copy.servers}
+                        self.surroundings = await _members_seen_by(answered, contacts)
                 await asyncio.sleep(_ASK_EVERY_S if copy.is_in_use else _SEEK_EVERY_S)
 
     def _take(self, copy: Copy) -> None:
@@ -83,14 +94,27 @@ class Following:
         with contextlib.suppress(sqlite3.Error, msgspec.DecodeError):
             stored = Store(self.folder.console).overview_json()
             overview = msgspec.json.decode(stored or b"", type=Overview)
-            return overview.phase != "finished" and any(each.vitals for each in overview.servers)
+            return not overview.is_over and any(each.vitals for each in overview.servers)
         return False
 
 
+async def _members_seen_by(servers: list[str], contacts: Contacts) -> Surroundings | None:
+    """Asks a few servers, as one of them may be cut off from a member that works."""
+    seen = list[dict[str, RaftRole]]()
+
+    async def ask(server: str) -> None:
+        seen.append((await contacts.surroundings(server)).members)
+
+    if not (servers and await contacts.with_each(ask, servers[:_ASKED_OF_MEMBERS])):
+        return None
+    roles = (pair for members in seen for pair in members.items())
+    return Surroundings(dict(sorted(roles, key=lambda pair: pair[1] != "leaderless")))
+
+
 def _shown_job(queue: Alliance) -> Queued:
-    """Returns the running job that was opened first, or else the last that has finished."""
-    finished = (job for job in queue.jobs if job.has_final_snapshot and not job.is_removed)
-    last = max(finished, key=lambda job: job.place, default=queue.first)
+    """Returns the running job that was opened first, or else the last that has ended."""
+    ended = (job for job in queue.jobs if job.has_had_a_turn and job.is_over and not job.is_removed)
+    last = max(ended, key=lambda job: job.place, default=queue.first)
     return min(queue.open, key=lambda job: job.place, default=last)
 
 
@@ -98,17 +122,16 @@ def queue_notices(queue: Alliance, overview: Overview, is_answered: bool) -> Ite
     """An urgent one also sets the metric `queue_needs_operator`."""
     see = "See `splitledger jobs DIR`."
     others = [job for job in queue.jobs if job.run != overview.run and not job.is_over]
-    if overview.phase == "finished":
-        if not is_answered:
-            words = "No trunk server answers, so the console cannot tell how later jobs stand"
-            yield Notice(True, words, "Are they running?")
-        for job in others[:3]:
-            awaited = f" for an answer from {some_of(job.unanswered)}" if job.unanswered else ""
-            yield Notice(False, f"Job {job.name} is {queue.state_of(job)}{awaited}", see)
-    else:
-        for job in (each for each in others if each.is_open):
-            advice = f"To watch it, give the console the folder jobs/{job.name}."
-            yield Notice(False, f"Job {job.name} is running too", advice)
+    if overview.is_over and not is_answered:
+        words = "No trunk server answers, so the console cannot tell how later jobs stand"
+        yield Notice(True, words, "Are they running?")
+    beside = [] if overview.is_over else [job for job in others if job.is_open]
+    for job in beside:
+        advice = f"To watch it, give the console the folder jobs/{job.name}."
+        yield Notice(False, f"Job {job.name} is running too", advice)
+    for job in [job for job in others if overview.is_over or job.unanswered][:3]:
+        awaited = f" for an answer from {some_of(job.unanswered)}" if job.unanswered else ""
+        yield Notice(False, f"Job {job.name} is {queue.state_of(job)}{awaited}", see)
     latest = max((job for job in queue.jobs if job.has_begun), key=lambda job: job.place)
     if latest.failure and not (latest.is_cancelled or latest.is_removed):
         yield Notice(True, f"Job {latest.name} has failed, because {latest.failure}", see)

@@ -9,7 +9,7 @@ def exposition(overview: Overview) -> bytes:
     metrics.gauge(
         "look_timestamp_seconds", "When the console last polled the servers", overview.time
     )
-    for phase in ("starting", "training", "paused", "closing", "finished"):
+    for phase in ("starting", "training", "paused", "closing", "finished", "ended"):
         metrics.gauge("phase", "1 for the run's phase", overview.phase == phase, phase=phase)
     metrics.gauge("job_steps", "Steps in the job", overview.total)
     metrics.counter("saved_steps", "Steps saved", overview.saved)
@@ -17,7 +17,7 @@ def exposition(overview: Overview) -> bytes:
         metrics.counter("refused_steps", "Steps refused", count, reason=reason)
     metrics.counter("log_entries", "Final entries in the log", overview.position)
     metrics.counter("rounds", "Versions of the trunk", overview.version)
-    pending = sum(bool(snapshot.awaited) for snapshot in overview.snapshots)
+    pending = sum(bool(snapshot.awaited) for snapshot in overview.snapshots if not overview.is_over)
     metrics.gauge("pending_snapshots", "Snapshots that lack a part", pending)
     words = "1 if the latest job has failed, or no server says how later jobs stand"
     metrics.gauge("queue_needs_operator", words, overview.does_queue_need_operator)
@@ -66,7 +66,8 @@ def _servers(overview: Overview, metrics: Metrics) -> None:
     metrics.gauge("trunk_budget_bytes", "Each server's memory for steps", overview.budget_bytes)
     for server in overview.servers:
         name, vitals = server.name, server.vitals
-        if server.stage in ("serving", "draining"):
+        is_known = server.is_needed or server.answers is not None
+        if is_known and server.stage in ("serving", "draining"):
             metrics.gauge(
                 "trunk_ready", "1 if the server accepts steps", not server.trouble, server=name
             )

@@ -17,13 +17,21 @@ _FIXES = {
 
 
 def notices(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
-    if overview.phase == "finished":
+    if overview.is_over:  # and the next job needs the same nodes
+        if any(server.answers for server in overview.servers):
+            yield from _servers(overview, has_begun=True)
+            yield from _ledger(overview)
         return
     has_begun = overview.phase != "starting"
     answers = [server.vitals for server in overview.servers if server.vitals]
+    if not answers and any(server.answers for server in overview.servers):
+        yield Notice(False, "The trunk servers are opening this job", "See `splitledger jobs DIR`.")
+        yield from _ledger(overview)
+        return
     if not answers:
         fix = f"The console needs {obstacle}." if obstacle else "Are they running?"
-        yield Notice(has_begun, "No trunk server answers", fix)
+        have_run = has_begun or any(server.answers is False for server in overview.servers)
+        yield Notice(have_run, "No trunk server answers", fix)
         return
     if not any(vitals.ready for vitals in answers):
         waits = sorted({vitals.waiting for vitals in answers if vitals.waiting})[:3]
@@ -39,13 +47,16 @@ def notices(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
     for name, cause in sorted(overview.slow.items()):
         fix = f"The others do its work, because {SYMPTOMS[cause]}. Check that machine."
         yield Notice(False, f"{name} is slow", fix)
+    folder = f"DIR/jobs/{overview.job}" if overview.job else "DIR"
     if overview.phase == "paused":
-        yield Notice(False, "The run is paused", "To continue, run `splitledger resume DIR`.")
+        yield Notice(False, "The run is paused", f"To continue, run `splitledger resume {folder}`.")
     for snapshot in overview.snapshots:
         if snapshot.final and snapshot.awaited:
             words = f"The final snapshot awaits {some_of(snapshot.awaited)}"
             yield Notice(
-                False, words, "If a site will never return, run `splitledger retire DIR SITE`."
+                False,
+                words,
+                f"If a site will never return, run `splitledger retire {folder} SITE`.",
             )
 
 
@@ -86,8 +97,10 @@ def _servers(overview: Overview, has_begun: bool) -> Iterator[Notice]:
 
 
 def _ledger(overview: Overview) -> Iterator[Notice]:
-    """Never urgent in itself: if the ledger stops, no server is ready, and that is."""
-    if names := [member.name for member in overview.members if member.trouble]:
+    """Names the members that are down, if any are, as the others cannot vote without them."""
+    troubled = [member for member in overview.members if member.trouble]
+    down = [member for member in troubled if member.raft_role == "silent"]
+    if names := [member.name for member in down or troubled]:
         fix = (
             "The ledger needs three of its four members. Start this member again, or replace its "
             "machine."
@@ -97,7 +110,7 @@ def _ledger(overview: Overview) -> Iterator[Notice]:
                 "The ledger needs three of its four members. If this lasts more than a minute, "
                 "check that they are running."
             )
-        yield Notice(False, f"{_are(names)} not voting", fix)
+        yield Notice(len(down) > 1, f"{_are(names)} not voting", fix)
 
 
 def _are(names: list[str]) -> str:

@@ -19,7 +19,6 @@ from splitledger.protocol.messages import Cause, RaftRole, Vitals
 from splitledger.protocol.steps import Reason
 
 GRACE_S = 5.0  # for failing over, and for the console's own delay
-LATEST_SNAPSHOTS = 50
 OFTEN = 5  # refusals among a hospital's recent outcomes: more than one fault usually costs it
 
 Health = Literal[
@@ -27,6 +26,7 @@ Health = Literal[
     "struggling",  # it saves steps, but many are refused
     "done",
     "paused",
+    "stopped",  # with its job
     "retired",
     "unknown",  # it has not been watched for long enough
     "awaited",  # it has never joined
@@ -55,6 +55,7 @@ class Hospital(msgspec.Struct):
     next_step: tuple[int, int]  # the incarnation and sequence of its oldest undecided step
     lately: list[Reason | None]  # its last outcomes, with None for a saved step
     own_score: float | None = None  # shared or not, if its records are at hand
+    epoch_steps: int = 1
 
 
 class Server(msgspec.Struct):
@@ -62,12 +63,16 @@ class Server(msgspec.Struct):
     stage: str
     vitals: Vitals | None
     peak_bytes: int
+    answers: bool | None = None  # its `serve`, if there is a queue
+    is_needed: bool = True  # by the job that is shown
 
     @property
     def trouble(self) -> str | None:
+        if not self.is_needed:
+            return "not answering" if self.answers is False else None
         if self.stage not in ("serving", "draining") or (self.vitals and self.vitals.ready):
             return None
-        return "not ready" if self.vitals else "not answering"
+        return "not ready" if self.vitals or self.answers else "not answering"
 
 
 class Member(msgspec.Struct):
@@ -113,7 +118,7 @@ class Notice(msgspec.Struct):
 class Overview(msgspec.Struct):
     run: str
     time: float
-    phase: Literal["starting", "training", "paused", "closing", "finished"]
+    phase: Literal["starting", "training", "paused", "closing", "finished", "ended"]
     position: int
     version: int
     saved: int
@@ -133,9 +138,15 @@ class Overview(msgspec.Struct):
     folder_bytes: int | None = None  # of a run on this machine
     events: list[Event] = []
     notices: list[Notice] = []
-    job: str = ""  # its name, if the console has moved on from the first
+    job: str = ""  # its name, unless it is the first
     does_queue_need_operator: bool = False
     slow: dict[str, Cause] = {}  # the servers and members that are slow beside their peers
+    read_at: float | None = None  # when the console last had the whole log
+
+    @property
+    def is_over(self) -> bool:
+        """A job has `ended` if it has failed or been cancelled without a final snapshot."""
+        return self.phase in ("finished", "ended")
 
 
 def survey(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
@@ -161,31 +172,52 @@ def _overview(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
         version=state.version,
         saved=state.saved,
         total=state.saved + state.steps_left,
-        steps_per_s=_rate(chronicle.recent),
+        steps_per_s=_rate(chronicle.recent) if look.vitals else 0.0,
         metric=state.metric,
         budget_bytes=job.trunk_memory_mib << 20,
         patience_s=patience_s,
-        hospitals=[_hospital(name, chronicle, look, patience_s) for name in state.accounts],
-        servers=[
-            Server(name, place.stage, look.vitals.get(name), chronicle.peaks_bytes.get(name, 0))
-            for name, place in state.roster.places.items()
+        hospitals=[
+            _hospital(name, chronicle, look, patience_s, job.batch_size) for name in state.accounts
         ],
+        servers=_servers(chronicle, look),
         members=[
             Member(name, around.members.get(name, "silent") if around else "unknown")
             for name in job.members
         ],
-        snapshots=snapshots[-LATEST_SNAPSHOTS:],
+        snapshots=snapshots,
         reasons=chronicle.reasons,
         refusals=chronicle.refusals,
         samples=chronicle.samples,
         learning=_learning(job, chronicle),
         slow={name: cause for each in look.vitals.values() for name, cause in each.slow.items()},
+        read_at=chronicle.read_at,
     )
-    if state.is_trained:
+    if look.has_ended and not state.finished:
+        overview.phase = "ended"
+    elif state.is_trained:
         overview.phase = "finished" if state.finished else "closing"
     elif state.paused:
         overview.phase = "paused"
     return overview
+
+
+def _servers(chronicle: Chronicle, look: Look) -> list[Server]:
+    """Between jobs, the alliance's present servers count too."""
+    state, peaks = chronicle.state, chronicle.peaks_bytes
+    stages: dict[str, str] = {name: place.stage for name, place in state.roster.places.items()}
+    if not (is_needed := not (state.finished or look.has_ended)):
+        stages |= dict.fromkeys(look.serving, "serving")
+    return [
+        Server(
+            name,
+            stage,
+            look.vitals.get(name),
+            peaks.get(name, 0),
+            look.serving.get(name),
+            is_needed,
+        )
+        for name, stage in stages.items()
+    ]
 
 
 def _learning(job: Job, chronicle: Chronicle) -> Learning:
@@ -200,15 +232,13 @@ def _learning(job: Job, chronicle: Chronicle) -> Learning:
         "Batch": f"{job.batch_size} studies",
         "Labels": "not protected" if epsilon is None else f"protected, with ε = {epsilon:g}",
     }
-    planned = sum(  # as a stop shortens what is left, and not the epochs that were done
-        job.epochs * math.ceil(account.studies / job.batch_size)
-        if name not in state.retired
-        else account.batches.saved
-        for name, account in state.accounts.items()
-    )
+    # By their studies, as a stop shortens what is left, and not the epochs that were done.
+    staying = [account for name, account in state.accounts.items() if name not in state.retired]
+    epoch_steps = sum(math.ceil(account.studies / job.batch_size) for account in staying)
+    saved = sum(account.batches.saved for account in staying)
     return Learning(
         network=[(name, words) for name, words in table.items() if words],
-        epoch=min(job.epochs, 1 + job.epochs * state.saved // max(1, planned)),
+        epoch=min(job.epochs, 1 + saved // max(1, epoch_steps)),
         epochs=job.epochs,
         best_epoch=next((each.epochs for each in state.snapshots if each.is_best), None),
         scores=by_epoch(chronicle.scores, list(state.batches_by_hospital())),
@@ -224,7 +254,7 @@ def by_epoch(scores: dict[int, dict[str, float]], hospitals: list[str]) -> list[
 
 def _troubles(overview: Overview) -> dict[str, Event]:
     """Each node's trouble now. Not being up is no trouble before the run begins, or after it."""
-    if overview.phase in ("starting", "finished"):
+    if overview.phase == "starting" or overview.is_over:
         return {}
     now, saved, found = overview.time, overview.saved, {}
     for name in overview.slow:
@@ -254,18 +284,22 @@ def _health(name: str, chronicle: Chronicle, look: Look, patience_s: float) -> H
     state, activity = chronicle.state, chronicle.activity(name)
     if name in state.retired:
         return "retired"
+    assert activity.quiet_since is not None and activity.seen_at is not None  # by `note_look`
+    quiet_s, unseen_s = look.time - activity.quiet_since, look.time - activity.seen_at
+    has_filed_all = state.is_trained and name not in state.snapshots[-1].awaited
+    is_expected = state.accounts[name].incarnation and not (has_filed_all or look.has_ended)
+    if is_expected and look.vitals and min(quiet_s, unseen_s) > GRACE_S:
+        return "absent"
     if not state.accounts[name].batches.left:
         return "done"
+    if look.has_ended:
+        return "stopped"
     if state.paused:
         return "paused"
     if not state.accounts[name].incarnation:
         return "awaited"
-    if not look.vitals:
+    if not any(vitals.ready for vitals in look.vitals.values()):
         return "unknown"
-    assert activity.quiet_since is not None and activity.seen_at is not None  # by `note_look`
-    quiet_s, unseen_s = look.time - activity.quiet_since, look.time - activity.seen_at
-    if min(quiet_s, unseen_s) > GRACE_S:
-        return "absent"
     # Coming back does not end a trouble: only a saved step does.
     trouble = chronicle.troubles.get(name)
     if len(activity.gaps_s) > 1:  # a site on a thin link has longer leases than the usual
@@ -277,7 +311,9 @@ def _health(name: str, chronicle: Chronicle, look: Look, patience_s: float) -> H
     return "saving" if activity.saved_at == activity.quiet_since else "unknown"
 
 
-def _hospital(name: str, chronicle: Chronicle, look: Look, patience_s: float) -> Hospital:
+def _hospital(
+    name: str, chronicle: Chronicle, look: Look, patience_s: float, batch_size: int
+) -> Hospital:
     state, activity = chronicle.state, chronicle.activity(name)
     account = state.accounts[name]
     return Hospital(
@@ -293,4 +329,5 @@ def _hospital(name: str, chronicle: Chronicle, look: Look, patience_s: float) ->
         score=account.score.value if account.score else None,
         next_step=(account.incarnation, account.sequence),
         lately=activity.lately,
+        epoch_steps=math.ceil(account.studies / batch_size),
     )

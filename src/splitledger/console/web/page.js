@@ -5,10 +5,11 @@
 const SHEET_STEPS = 256; // as in store.py
 const REFRESH_MS = 2000;
 const STALE_S = 20;
+const LISTED_SNAPSHOTS = 50;
 const HEALTH = { // the tone, and the word for it
   absent: ["bad", "out of touch"], stalled: ["bad", "not saving"], refused: ["bad", "refused"],
   struggling: ["wary", "struggling"],
-  awaited: ["wary", "not joined"], unknown: ["idle", "unknown"], paused: ["idle", "paused"],
+  awaited: ["wary", "not joined"], unknown: ["idle", "unknown"], paused: ["idle", "paused"], stopped: ["idle", "stopped"],
   saving: ["good", "saving"], done: ["plain", "done"], retired: ["idle", "retired"],
 };
 const REASONS = {
@@ -73,7 +74,7 @@ const mib = (bytes) => count(Math.round(bytes / 2 ** 20));
 const size = (bytes) => (bytes < 2 ** 30 ? `${mib(bytes)} MiB` : `${(bytes / 2 ** 30).toFixed(1)} GiB`);
 const clock = timeFormat({ timeStyle: "medium" });
 const dated = timeFormat({ dateStyle: "medium", timeStyle: "medium" });
-const isOver = () => overview.phase === "finished";
+const isOver = () => ["finished", "ended"].includes(overview.phase);
 const scoreOf = (hospital) => hospital.own_score ?? hospital.score;
 const isServing = (server) => ["serving", "draining"].includes(server.stage);
 
@@ -101,6 +102,7 @@ function showVerdict(tone, headline, notices = []) {
 function drawVerdict() {
   const { notices, phase } = overview;
   if (notices.some((notice) => notice.is_urgent)) showVerdict("bad", "This run needs you", notices);
+  else if (phase === "ended") showVerdict("wary", "The job was cancelled or has failed, and has no final snapshot", notices);
   else if (isOver()) showVerdict(notices.length ? "wary" : "good", "The run is finished, and its final snapshot is complete", notices);
   else if (phase === "starting") showVerdict("plain", "Waiting for the first step", notices);
   else if (notices.length) showVerdict("wary", "Worth a look", notices);
@@ -120,7 +122,7 @@ function drawFigures() {
   const [first, last] = [samples[0], samples.at(-1)];
   const mean = samples.length > 1 ? (last[1] - first[1]) / (last[0] - first[0]) : null;
   const rate = isOver() ? mean : overview.steps_per_s;
-  const working = hospitals.filter((each) => !["done", "retired"].includes(each.health));
+  const working = hospitals.filter((each) => !["done", "stopped", "retired"].includes(each.health));
   const scores = hospitals.map(scoreOf).filter((each) => each !== null);
   const score = scores.reduce((sum, each) => sum + each, 0) / scores.length;
   const { epoch, epochs, best_epoch, is_at_hand } = overview.learning;
@@ -129,7 +131,7 @@ function drawFigures() {
   fill("figures", [
     figure("Saved steps", count(saved), `of ${count(total)}`, "", bar(total ? saved / total : 1)),
     figure("Epoch", count(epoch), `of ${count(epochs)}${best_epoch ? `; the best is ${best_epoch}` : ""}`),
-    saved < total && figure("Time left", rate ? span((total - saved) / rate) : "unknown", rate ? "at this pace" : ""),
+    saved < total && !isOver() && figure("Time left", rate ? span((total - saved) / rate) : "unknown", rate ? "at this pace" : ""),
     rate !== null && figure("Steps a second", rate.toFixed(1), isOver() ? "on average" : ""),
     figure("Refused steps", count(refused), `${((100 * refused) / (saved + refused || 1)).toFixed(1)}%`),
     working.length && outOf("Hospitals saving", working, (each) => each.health === "saving", hasBad ? "bad" : ""),
@@ -173,8 +175,8 @@ function serverTile(server) {
   const { name, stage, vitals, peak_bytes } = server, budget = overview.budget_bytes;
   const title = row(make("b", "", name));
   if (!isServing(server)) return make("div", "tile idle", title, bar(0), row(small(stage)));
-  if (isOver()) return make("div", "tile", title, bar(peak_bytes / budget), row(small(peak_bytes ? `${mib(peak_bytes)} MiB` : "not seen")));
-  if (!vitals) return make("div", "tile wary", title, bar(0), row(toned("wary", "no answer")));
+  if (isOver() && server.answers !== false) return make("div", "tile", title, bar(peak_bytes / budget), row(small(peak_bytes ? `${mib(peak_bytes)} MiB` : "not seen")));
+  if (!vitals) return make("div", "tile wary", title, bar(0), row(toned("wary", server.answers ? "not ready" : "no answer")));
   const bytes = vitals.held_bytes;
   const state = vitals.ready ? (name in overview.slow ? "slow" : stage) : "not ready";
   const tile = make("div", vitals.ready && state !== "slow" ? "tile" : "tile wary", title, bar(bytes / budget),
@@ -199,7 +201,7 @@ function drawCore() {
     const word = { silent: "no answer", unknown: isOver() ? "stopped" : raft_role }[raft_role] ?? raft_role;
     return make("div", `tile ${tone}`, row(make("b", "", name)), row(toned(tone, word)));
   }));
-  fill("snapshots", overview.snapshots.toReversed().map(({ number, steps, final, awaited, is_best }) => {
+  fill("snapshots", overview.snapshots.slice(-LISTED_SNAPSHOTS).toReversed().map(({ number, steps, final, awaited, is_best }) => {
     const who = awaited.length > 3 ? `${awaited.length} parties` : awaited.join(", ");
     return line(cell(`${number}${final ? ", final" : ""}${is_best ? ", best" : ""}`), cell(`at step ${count(steps)}`),
       cell(awaited.length ? toned("wary", `awaits ${who}`) : toned("good", "complete")));
@@ -277,7 +279,7 @@ function drawChart() {
   const rates = samples.slice(1).map(([at, saved], n) => [at, (saved - samples[n][1]) / (at - samples[n][0])]);
   const most = Math.max(0.01, ...rates.map(([, rate]) => rate)), unit = 10 ** Math.floor(Math.log10(most)) / 2;
   const top = Math.ceil(most / unit) * unit, y = (rate) => floor - ((floor - 8) * rate) / top;
-  const edge = [[first, rates[0][1]], ...rates].map(([at, rate]) => `${x(at)},${y(rate)}`).join(" ");
+  const edge = rates.map(([at, rate], n) => `${x(samples[n][0])},${y(rate)} ${x(at)},${y(rate)}`).join(" ");
   const label = (at, words) => shape("text", { x: left - 8, y: at + 4, "text-anchor": "end" }, words);
   const rule = (at) => shape("line", { x1: left, x2: right, y1: at, y2: at });
   const laneY = (lane) => floor + 13 + 14 * lanes.indexOf(lane);
@@ -299,9 +301,11 @@ function drawChart() {
 
 // The life of a step. Each stage is a tone, a heading, and some words.
 
-function decidedLife([, , , batch, position, time, reason, place, server, shard, version, staleness, weight, round, next]) {
+function decidedLife([name, , , batch, position, time, reason, place, server, shard, version, staleness, weight, round, next]) {
   const when = `At position ${count(position)} of the log${time ? `, seen ${dated(time)}` : ""}.`;
-  const submitted = ["plain", "Submitted", `For batch ${count(batch)} of its hospital.`];
+  const { epoch_steps } = overview.hospitals.find((each) => each.name === name), epoch = Math.floor(batch / epoch_steps);
+  const submitted = ["plain", "Submitted",
+    `For batch ${count(batch % epoch_steps)} of its hospital's epoch ${count(epoch + 1)}. The log counts from 0, and calls that epoch ${count(epoch)}.`];
   if (reason) {
     return [submitted, ["bad", `Refused: ${reason}`, `${REASONS[reason] ? `Why: ${REASONS[reason]}. ` : ""}${when}`],
       next ? ["plain", "Tried again", "It changed no weights. Its batch went on as ", stepLink(next)]
@@ -381,7 +385,8 @@ async function refresh() {
   main.hidden = $("find").hidden = false;
   main.classList.remove("stale");
   $("run").textContent = `${overview.job ? `job ${overview.job}, ` : ""}run ${overview.run}`;
-  $("clock").textContent = `${isFile ? "a record of" : "as of"} ${dated(overview.time)}`;
+  $("clock").textContent = `${isFile ? "a record of" : "as of"} ${dated(overview.time)}`
+    + (!isOver() && overview.time - (overview.read_at ?? overview.time) > STALE_S ? `; the steps are as of ${dated(overview.read_at)}` : "");
   for (const draw of [drawVerdict, drawFigures, drawLearning, drawChart, drawEvents, drawHospitals, drawCore, drawRefusals]) draw();
   if (consoleTime - overview.time > STALE_S && !isOver()) {
     showStale("This page is out of date", "The console is catching up, or cannot write to its disk.");

@@ -8,7 +8,10 @@ from collections.abc import Iterator
 from importlib import resources
 from pathlib import Path
 
+import msgspec
+
 from splitledger.config.folder import RunFolder
+from splitledger.console.web.overview import Overview
 from splitledger.console.web.store import Store
 from splitledger.console.web.watch import look_once
 from splitledger.errors import BadInputError, FatalError
@@ -27,8 +30,12 @@ def page(store: Store | None = None) -> Iterator[str]:
     )
     yield frame.replace("{policy}", policy).replace("{style}", style)
     if store:
-        if (overview := store.overview_json()) is None:
-            raise FatalError("The console has no data about this run yet. Try again in a moment.")
+        overview = store.overview_json()
+        if overview is None or not msgspec.json.decode(overview, type=Overview).position:
+            raise FatalError(
+                "The console has not read this run's log yet. Check that the trunk servers run, "
+                "and try again."
+            )
         yield _record("overview", overview)
         for hospital, incarnation, number in store.sheets():
             sheet = store.sheet_json(hospital, incarnation, number)

@@ -12,6 +12,7 @@ import math
 import sqlite3
 import time
 from collections.abc import AsyncIterator
+from pathlib import Path
 
 import filelock
 import msgspec
@@ -29,6 +30,7 @@ from splitledger.console.web.notices import notices
 from splitledger.console.web.overview import Notice, Overview, survey
 from splitledger.console.web.store import Store
 from splitledger.errors import BadInputError, ClosedError, FatalError
+from splitledger.identity.credentials import Credentials
 from splitledger.operations.operator import Operator
 from splitledger.operations.orders import is_at_rest
 from splitledger.protocol import messages
@@ -129,6 +131,7 @@ class Watch:
         self._forked: set[str] = set()  # servers whose log does not continue what has been read
         self._certificates: list[Notice] = []
         self._looks = 0
+        self._is_of_a_later_job = bool(Credentials(Path(folder.node(OPERATOR).credentials)).job)
         self._at_hand = AtHand(folder, self._job.total_steps) if folder.is_on_one_machine else None
 
     def _recall(self) -> Chronicle | None:
@@ -245,16 +248,18 @@ class Watch:
             await self._write(None)
 
     async def _conclude(self, surroundings: Surroundings | None) -> None:
-        look = Look(time.time(), dict(self._vitals), surroundings)
+        queue = self._following
+        of_the_nodes = dict(self._vitals), queue.surroundings or surroundings, queue.serving
+        look = Look(time.time(), *of_the_nodes, queue.has_ended_unfinished(self._run))
         overview = survey(self._job, self._run, self._chronicle, look)
         overview.events += self._drill()
+        overview.job = self._folder.root.name if self._is_of_a_later_job else ""
         if self._at_hand:
             await asyncio.to_thread(self._at_hand.add_to, overview)
         of_queue = list(self._following.notices(overview))
         overview.does_queue_need_operator = any(notice.is_urgent for notice in of_queue)
         overview.notices = [*of_queue, *notices(overview, self._network.trust.obstacle)]
         overview.notices += self._certificates
-        overview.job = "" if self._folder == self._following.home else self._folder.root.name
         if self._forked:
             words = (
                 f"{', '.join(sorted(self._forked))}: the log differs from the log that the console "
