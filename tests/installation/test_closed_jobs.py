@@ -1,6 +1,7 @@
 """Closed jobs are opened and repaired in order, and none holds up another."""
 
 import asyncio
+import math
 from unittest import mock
 
 import msgspec
@@ -130,3 +131,13 @@ def test_a_closed_job_is_kept_while_its_code_stalls(lonely, monkeypatch, is_need
         running = process.run_server(node.copy.config, msgspec.json.decode(told, type=Share))
         [outcome] = await asyncio.gather(running, return_exceptions=True)
         assert kept and type(outcome) is (EOFError if is_needed else type(None))
+
+
+def test_a_server_whose_disk_is_dead_keeps_no_caller_waiting(lonely):
+    @played
+    async def _():
+        server = server_of(node := lonely("trunk-0"))
+        await node.hears_that_first_has_finished()
+        for written_s, is_coming in (math.inf, True), (-math.inf, False):
+            server._desk._written_s = written_s
+            assert server.open("operator", "") == is_coming

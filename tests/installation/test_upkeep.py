@@ -17,6 +17,7 @@ from splitledger.hospital import aftermath
 from splitledger.hospital.history import History
 from splitledger.hospital.history_file import HistoryWriter
 from splitledger.hospital.keeping import keep_unfinished, records_of
+from splitledger.hospital.process import links_of
 from splitledger.hospital.state import HospitalState
 from splitledger.installation import duties, steward
 from splitledger.installation import site as sites
@@ -254,3 +255,14 @@ def test_no_step_begins_until_the_log_has_the_zones_of_its_turn():
     assert TrunkServer._lacks_zones.fget(server) and not TrunkServer._credits_to_offer(server)
     server._state.roster.machines.zones.named_s = 9
     assert not TrunkServer._lacks_zones.fget(server)
+
+
+def test_a_hospital_that_starts_over_still_knows_the_later_servers(node):
+    @played
+    async def _():
+        own = node.copy.config, node.copy.credentials, {"trunk-0": "host-0:1"}
+        with contextlib.suppress(EOFError), links_of(*own) as network:
+            network.learn({"trunk-9": "host-9:1"})
+            raise EOFError
+        with links_of(*own) as network:
+            assert network.addresses["trunk-9"] == "host-9:1"

@@ -3,7 +3,8 @@
 import logging
 import random
 import stat
-from contextlib import closing, suppress
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -163,6 +164,8 @@ async def _take_part(
         judged = divided.scored
         return judged
 
+    servers = dict(config.servers)
+
     async def train(waits: Waits) -> None:
         async with records_of(config, waits) as records:
             await train_on(records, waits)
@@ -188,7 +191,7 @@ async def _take_part(
         passes = ThreadWorkers(config.threads, "passes", niceness)
         updates = ThreadWorkers(1, "updates")
         with (
-            closing(TlsNetwork(credentials, config.servers, proxy=config.proxy)) as network,
+            links_of(config, credentials, servers) as network,
             closing(HistoryWriter(config.history_path, waits)) as history,
             closing(MetricsFiles(state, waits)) as metrics,
             closing(EgressFile(config.egress_path, secret, waits)) as record,
@@ -281,6 +284,18 @@ def _tell_of_risks(gate: Gate, job: Job, config: NodeConfig) -> None:
         log.warning("has no mirror, and this job prunes history: it cannot survive a lost disk")
     if doubt := gate.policy.doubt_about_scores(job):
         log.warning(doubt)
+
+
+@contextmanager
+def links_of(
+    config: NodeConfig, credentials: Credentials, servers: dict[str, str]
+) -> Iterator[TlsNetwork]:
+    """Adds those that it learns of to the `servers`, as the first ones may all leave the job."""
+    with closing(TlsNetwork(credentials, servers, proxy=config.proxy)) as network:
+        try:
+            yield network
+        finally:
+            servers |= network.addresses
 
 
 def own_in_flight(job: Job, name: str, step_bytes: int, memory_bytes: int) -> int:

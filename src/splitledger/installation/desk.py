@@ -85,6 +85,10 @@ class Desk:
         self._written_s = now_s()
         await asyncio.sleep(DISK_TRIED_S)
 
+    @property
+    def has_a_dead_disk(self) -> bool:
+        return now_s() > self._written_s + 3 * DISK_TRIED_S
+
     def has_called_since(self, site: str, since_s: float) -> bool:
         return self._called_s.get(site, since_s) > since_s
 
@@ -96,7 +100,7 @@ class Desk:
             self._called_s[channel.peer] = now_s()
             async with self._turns[channel.peer]:  # so that no site can keep every node busy
                 await asyncio.sleep(QUEUE_LOOK_S / 2)
-        if now_s() > self._written_s + 3 * DISK_TRIED_S:
+        if self.has_a_dead_disk:
             raise DeclinedError("not-durable")
         try:
             match opening:

@@ -103,7 +103,7 @@ class Server(Node):
         job = next((job for job in self._kept() if job.run == run), None)
         # Its own watch and the members may still call a job that has just been closed.
         is_needed = job and (job.turns if caller == self._name else role_of(caller) != "ledger")
-        if not is_needed or self._is_failing(run):
+        if not is_needed or self._is_failing(run) or self._desk.has_a_dead_disk:
             return False
         self._wishes.note(caller, run)
         return True
