@@ -7,6 +7,7 @@ from unittest.mock import Mock
 
 import numpy as np
 import pytest
+import torch
 from msgspec.structs import replace
 from PIL import Image
 
@@ -24,6 +25,7 @@ from splitledger.data.variables import values_of
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials
+from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.packing import Packing
 from splitledger.learning.tasks.classes import Classes
 from splitledger.learning.tasks.findings import Findings
@@ -267,6 +269,18 @@ def test_no_protected_label_makes_a_node_fail(home, wanted, table, expected):
     with pytest.raises(BadInputError) as refusal:  # where only a person hears the answer
         OwnStudies(PROTECTED, NAME, scans, wanted)
     assert str(refusal.value) in own.warnings()[0]
+
+
+def test_a_loss_that_cannot_take_a_missing_label_does_not_fail_a_protected_node(home):
+    scans = scans_of(home, "file,held_out,effusion,mass\n0,0,1,\n1,1,1,\n2,1,1,0")
+    own = OwnStudies(PROTECTED, NAME, scans, WANTED, is_watched=True)
+    own.check_blank_labels(lambda _: False)
+    assert "cannot take these missing labels" in own.warnings()[0]
+    site = Mock(task=Findings(), _loss_takes=lambda _: False)
+    site._network.ending.scoring_loss.return_value = torch.nn.BCELoss()
+    labels = torch.tensor([[1, NAN], [1, 0]])
+    results = BottomAndHead._results(site, torch.full((2, 2), 0.5), labels)
+    assert BottomAndHead.held_out(site, [results]).loss == pytest.approx(np.log(2))
 
 
 def test_a_protected_job_is_approved_without_a_case_but_not_with_a_strange_name(home):

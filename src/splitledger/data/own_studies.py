@@ -58,13 +58,11 @@ class OwnStudies:
         self._window = (scans.window or ()) if scans.folder else None
         self._scans, listing = scans, sources.list_studies(scans, hospital, wanted)
         self.origin, listed, problems, self.names, *_ = listing
-        self.doubt: str | None = None  # what `is_watched` has kept from being a refusal
+        self._is_watched, self._doubts = is_watched, list[str]()
         try:
             require_understood(listing, scans)
         except BadInputError as error:
-            if not (is_watched and wanted.is_protected):
-                raise
-            self.doubt = str(error)
+            self._refuse_unless_watched(error)
         self.known: dict[str, Known] = {}  # by the name of a study, or of one of its further views
         views = [view for study in listed for view in study.views]
         problems += self._decode_all(views, in_parallel=scans.folder is not None)
@@ -141,8 +139,7 @@ class OwnStudies:
             )
 
     def warnings(self) -> list[str]:
-        doubt = self.doubt and f"{_TRAINS_ON} {self.doubt}"
-        usual = doubt, self.patients_warning(), self.names_warning()
+        usual = *self._doubts, self.patients_warning(), self.names_warning()
         return [*filter(None, usual), *self._division_warnings()]
 
     def _division_warnings(self) -> Iterator[str]:
@@ -218,7 +215,12 @@ class OwnStudies:
                 "labels, which it is given as NaN. Fill them in, or ask for a network with the "
                 "default `loss`, which skips missing labels."
             )
-            raise BadInputError("\n  ".join([heading, *sorted(problems)]))
+            self._refuse_unless_watched(BadInputError("\n  ".join([heading, *sorted(problems)])))
+
+    def _refuse_unless_watched(self, for_its_labels: BadInputError) -> None:
+        if not (self._is_watched and self._wanted.is_protected):
+            raise for_its_labels
+        self._doubts.append(f"{_TRAINS_ON} {for_its_labels}")
 
     def _check_label_names(self) -> None:
         """The noise goes by names or by places, and either way some labels could change places."""

@@ -61,7 +61,8 @@ def _of_number(name: str, cell: str, limits: tuple[float, float], marks: str) ->
     if number is None or not lowest <= number <= highest:
         raise ValueError(
             f"`{name}` cannot be {cell!r}. The job's `network.variables` allows a number from "
-            f"{lowest:g} to {highest:g}, or nothing."
+            f"{lowest:g} to {highest:g}, or nothing. Write no unit, and nothing between the "
+            "thousands."
         )
     return [_HIGHEST * (2 * (number - lowest) / (highest - lowest) - 1), 0]
 

@@ -190,11 +190,24 @@ class BottomAndHead:
         logits = settling.logits_of(network, weights, received, skips)
         return self._results(logits, torch.tensor(studies.labels))
 
+    def _loss_takes(self, labels: torch.Tensor) -> bool:
+        from splitledger.learning.network.check import loss_takes
+
+        with torch.enable_grad():
+            return loss_takes(self._network, labels.numpy())
+
     def _results(self, logits: torch.Tensor, labels: torch.Tensor) -> bytes:
-        # A user's loss may write to its arguments.
+        # A user's loss may write to its arguments, so it gets copies.
         loss = self._network.ending.scoring_loss()
-        losses = loss(logits.clone(), labels.clone()).expand(len(labels))
-        known = (~labels.isnan()).reshape(len(labels), -1).sum(1)
+        is_known = (~labels.isnan()).reshape(len(labels), -1)
+        known, counts = is_known.sum(1), torch.ones(len(labels), dtype=torch.bool)
+        # A protected job must not fail for a missing label, even if its loss cannot take one.
+        if self._protection and not (is_known.all() or self._loss_takes(labels)):
+            counts = is_known.all(1)
+            known = known * counts
+        given = (logits, labels) if counts.all() else (logits[counts], labels[counts])
+        one = loss(*(each.clone() for each in given)) if counts.any() else logits.new_zeros(())
+        losses = one.expand(len(labels))
         # In double precision, or the probabilities of sure findings would all be 1.
         predictions, labels = self.task.condense(self.task.predict(logits.double()), labels)
         rows = {"predictions": predictions, "labels": labels, "losses": losses, "known": known}

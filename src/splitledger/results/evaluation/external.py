@@ -89,8 +89,16 @@ def evaluate(
         arithmetic=model.reading.version, is_for_a_test=True, by=columns, packing=packing
     )
     scans = replace(scans, window=scans.window or model.reading.window)
-    listing = sources.list_studies(scans, EXTERNAL, wanted)
-    listing.names.check(listing.origin)
+    try:
+        listing = sources.list_studies(scans, EXTERNAL, wanted)
+        listing.names.check(listing.origin)
+    except BadInputError as error:
+        if "under `[scans]`" not in str(error):
+            raise
+        raise BadInputError(
+            "This table needs a setting. As SCANS, name a TOML file whose `[scans]` has the "
+            f"`folder` and that setting. {error}"
+        ) from None
     studies, known = listing.studies, dict[str, Known]()
     marks = listing.doubtful_marks or [","] * len(groupings)
     members = {
