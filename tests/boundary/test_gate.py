@@ -24,18 +24,20 @@ from splitledger.errors import BadInputError
 from splitledger.hospital import gate, process
 from splitledger.hospital.boundary import Boundary, Parcel
 from splitledger.hospital.origins import Origin
+from splitledger.hospital.rewinding import rewind
 from splitledger.identity.new_kits import RISKS_IN_SCANS, require_as_provisioned
-from splitledger.installation import consent
+from splitledger.installation import commands, consent
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import lay_out
 from splitledger.learning.network.building import BuiltNetwork
 from splitledger.learning.network.origin import is_bottom_known
 from splitledger.learning.network.user_code import code_digest
 from splitledger.protocol.entries import Blob
-from splitledger.protocol.messages import Activations, Grant, Recompute
+from splitledger.protocol.messages import Activations, Grant, Recompute, Snapshots
 from splitledger.protocol.models import Cut
 from splitledger.protocol.notices import Inheritance, Plan
 from splitledger.protocol.queue import Queued
+from splitledger.results.evaluation import alliance, command
 from splitledger.results.trunks import OverTheWire
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger, wait_until
@@ -285,3 +287,34 @@ def test_train_imports_nothing_from_a_kit_that_is_the_working_folder(site, monke
     with pytest.raises(BadInputError, match="not a known key"):
         train("run", studies=[8], unknown=1)
     assert not (site.kit.root / "ran").exists()
+
+
+@pytest.mark.parametrize("is_later", [False, True])
+def test_approve_checks_a_job_that_is_approved_already(site: Site, monkeypatch, is_later) -> None:
+    job = site.approves(LAX) if is_later else site.first
+    monkeypatch.setattr(commands, "up_to_date", lambda _: contextlib.nullcontext(mock.AsyncMock()))
+    monkeypatch.setattr(commands, "say", mock.AsyncMock())
+    asyncio.run(commands.approve(site.copy, job.name, "stand-in"))
+    with pytest.raises(BadInputError, match="has the code digest stand-in"):
+        asyncio.run(commands.approve(site.copy, job.name, "0" * 32))
+    OF_LABELS["allow_unprotected"](site, job)
+    with pytest.raises(BadInputError, match="allow_unprotected"):
+        asyncio.run(commands.approve(site.copy, job.name, None))
+
+
+def test_rewind_forgets_the_evaluation_of_the_lost_model(site: Site) -> None:
+    lost, new = (alliance.shareable(SITE, snapshot, {}, 10) for snapshot in (0, 1))
+    folder = site.copy.credentials.folder
+    assert [command._first(each, folder, 10) for each in (lost, new)] == [lost, lost]
+    asyncio.run(rewind(site.copy.config, None))
+    assert command._first(new, folder, 10) == new
+
+
+def test_no_evaluation_leaves_for_a_closed_job(site: Site) -> None:
+    site.sets(replace(WILLING, share_evaluation=True))
+    config = load_kit(site.kit.root)
+    with contextlib.closing(OverTheWire(config, config.own_job(), Cut(8, 8))) as trunk:
+        trunk._boundary = boundary = mock.AsyncMock()
+        boundary.snapshots.return_value = Snapshots(None, [], is_closed=True)
+        boundary.propose.side_effect = AssertionError("it has left")
+        assert asyncio.run(trunk.share(alliance.shareable(SITE, 0, {}, 10))) == []

@@ -34,6 +34,7 @@ from splitledger.storage.ownership import written_in
 from splitledger.storage.records import RecordReader
 
 _ASIDE = "rewound"
+SHARED_EVALUATION = "shared-evaluation"  # begins the names of those that `serve` keeps, to repeat
 
 
 async def rewind(config: NodeConfig, snapshot: int | None) -> list[Path]:
@@ -50,6 +51,8 @@ async def rewind(config: NodeConfig, snapshot: int | None) -> list[Path]:
         folders = await _set_mirror_aside(config)
         if told := [path for path in (history, progress_path(history)) if path.exists()]:
             folders.append(move_aside(told, history.parent, _ASIDE))
+        if shared := files_in(own := Path(config.credentials), f"{SHARED_EVALUATION}-*"):
+            folders.append(move_aside(shared, own, _ASIDE))  # as they are of the lost model
         folders.append(move_aside(written_in(state), state, _ASIDE))
         async with records_of(config, Waits()) as records:
             for number, part in parts.items():

@@ -287,14 +287,13 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
             raise BadInputError(
                 f"This site has {how} job {name}, which is final. Ask the operator for a new job."
             )
-        if not job.is_approved_by(own):
+        consent.require_digest(job, digest)
+        if job.is_approved_by(own):
+            consent.require_terms(copy, job, policy_of(copy))
+        else:
             # Release 0.2.0 could lose a site's approval, which it needs to rebuild its model.
             if job.is_over and not (job.has_final_snapshot and own in job.hospitals):
                 raise BadInputError(f"Job {name} has failed, because {one_line(job.failure)}.")
-            if digest not in (None, job.plan.code):
-                raise BadInputError(
-                    f"Job {name} has the code digest {job.plan.code}, not {digest}. Review it."
-                )
             if not job.is_over:  # or its own log checks the secret
                 consent.require_one_secret(copy)
             consent.require_acceptable(copy, job, policy := policy_of(copy))
@@ -311,6 +310,7 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
                 raise FatalError(f"No trunk server that answers has the code of job {name}.")
             code.require_as_claimed(job.plan, folder)
             await _require_sealed_start(copy, job)
+            await asyncio.to_thread(consent.require_secret_bottom, copy, job, policy)
             if not job.is_over and job.job.privacy.label_epsilon and job.job.data.findings:
                 await asyncio.to_thread(_require_labels_understood, copy, job)
         require_a_voice(copy)  # as the site goes by what it has recorded

@@ -78,7 +78,7 @@ def require_secret_bottom(copy: Copy, job: Queued, policy: Policy) -> None:
         gate.require_secret_bottoms(config, _chain(copy, job), _BUILDING_S)
 
 
-def require_digest(copy: Copy, job: Queued, digest: str | None) -> None:
+def require_digest(job: Queued, digest: str | None) -> None:
     """Checks the digest that a person has reviewed, also for a job that is approved already."""
     from splitledger.learning.network.user_code import code_digest
 

@@ -27,6 +27,7 @@ from splitledger.data.spreadsheets import write_rows
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital import metrics
 from splitledger.hospital.gate import has_declined
+from splitledger.hospital.rewinding import SHARED_EVALUATION
 from splitledger.identity.credentials import write_private
 from splitledger.learning.network.building import network_of
 from splitledger.protocol.entries import MOST_FINDINGS, Evaluation
@@ -140,7 +141,7 @@ def _first(own: Evaluation, credentials: Path, fewest_patients: int) -> Evaluati
 
     `serve` tries until a server confirms one, and a lying server chooses new features each time.
     """
-    path = credentials / f"shared-evaluation-{fewest_patients}"
+    path = credentials / f"{SHARED_EVALUATION}-{fewest_patients}"
     with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
         return msgspec.json.decode(path.read_bytes(), type=Evaluation)
     write_private(path, msgspec.json.encode(own))
