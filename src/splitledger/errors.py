@@ -85,7 +85,8 @@ def is_passing(error: BaseException | None) -> bool:
     if isinstance(error, RuntimeError):
         return str(error) in _ONEDNN_SHORTAGES or any(each in str(error) for each in _SHORTAGES)
     if isinstance(error, OSError) and error.errno and type(error).__module__ == "builtins":
-        return error.errno not in _THE_USERS
+        # `tempfile` reports full or failing disks as a folder that was not found.
+        return error.errno not in _THE_USERS or "No usable temporary directory" in str(error)
     if isinstance(error, OSError | ImportError):
         return any(words in str(error) for words in _PASSING_WORDS)
     return isinstance(error, MemoryError)
