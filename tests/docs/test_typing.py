@@ -80,6 +80,8 @@ def test_the_guides_to_running_an_alliance(tmp_path: Path) -> None:
         reader.follow(MACHINES, "Start the nodes")
         reader.follow(HOSPITAL, "Request a certificate")
         reader.follow(MACHINES, "Sign the hospitals' requests")
+        with (kits.kit("hospital-0") / "config" / "hospital-0.toml").open("a") as node_file:
+            node_file.write("\n[policy]\nallow_pruning_without_mirror = true\n")
         reader.follow(HOSPITAL, "Join the alliance")
         kits.until_more_saved("hospital-0", 40)
         reader.type("splitledger pause alliance")
