@@ -83,7 +83,7 @@ def test_a_process_that_lives_on_is_believed_until_a_file_is_cut(lonely):
         (checked := checked_path(node.copy.kit.queue, node.first)).touch()
         await server._notice_a_new_disk(duty)
         assert server._describe_repairs()  # as an earlier process has said that
-        server._running.add(duty)
+        server._running[duty] = 0
         await server._notice_a_new_disk(duty)
         assert not server._describe_repairs() and server._duties() == [duty]
         replica.write_bytes(b"s")
@@ -141,3 +141,14 @@ def test_a_server_whose_disk_is_dead_keeps_no_caller_waiting(lonely):
         for written_s, is_coming in (math.inf, True), (-math.inf, False):
             server._desk._written_s = written_s
             assert server.open("operator", "") == is_coming
+
+
+def test_nor_does_a_server_whose_process_cannot_open_on_a_full_disk(lonely):
+    @played
+    async def _():
+        server = server_of(node := lonely("trunk-0"))
+        await node.hears_that_first_has_finished()
+        server._running[server._keeping(node.copy.queue.first)] = -math.inf
+        for is_full in False, True:
+            server._desk._written_s, server._desk._is_full = math.inf, is_full
+            assert server.open("operator", "") != is_full

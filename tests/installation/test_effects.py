@@ -146,3 +146,13 @@ def test_a_removal_leaves_no_start_and_no_code(lonely, desks, name):
                 )
         files = (path for path in folder.root.rglob("*") if path.is_file())
         assert [path for path in files if path.read_bytes() == b"weights"] == [exported]
+
+
+def test_two_commands_cannot_leave_a_failed_job_without_sites(lonely, desks):
+    @played
+    async def _():
+        both, copy = (SITE, "hospital-1"), lonely(OPERATOR).copy
+        await desks.all(lambda node: node.hears_it_end(node.first, "broken", both))
+        await desks.all(lambda node: node.hears(OPERATOR, LeftOut(node.first, both[1])))
+        with pytest.raises(BadInputError, match="no site left"):
+            await commands.leave_out(copy, "first", [SITE])

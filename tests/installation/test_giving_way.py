@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import math
 from pathlib import Path
 from unittest import mock
 
@@ -41,7 +42,7 @@ def test_a_job_gives_up_its_turn_and_goes_on_when_its_hospital_returns(tmp_path:
         served.check("first", away)
 
 
-@pytest.mark.parametrize("why", ["", "its serve calls", "it is paused"])
+@pytest.mark.parametrize("why", ["", "its serve calls", "it calls another server", "it is paused"])
 def test_a_job_keeps_its_turn_unless_its_hospital_is_absent(
     lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, why: str
 ) -> None:
@@ -55,6 +56,7 @@ def test_a_job_keeps_its_turn_unless_its_hospital_is_absent(
         await node.hears(SITE, Answer(second.run, "approved", bytes(16)))
         watch = steward._Watch(node.copy, mock.Mock(), node.first)
         watch.now = training(SITE)
+        node.contacts.called_s["trunk-1"] = {SITE: math.inf} if "another" in why else {}
         watch.now.paused = why == "it is paused"
         desk, close = Desk(node.copy, mock.Mock(), Waits(), bool), None
         own = steward.Steward(

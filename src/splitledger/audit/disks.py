@@ -98,7 +98,7 @@ def read_snapshot_checkpoints(state: Path) -> Iterator[HospitalState]:
 def read_hospital(folder: RunFolder, name: str) -> HospitalDisk:
     is_running = is_in_use(state := folder.state(name))  # first, as it may end at any moment
     history = read_file(path := folder.history(name)) or b""
-    if not is_running:  # so a loss of power may have taken its last lines
+    if path.exists() and not is_running:  # so a loss of power may have taken its last lines
         history = as_repaired(history, read_file(progress_path(path)) or b"")
     paths = files_in(part_path(state, 0).parent, "*.safetensors")
     parts = sorted(int(path.stem) for path in paths if path.stem.isdecimal())

@@ -154,9 +154,10 @@ def _newest(slots: bytes) -> _Record:
 
 
 def as_repaired(history: bytes, progress: bytes) -> bytes:
-    """Returns the history as `resume` would leave it, given the content of its `.progress` file."""
+    """Gives a history the last lines that a loss of power has taken, and hides no other change."""
     record = _newest(progress)
-    is_due = record.offset <= len(history) <= record.end
+    is_cut = record.lines.startswith(history[record.offset :].partition(b"\0")[0])
+    is_due = is_cut and record.offset <= len(history) <= record.end
     return history[: record.offset] + record.lines if is_due else history
 
 

@@ -409,7 +409,7 @@ async def leave_out(copy: Copy, name: str, sites: list[str]) -> list[str]:
 
 async def _has_a_site_but(copy: Copy, job: Queued, sites: list[str]) -> bool:
     """Only its log says which hospitals are retired, and which the first job has admitted."""
-    others = {*job.hospitals, *job.unanswered} - {*sites}
+    others = {*job.hospitals, *job.unanswered} - {*sites, *job.left_out, *job.declined}
     if not others or job.ended:  # its end names the hospitals of its log
         return bool(others)
     if job.has_begun:

@@ -71,6 +71,7 @@ class Contacts(contextlib.ExitStack):
         self.waiting: dict[str, str] = {}  # what each server last said that it waits for
         self.current: set[str] = set()  # the servers that have given this process such an answer
         self.withdrawals: dict[str, list[tuple[str, Answer]]] = {}  # that each server holds
+        self.called_s: dict[str, dict[str, float]] = {}  # by server: when each site last called it
         self._copy, self._name = copy, config.name
         self._is_disputed = False  # by half of the servers, when all were last asked
         self._egress = None
@@ -267,6 +268,7 @@ class Contacts(contextlib.ExitStack):
                 after, chain, records = 0, self._copy.queue.chains[0], []
             chain, records = chain_after(chain, page), records + page
             if not news.has_more:
+                self.called_s[server] = {site: now_s() - s for site, s in news.unheard_s.items()}
                 return news, after, records
         raise LinkError(f"{server} has yet more to tell of the queue")
 

@@ -89,6 +89,10 @@ class Desk:
     def has_a_dead_disk(self) -> bool:
         return now_s() > self._written_s + 3 * DISK_TRIED_S
 
+    @property
+    def has_a_full_disk(self) -> bool:
+        return self._is_full
+
     def has_called_since(self, site: str, since_s: float) -> bool:
         return self._called_s.get(site, since_s) > since_s
 
@@ -146,12 +150,16 @@ class Desk:
             waiting=words[:MAX_WAITING_CHARACTERS],
             revoked=copy.revoked,
             withdrawals=self._withdrawals_for(channel.peer),
+            unheard_s=self._unheard_s() if role_of(channel.peer) == "trunk" else {},
             generation=copy.queue.generation,
             read_to=scribe.position * agrees(),
             stored_to=scribe.stored_to * agrees(),
             is_in_touch=scribe.is_in_touch,
         )
         await channel.send(news, told)
+
+    def _unheard_s(self) -> dict[str, int]:
+        return {site: int(now_s() - at_s) for site, at_s in self._called_s.items()}
 
     def _withdrawals_for(self, caller: str) -> list[tuple[str, Answer]]:
         held = self.withdrawals.held

@@ -16,6 +16,7 @@ import msgspec
 from splitledger.concurrency import now_s, race
 from splitledger.config.node import role_of
 from splitledger.config.timing import (
+    CLOSED_WRITE_S,
     ENDED_SCRUB_S,
     FAILING_APART_S,
     LOOK_S,
@@ -66,7 +67,7 @@ class Server(Node):
         self._revocations.passes_generation_on = self._scribe.vouches_for_its_generation
         self._ends: dict[str, LogEnd] = {}  # of this server's log of each closed job
         self._was_whole: dict[str, bool] = {}  # as each closed job's last process was told
-        self._running: set[Duty] = set()  # whose processes have been started
+        self._running: dict[Duty, float] = {}  # when their processes were started
         self._code_due_s: dict[str, float] = {}  # by run: when a waiting job's is next checked
 
     async def run(self, *beside: Work) -> None:
@@ -106,7 +107,11 @@ class Server(Node):
         if not is_needed or self._is_failing(run) or self._desk.has_a_dead_disk:
             return False
         self._wishes.note(caller, run)
-        return True
+        # On a full disk it may never open its records, and the caller should ask another server.
+        began_s = min(
+            (at_s for of, at_s in self._running.items() if of.run == run), default=now_s()
+        )
+        return not (self._desk.has_a_full_disk and now_s() > began_s + CLOSED_WRITE_S)
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         steward = Steward(self._copy, self._scribe, self._desk, self._contacts, self.is_for_one_job)
@@ -220,11 +225,11 @@ class Server(Node):
 
     async def _run_process(self, duty: Duty) -> Outcome:
         checked_path(self._copy.kit.queue, duty.run).unlink(missing_ok=True)
-        self._running.add(duty)
+        self._running[duty] = now_s()
         try:
             return await super()._run_process(duty)
         finally:
-            self._running.discard(duty)
+            self._running.pop(duty, None)
 
     async def _notice_a_new_disk(self, duty: Duty) -> None:
         """Also hears a process say that it holds all, although a caller keeps it from ending."""

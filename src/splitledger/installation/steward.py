@@ -26,6 +26,7 @@ from splitledger.concurrency import now_s, race, stop
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import (
     AWAY_S,
+    HEALTHY_AFTER_S,
     LOOK_S,
     QUEUE_HOLD_S,
     QUEUE_LOOK_S,
@@ -180,7 +181,7 @@ class Steward:
 
         A site that reads its scans or rebuilds its weights is not absent, as its `serve` calls.
         """
-        progress, since_s, has_called = None, now_s(), self._desk.has_called_since
+        progress, since_s, has_called = None, now_s(), self._has_called
         while True:
             before_s = now_s()
             await asyncio.sleep(LOOK_S)
@@ -198,6 +199,11 @@ class Steward:
             if not is_retiring and self._holds_up_another(job, status):
                 log.info("job %s gives up its turn, and waits for %s", job.name, ", ".join(needed))
                 return Close(job.run, job.turn, saved=status.saved, gives_way=True)
+
+    def _has_called(self, site: str, since_s: float) -> bool:
+        """At any server, as the site may be unable to reach only this one."""
+        elsewhere = (each.get(site, since_s) for each in self._contacts.called_s.values())
+        return self._desk.has_called_since(site, since_s) or any(s > since_s for s in elsewhere)
 
     def _holds_up_another(self, job: Queued, status: Status) -> bool:
         is_full = status.most_jobs <= len(self._copy.queue.open)
@@ -313,6 +319,8 @@ class _Watch:
             )
         elif (sites := _awaited(job, status)) and all(job.site_is(s, "failing") for s in sites):
             why = f"it keeps stopping with an error at {', '.join(sites)}, whose logs say why"
+            if status and status.paused:  # so a site that has been mended has no step to show that
+                self._since_s |= {"saved": status.saved, "stuck": now_s() + HEALTHY_AFTER_S}
         else:
             self._since_s.pop("stuck", None)
             return None
