@@ -159,7 +159,7 @@ class EtcdLedger:
 
     @functools.cached_property
     def _session(self) -> aiohttp.ClientSession:
-        return open_session(self._tls)
+        return open_session(self._tls, remembers=[*map(host_of, self._addresses)])
 
     async def _write(self, write: Write) -> _Written:
         """Tries one member after another, without waiting for the earlier ones to fail."""

@@ -7,12 +7,14 @@ Nothing here retries or has a deadline. Every failure is a `MemberError`.
 import asyncio
 import contextlib
 import re
+import socket
 import ssl
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterable, Iterator
 from typing import TypeVar
 
 import aiohttp
 import msgspec
+from aiohttp.abc import AbstractResolver, ResolveResult
 from msgspec import Struct
 
 from splitledger.ledger.layout import (
@@ -23,7 +25,8 @@ from splitledger.ledger.layout import (
     Bootstrap,
     read_bootstrap,
 )
-from splitledger.protocol.ports import DamagedError
+from splitledger.protocol.ports import DamagedError, LinkError
+from splitledger.transport.routes import Names
 
 Reply = TypeVar("Reply")
 
@@ -107,12 +110,46 @@ class _Line(Struct):
     result: Changes
 
 
-def open_session(tls: ssl.SSLContext, dials_afresh: bool = False) -> aiohttp.ClientSession:
+class _Remembering(AbstractResolver):
+    """Looks the members up before they are needed, as the name server may be away by then."""
+
+    def __init__(self, hosts: Iterable[str]) -> None:
+        self._names = Names()
+        for host in hosts:
+            self._names.ask_for(host)
+
+    async def resolve(
+        self, host: str, port: int = 0, family: socket.AddressFamily = socket.AF_INET
+    ) -> list[ResolveResult]:
+        try:
+            number = await self._names.number_of(host)
+        except LinkError as error:
+            raise OSError(None, str(error)) from None
+        found = ResolveResult(
+            hostname=host, host=number, port=port, family=socket.AF_INET, proto=0, flags=0
+        )
+        return [found]
+
+    async def close(self) -> None:
+        pass
+
+
+def open_session(
+    tls: ssl.SSLContext, dials_afresh: bool = False, remembers: Iterable[str] = ()
+) -> aiohttp.ClientSession:
     """A call that `dials_afresh` reaches whichever machine the address leads to at that time."""
     if dials_afresh:
         connector = aiohttp.TCPConnector(ssl=tls, force_close=True, use_dns_cache=False)
     else:
-        connector = aiohttp.TCPConnector(ssl=tls, limit=0, limit_per_host=64, keepalive_timeout=60)
+        names = _Remembering(remembers) if remembers else None
+        connector = aiohttp.TCPConnector(
+            ssl=tls,
+            limit=0,
+            limit_per_host=64,
+            keepalive_timeout=60,
+            resolver=names,
+            use_dns_cache=not names,
+        )
     return aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout())
 
 

@@ -24,12 +24,38 @@ _MAX_ANSWER_BYTES = 1 << 14
 _LOOK_UPS = ThreadPoolExecutor(4, "names")
 
 
-class Routes:
-    def __init__(self, proxy: str | None) -> None:
-        self._proxy = urlsplit(proxy) if proxy else None
+class Names:
+    def __init__(self) -> None:
         self._found: dict[str, str] = {}  # the IP address of each host
         # The latest look-up of each host, and when it began.
         self._asked: dict[str, tuple[float, asyncio.Future[None]]] = {}
+
+    async def number_of(self, host: str) -> str:
+        with contextlib.suppress(ValueError):
+            return str(ipaddress.IPv4Address(host))
+        asking = self.ask_for(host)
+        if host not in self._found:
+            await asyncio.wait([asking], timeout=timing().silence_s)
+        if host not in self._found:
+            raise LinkError(f"the name {host} is not found. Check the name, and this machine's DNS")
+        return self._found[host]
+
+    def ask_for(self, host: str) -> asyncio.Future[None]:
+        asked_s, asking = self._asked.get(host, (0.0, None))
+        if asking is None or (asking.done() and now_s() - asked_s > NAME_FRESH_S):
+            asking = asyncio.get_running_loop().run_in_executor(_LOOK_UPS, self._look_up, host)
+            self._asked[host] = now_s(), asking
+        return asking
+
+    def _look_up(self, host: str) -> None:
+        with contextlib.suppress(OSError, UnicodeError):
+            self._found[host] = socket.gethostbyname(host)
+
+
+class Routes:
+    def __init__(self, proxy: str | None) -> None:
+        self._proxy = urlsplit(proxy) if proxy else None
+        self._names = Names()
 
     async def connect(self, address: str) -> socket.socket:
         """Raises `LinkError`, which says what stands in the way and how to fix that."""
@@ -51,7 +77,7 @@ class Routes:
         return False
 
     async def _connect(self, host: str, port: int) -> socket.socket:
-        number = await self._resolve(host)
+        number = await self._names.number_of(host)
         where = f"{'the proxy at ' if self._proxy else ''}{host}:{port}"
         with contextlib.ExitStack() as unless_connected:
             try:
@@ -66,23 +92,6 @@ class Routes:
                 ) from None
             unless_connected.pop_all()
         return unpaced_if_local(plain)
-
-    async def _resolve(self, host: str) -> str:
-        with contextlib.suppress(ValueError):
-            return str(ipaddress.IPv4Address(host))
-        asked_s, asking = self._asked.get(host, (0.0, None))
-        if asking is None or (asking.done() and now_s() - asked_s > NAME_FRESH_S):
-            asking = asyncio.get_running_loop().run_in_executor(_LOOK_UPS, self._look_up, host)
-            self._asked[host] = now_s(), asking
-        if host not in self._found:
-            await asyncio.wait([asking], timeout=timing().silence_s)
-        if host not in self._found:
-            raise LinkError(f"the name {host} is not found. Check the name, and this machine's DNS")
-        return self._found[host]
-
-    def _look_up(self, host: str) -> None:
-        with contextlib.suppress(OSError, UnicodeError):
-            self._found[host] = socket.gethostbyname(host)
 
     async def _ask_for_tunnel(self, plain: socket.socket, address: str) -> bytes:
         """In TLS we speak first, so all that arrives here is the proxy's own answer."""
