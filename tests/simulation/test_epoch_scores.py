@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.policy import Policy
@@ -87,3 +88,16 @@ def test_a_hospital_that_goes_on_from_its_mirror_notes_every_epochs_scores_again
         run_until(alliance, 12)
         run_for(alliance, 1)
     assert sorted(noted) == EPOCHS
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The last hospital ends an epoch."
+)
+def test_an_absent_hospital_costs_the_others_no_early_epoch() -> None:
+    with serving(replace(JOB, studies=(320, 64))) as alliance:
+        for hospital in alliance.hospitals:
+            hospital.start()
+            run_for(alliance, 10)
+        states = alliance.oracle.replay.sites["hospital-0"].states
+        kept = [states.index(each.states["hospital-0"]) for each in alliance.oracle.replay.markers]
+        assert min(kept) <= 3 * JOB.batches_of("hospital-0")
