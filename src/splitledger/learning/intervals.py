@@ -67,8 +67,6 @@ def estimate(
         fewest = patients.behind(finding, name, figure)
         if figure.is_share:
             return Estimate(value, *_wilson(value, float(np.var(values)), fewest))
-        if fewest < _FEWEST_TO_VARY:
-            return Estimate(value)
         if figure.scale == "linear":
             half = _students_t(fewest) * float(np.std(values))
             return Estimate(value, value - half, value + half)
@@ -77,6 +75,8 @@ def estimate(
                 return Estimate(value)
             factor = math.exp(_students_t(fewest) * np.log(values).std())
             return Estimate(value, value / factor, value * factor)
+        if fewest < _FEWEST_TO_VARY and not figure.in_full:
+            return Estimate(value)
         tail = 2.5 if figure.in_full else _tail_percent(fewest)  # a threshold is not a mean
         return Estimate(value, *np.percentile(values, [tail, 100 - tail]).tolist())
 
