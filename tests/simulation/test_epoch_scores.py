@@ -90,9 +90,7 @@ def test_a_hospital_that_goes_on_from_its_mirror_notes_every_epochs_scores_again
     assert sorted(noted) == EPOCHS
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The last hospital ends an epoch."
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The last hospital ends an epoch.")
 def test_an_absent_hospital_costs_the_others_no_early_epoch() -> None:
     with serving(replace(JOB, studies=(320, 64))) as alliance:
         for hospital in alliance.hospitals:

@@ -4,10 +4,10 @@ import msgspec
 from msgspec.structs import replace
 
 from splitledger.hospital.state import HospitalState
-from splitledger.hospital.store import REWOUND, STARTS
-from splitledger.protocol.entries import encode
+from splitledger.hospital.store import RESUMES, REWOUND, STARTS
+from splitledger.protocol.entries import Pause, Resume, encode
 from tests.simulation.machines import Machine
-from tests.simulation.test_mirror_losses import BY_HAND, BY_ITSELF, SITE, restart, training
+from tests.simulation.test_mirror_losses import BY_HAND, BY_ITSELF, SITE, order, restart, training
 from tests.simulation.test_recoveries import run_for
 
 
@@ -43,3 +43,12 @@ def test_a_job_that_keeps_its_history_keeps_no_start() -> None:
         restart(hospital)
         run_for(alliance, 1)
         assert not starts_of(hospital)
+
+
+def test_it_keeps_the_steps_that_ended_during_a_pause() -> None:
+    with training(BY_ITSELF) as (alliance, hospital):
+        order(alliance, Pause(0), for_s=3)
+        saved = len(alliance.oracle.replay.sites[SITE].states) - 1
+        order(alliance, Resume(0), for_s=3)
+        kept = hospital.disk.records.visible[RESUMES, 0]
+        assert msgspec.msgpack.decode(kept, type=HospitalState).applied == saved

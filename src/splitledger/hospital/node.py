@@ -45,7 +45,7 @@ from splitledger.hospital.scoring import Scorer
 from splitledger.hospital.servers import Servers
 from splitledger.hospital.settling import Settler
 from splitledger.hospital.snapshots import OwnParts
-from splitledger.hospital.starts import go_on_from_a_start, keep_start
+from splitledger.hospital.starts import go_on_from_a_start, keep_end_of_pause, keep_start
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import OtherStudiesError, Store
 from splitledger.protocol.accounts import Batches, recount_problem
@@ -519,6 +519,8 @@ class Hospital:
             case Admitted() as admitted:
                 self._note_admitted(admitted)
             case Paused(paused=paused):
+                if not paused:
+                    await keep_end_of_pause(self._job, self.state, self._ports.records)
                 self._note_pause(paused)
             case Stopped():
                 log.info("the run stops early, after the steps that are in flight")

@@ -20,7 +20,7 @@ from splitledger.errors import BadInputError
 from splitledger.hospital.history_file import progress_path
 from splitledger.hospital.keeping import keep_unfinished, mirror_of, records_of
 from splitledger.hospital.state import HospitalState
-from splitledger.hospital.store import REWOUND, STARTS
+from splitledger.hospital.store import RESUMES, REWOUND, STARTS
 from splitledger.protocol.ports import DamagedError, Row
 from splitledger.storage.files import (
     exclusive,
@@ -85,7 +85,7 @@ def _starts_in(state: Path) -> list[Row]:
     starts = set[bytes]()
     for folder in _with_earlier(state):
         with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(folder)) as records:
-            starts.update(stored for _, _, stored in records.rows(STARTS))
+            starts.update(row[2] for table in (STARTS, RESUMES) for row in records.rows(table))
     heard = {stored: msgspec.msgpack.decode(stored, type=HospitalState).heard for stored in starts}
     return [(REWOUND, *each) for each in enumerate(sorted(starts, key=lambda it: -heard[it]))]
 

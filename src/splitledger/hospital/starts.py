@@ -2,8 +2,8 @@
 
 The servers are backed up while a job stands still. If that job prunes its history, the backup can
 take a hospital on only from about the checkpoint that it had then. That is the checkpoint from
-which its next process starts. `rewind` cannot tell which start that was, so it keeps them all, and
-the hospital later takes the last one that the restored log has.
+which its next process starts, or from which it goes on after a pause. `rewind` cannot tell which
+start that was, so it keeps them all, and the hospital later takes the last one that the log has.
 """
 
 import itertools
@@ -14,7 +14,7 @@ from splitledger.config.job import Job
 from splitledger.errors import StartAgainError
 from splitledger.hospital.home import ForkedError, HomeServer
 from splitledger.hospital.state import HospitalState
-from splitledger.hospital.store import REWOUND, STARTS, Store
+from splitledger.hospital.store import RESUMES, REWOUND, STARTS, Store
 from splitledger.protocol.disk_needs import prunes_to_fit
 from splitledger.protocol.entries import encode
 from splitledger.protocol.ports import Records
@@ -35,6 +35,12 @@ async def keep_start(job: Job, state: HospitalState, records: Records) -> None:
         stored = encode(state)
         oldest = state.incarnation + 1 - max(FEWEST_KEPT, _KEPT_BYTES // len(stored))
         await records.write([(STARTS, state.incarnation, stored)], drop_below=(STARTS, oldest))
+
+
+async def keep_end_of_pause(job: Job, state: HospitalState, records: Records) -> None:
+    """Keeps the first after each snapshot, as steps that were in flight may have ended since."""
+    if keeps_starts(job) and state.applied and not records.read(RESUMES, len(state.parts)):
+        await records.write([(RESUMES, len(state.parts), encode(state))])
 
 
 async def go_on_from_a_start(store: Store, records: Records, home: HomeServer) -> None:

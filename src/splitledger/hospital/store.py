@@ -24,8 +24,8 @@ from splitledger.protocol.signatures import Signer
 from splitledger.protocol.steps import StepId, first_chain_hash, private_digest
 
 CHECKPOINT_FACTS = 32
-STARTS, REWOUND = "starts", "rewound"  # see `starts.py`
-TABLES = ("checkpoint", "gradients", "snapshots", "scores", STARTS, REWOUND)
+STARTS, RESUMES, REWOUND = "starts", "resumes", "rewound"  # see `starts.py`
+TABLES = ("checkpoint", "gradients", "snapshots", "scores", STARTS, RESUMES, REWOUND)
 
 
 class OtherStudiesError(FatalError):
