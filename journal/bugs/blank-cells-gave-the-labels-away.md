@@ -9,3 +9,6 @@
 **Test.** `tests/learning/test_protection.py`.
 
 **Cost.** Training with many blanks is noisier. Stored jobs keep their answers.
+
+A test of this fix then found that a job which 0.3.0 had only provisioned or offered still leaked. A hospital with blanks or copies
+now refuses to begin such a job, unless it accepts unprotected labels (`tests/boundary/test_label_consent.py`).

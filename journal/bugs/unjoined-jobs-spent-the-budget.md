@@ -11,3 +11,5 @@ job notes those that it has left.
 **Test.** `tests/installation/test_consent.py`.
 
 **Cost.** A job that was open to the hospital counts even if nothing left, as a lost disk could hide that.
+
+A test of this fix found that declining a cancelled `first` later made the note void. The note now holds then too.

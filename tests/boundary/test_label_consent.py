@@ -4,6 +4,7 @@ import asyncio
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -12,13 +13,14 @@ from splitledger.config.files import write_toml
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import Privacy
 from splitledger.config.policy import Policy, asked_of_the_sites
-from splitledger.config.versions import FIRST
+from splitledger.config.versions import FIRST, SECOND
 from splitledger.console.terminal.jobs import in_full
 from splitledger.errors import BadInputError
-from splitledger.hospital.label_consent import label_refusal, note_asked
+from splitledger.hospital.label_consent import label_refusal, note_asked, require_whole_protection
 from splitledger.hospital.rewinding import rewind
 from splitledger.installation import consent
 from splitledger.installation.copy import Copy
+from splitledger.learning.studies import Census
 from splitledger.protocol.notices import Offer, Plan
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger
@@ -130,3 +132,15 @@ def test_an_epsilon_that_flips_hardly_a_label_is_no_protection(kit: RunFolder, e
     assert not label_refusal(job, replace(config, policy=Policy(allow_unprotected_labels=True)))
     has_trained(kit)
     assert not label_refusal(job.with_versions(FIRST), config)
+
+
+@pytest.mark.parametrize("census", [Census(8, [1], {}), Census(8, [0], {1: 1})])
+def test_an_old_job_that_would_expose_labels_is_not_begun(kit: RunFolder, census) -> None:
+    job, config = replace(kit.job(), privacy=Privacy(label_epsilon=1)), load_kit(kit.root)
+    old, studies = job.with_versions(SECOND), mock.Mock(census=lambda: census)
+    require_whole_protection(job, config, studies)
+    require_whole_protection(old, config, mock.Mock(census=lambda: Census(8, [0], {})))
+    with pytest.raises(BadInputError, match=KEY):
+        require_whole_protection(old, config, studies)
+    has_trained(kit)
+    require_whole_protection(old, config, studies)

@@ -129,6 +129,8 @@ def test_the_first_job_counts_only_if_the_site_may_have_joined_it(site, end, had
     assert site.accepts(job := site.is_offered(4), 4) != had_joined
     site.copy.credentials.note_joined()  # in the later job
     assert site.accepts(job, 4) != had_joined
+    site.says(first, "declined")
+    assert site.accepts(job, 4) != had_joined
 
 
 def test_each_finding_has_its_own_total_however_it_is_spelt(site: Site) -> None:

@@ -15,8 +15,10 @@ from pathlib import Path
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy, why_unprotected
-from splitledger.config.versions import FIRST
+from splitledger.config.versions import FIRST, SECOND
+from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials, write_private
+from splitledger.learning.studies import Studies
 from splitledger.storage.files import files_in
 
 _ASKED = "labels-asked"  # with the job's credentials
@@ -26,6 +28,28 @@ def label_refusal(job: Job, config: NodeConfig) -> str | None:
     """Returns why the hospital refuses the job for its labels' sake, if it does."""
     if not (why := why_unprotected(job)) or began_unasked(job, config):
         return None
+    return _unless_accepted(why, config)
+
+
+def require_whole_protection(job: Job, config: NodeConfig, studies: Studies) -> None:
+    """Raises before a hospital begins a job whose arithmetic would expose its blanks or copies."""
+    has_begun = (
+        config.history_path.exists() or Credentials(Path(config.credentials)).studies.exists()
+    )
+    is_old = job.versions.arithmetic <= SECOND.arithmetic
+    if has_begun or not (is_old and studies.census) or why_unprotected(job):
+        return
+    why = (
+        "The job was made for release 0.3.0 or earlier, whose label protection hides neither a "
+        "missing label nor whether copies of a picture have the same labels. This hospital has "
+        "such studies. A job that is submitted with this release hides both."
+    )
+    census = studies.census()
+    if (any(census.missing) or census.ranks) and (refusal := _unless_accepted(why, config)):
+        raise BadInputError(refusal)
+
+
+def _unless_accepted(why: str, config: NodeConfig) -> str | None:
     is_allowed = (config.policy or Policy()).allow_unprotected_labels
     if is_allowed or Credentials(Path(config.credentials)).is_of_a_trial():
         return None

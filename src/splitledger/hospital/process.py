@@ -36,7 +36,7 @@ from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.gate import Gate
 from splitledger.hospital.history_file import HistoryWriter
 from splitledger.hospital.keeping import keep_model, mirror_of, records_of
-from splitledger.hospital.label_consent import note_asked
+from splitledger.hospital.label_consent import note_asked, require_whole_protection
 from splitledger.hospital.lost_papers import take_back_lost_papers
 from splitledger.hospital.metrics import MetricsFiles
 from splitledger.hospital.node import Hospital, HospitalPorts
@@ -121,6 +121,8 @@ async def _take_part(
     check_in_child(job, len(findings_of(job, config.name)), config.name, config.threads)
     studies, fingerprint = open_held(job, config.name, secret, credentials.studies)
     job = counted(job, config.name, studies)
+    if not (has_ended or only_rebuilds):  # or it would send only what it has sent before
+        require_whole_protection(job, config, studies)
     if fingerprint:
         if (
             job.network.cut_after

@@ -245,15 +245,17 @@ def may_have_run(copy: Copy, job: Queued) -> bool:
     """The servers could hide that it began, and a lost disk could take its history."""
     name = copy.config.name
     if job.is_first:
-        was_absent = _has_joined_nothing(copy) or read_line(_unjoined(copy)) == _absence(copy)
+        was_absent = _was_never_in_first(copy)
     else:
         was_absent = job.stays_away(name) and name not in job.had_a_turn
     return (job.has_begun and not was_absent) or lay_out(copy, job).history_path.exists()
 
 
-def _has_joined_nothing(copy: Copy) -> bool:
+def _was_never_in_first(copy: Copy) -> bool:
     """By its credentials and by the queue, so that neither an old disk nor a server can fake it."""
     first = copy.queue.first
+    if read_line(_unjoined(copy)) in (_absence(copy), b"attempt %d" % first.attempt):
+        return True
     has_finished = first.has_final_snapshot and copy.config.name in first.hospitals
     return not (copy.has_joined or copy.had_another_secret or has_finished)
 
@@ -262,7 +264,7 @@ def _note_unjoined_first(copy: Copy) -> None:
     """Once the site joins another job, nothing else shows that it was never in the first."""
     first = copy.queue.first
     has_left = first.is_over or first.stays_away(copy.config.name)
-    if has_left and _has_joined_nothing(copy) and read_line(_unjoined(copy)) != _absence(copy):
+    if has_left and _was_never_in_first(copy) and read_line(_unjoined(copy)) != _absence(copy):
         write_private(_unjoined(copy), with_checksum(_absence(copy)))
 
 

@@ -28,7 +28,7 @@ from splitledger.config.node import NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy, why_unprotected
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.gate import Gate, accepts_pruning
-from splitledger.hospital.label_consent import label_refusal
+from splitledger.hospital.label_consent import label_refusal, require_whole_protection
 from splitledger.identity.credentials import RENEW, Credentials
 from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.numerics import slowness_of
@@ -258,6 +258,7 @@ class _Machine:
         studies, fingerprint = open_held(job, name, secret, kept)
         self._job = job = counted(job, name, studies)
         self._findings = len(studies.findings)
+        require_whole_protection(job, self._config, studies)
         if fingerprint and fingerprint.changes:
             heading = (
                 "these studies have changed. The hospital will accept them as it starts, if the "
