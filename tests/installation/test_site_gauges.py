@@ -17,11 +17,15 @@ SITE, TRUST = "hospital-0", Mock(own=Mock(expires=datetime.datetime.now(datetime
 
 def test_the_file_follows_the_running_job_and_outlasts_it(tmp_path: Path) -> None:
     (copy := Mock()).config.name, copy.queue.first.run = SITE, "first"
-    gauges = SiteGauges(path := tmp_path / "site.prom", copy, TRUST, Waits())
+    gauges = SiteGauges(path := tmp_path / "site.prom", copy, TRUST, waits := Waits())
     job, other = (Mock(run=run, job=Job(studies=(320,))) for run in ("a", "b"))
 
+    async def write(running: Mock | None) -> None:
+        with waits.on("its repairs"):
+            await gauges.write(running)
+
     def written(running: Mock | None) -> list[list[float]]:
-        asyncio.run(gauges.write(running))
+        asyncio.run(write(running))
         assert values(path.read_text(), "splitledger_site_written_timestamp_seconds")
         return [
             values(path.read_text(), f"splitledger_site_{it}") for it in ("done", "saved_steps")

@@ -36,18 +36,19 @@ class SiteGauges:
 
     async def write(self, running: Queued | None, is_done: bool = False) -> None:
         """Only `start` is ever done, as it exits with its job."""
+        run = (running or self._copy.queue.first).run
+        told = await asyncio.to_thread(self._told_of, run) if running or is_done else None
+        exposition = _DONE.sub(rb"\1 %.1f" % is_done, told or self._without_a_process(run, running))
 
         def write() -> None:
             with _WRITING:  # as a write that was cancelled goes on in its thread
-                write_metrics(self._path, self._of(running, is_done))
+                write_metrics(self._path, exposition)
 
         await asyncio.to_thread(write)
 
-    def _of(self, running: Queued | None, is_done: bool) -> bytes:
-        name, run = self._copy.config.name, (running or self._copy.queue.first).run
-        if (running or is_done) and (told := self._told_of(run)):
-            return _DONE.sub(rb"\1 %.1f" % is_done, told)
-        metrics = of_the_site(name, run, self._trust, self._waits, is_done)
+    def _without_a_process(self, run: str, running: Queued | None) -> bytes:
+        name = self._copy.config.name
+        metrics = of_the_site(name, run, self._trust, self._waits, is_done=False)
         if running and name in running.job.hospitals:  # and its process cannot start, or is slow to
             add_progress(metrics, 0, running.job.steps_of(name), is_paused=False)
         return metrics.exposition()
