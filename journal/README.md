@@ -89,6 +89,9 @@ Other pages have [the targets that we missed](missed-targets.md), [how long the 
 | [Staleness](staleness.md) | a loose bound, and a cap on steps in flight | a tight bound; larger rounds |
 | [Many small sites](many-sites.md) | damped Muon, a centred gradient, and a common start on request | a strong secret start; a start that is half secret |
 | [Real networks](real-networks.md) | stronger centring | a small secret start; a trunk that pulls the bottoms together |
+| [What a head gives, and checked offsets](checked-offsets.md) | told by trials, and undone to logits; offsets that the other half of the studies confirms | reading the layers or the loss; no offsets for probabilities |
+| [No trial vouches for a pass](no-trial-vouches.md) | keyed draws, a copied input and one lock, for all of a user's code | more trials; seeding the process's generator |
+| [Norms on maps that lie channels last](norms.md) | sums in pairs, and gradients laid out as their inputs | plain copies for BatchNorm |
 | [Settling](settling.md) | one offset for each output, fitted on the protected labels | fitting the whole head; fitting on the true labels |
 | [Late hospitals](late-hospitals.md) | the trunk keeps some of its rate for a hospital that is behind | repeating batches |
 | [Pretrained trunks](pretrained-trunks.md) | decay towards the starting weights, and rates by each matrix's size | such decay for every matrix |

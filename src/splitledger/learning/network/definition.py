@@ -37,16 +37,16 @@ class SplitNetwork:
     Give either `model`, or all three of `bottom`, `trunk` and `head`. All weights must be float32.
 
     Args:
-        model: A whole model that takes a batch of scans and returns logits. The job's
-            `network.cut_after` says where the model is cut.
+        model: A whole model that takes a batch of scans and returns logits, probabilities or their
+            logarithms. The job's `network.cut_after` says where the model is cut.
         bottom: The first layers, which run at each hospital.
         trunk: The middle layers, which run on the trunk servers.
         head: The last layers, which run at each hospital. `head(trunk(bottom(scans)))` must give
-            the logits. Each part takes one tensor and returns one tensor, with the batch first.
+            the outputs. Each part takes one tensor and returns one tensor, with the batch first.
         input_shape: The shape of one scan: `(channels, height, width)` for pictures, or
             `(channels, slices, height, width)` for volumes and clips. Scans are resized to it.
         task: What the network is trained to do. The default is `Findings()`.
-        loss: A function `loss(logits, labels)` that returns one number, in place of the task's own
+        loss: A function `loss(outputs, labels)` that returns one number, in place of the task's own
             loss. A missing label is NaN.
         augment: A random transform for training studies. It takes and returns a dictionary with
             the keys `image` and `label`, and must keep both shapes.
