@@ -93,6 +93,9 @@ def test_an_unread_study_is_not_healthy_where_an_empty_cell_is(home):
         "0,mass,1\n1,mass,0\n2,effusion,0",
         "0,mass,x\n1,mass,\n2,effusion,x",
         "0,mass,0.98\n1,mass,0.02\n2,effusion,0.4",
+        "0,mass,1\n1,mass,0\n2,mass,99\n3,mass,0\n4,mass,0",
+        "0,mass,100\n1,mass,0\n2,effusion,0",
+        "0,mass,pos\n0,No Finding,neg\n1,mass,neg\n1,No Finding,pos\n2,effusion,neg",
         "0,mass,oui\n1,mass,non\n2,effusion,non",
     ],
 )
@@ -150,6 +153,7 @@ def test_a_table_in_two_encodings_is_refused(home):
     table = "file,patient,effusion,mass\n0,Öz,1,1\n".encode() + "1,Öz,1,1".encode("cp1252")
     with pytest.raises(BadInputError, match="line 2 is in UTF-8, and line 3 is in another"):
         read(home, table)
+    assert read(home, "file,effusion,mass,sex\n0,1,1,男\n1,1,1,女".encode("gbk"))
 
 
 @pytest.mark.parametrize("table", ["0;52;850\n1;7;1.250", "0\t52,5\t850\n1\t7\t1.250"])
@@ -187,6 +191,15 @@ def test_views_of_different_studies_are_not_joined(home):
 def test_a_study_keeps_the_labels_of_a_view_that_is_left_out(home):
     table = "file,patient,study,view,effusion,mass\n0,P,1,LL,0,1\n1,P,1,PA,,"
     assert_labels(read(home, table, VIEWS, only={"view": "PA"}, blank="absent"), [[0, 1]])
+
+
+def test_neither_a_draft_nor_another_patient_lends_a_label(home, monkeypatch):
+    monkeypatch.setattr(sources.dicom, "patient_id", lambda path: path.stem)
+    for left_out in "01":
+        table = (
+            f"file,study,report,effusion,mass\n0,20240101,final,,\n{left_out},20240101,draft,1,1"
+        )
+        assert_labels(read(home, table, VIEWS, only={"report": "final"}, blank="absent"), [[0, 0]])
 
 
 @pytest.mark.parametrize("again", ["./images/0.png", "0.png", "images//0.png", "{}/images/0.png"])

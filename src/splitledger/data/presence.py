@@ -50,11 +50,13 @@ class Mentions:
         if not any(len(own) > 1 for name, own in said.items() if name):
             return False  # it only repeats the name, as VinDr's `class_id` does
         says_both = any({0, 1} <= set(map(cells.truth, own)) for own in said.values())
+        if cells.bare(column) in _HEADINGS:
+            return True
         if not self._are_answers(values, says_both):
             return False
-        if cells.bare(column) in _HEADINGS or (says_both and is_of_rows):
+        if says_both and is_of_rows:
             return True
-        if len(of_the_healthy - {""}) > 1:
+        if len(of_the_healthy - {""}) > 1 and not self._may_deny_health():
             return False  # it differs even where there is no finding to affirm or deny
         if is_of_rows:
             return True
@@ -87,12 +89,20 @@ class Mentions:
             )
 
     def _are_answers(self, values: set[str], says_both: bool) -> bool:
-        """They are a few words, a few small codes, or chances. Ages, sides and remarks are not."""
+        """They are few, or small codes, or chances. Ages, sides and remarks are not."""
         numbers = [cells.number(each) for each in values if not cells.is_blank(each, 2)]
+        most = min(_MOST_VALUES, (len(self._rows) + 1) // 2)
+        if len(values) <= most and not any(map(cells.side, values)):
+            return True
         if None in numbers:
-            most = min(_MOST_VALUES, (len(self._rows) + 1) // 2)
-            return says_both or (len(values) <= most and not any(map(cells.side, values)))
+            return says_both
         return all(not n or 0 <= n <= 1 or (n.is_integer() and abs(n) <= 9) for n in numbers)
+
+    def _may_deny_health(self) -> bool:
+        """Returns whether `No Finding` often stands beside a finding, as it would if denied."""
+        named = ({row[self._names] for row in rows} for rows in self._files)
+        mixed = [bool(each - self._healthy) for each in named if each & self._healthy]
+        return sum(mixed) >= max(2, len(mixed) / 10)
 
     def _is_of_rows(self, column: str) -> bool:
         return any(len({row[column] for row in rows}) > 1 for rows in self._several)

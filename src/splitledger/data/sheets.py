@@ -135,8 +135,11 @@ def _require_one_encoding(path: Path, content: bytes) -> None:
     """Refuses two exports that were joined, since either encoding would garble the other's rows."""
     first: dict[bool, int] = {}  # line, by whether it is UTF-8
     for number, line in enumerate(content.splitlines(), 1):
-        if not line.isascii():
-            first.setdefault(line.decode(errors="ignore").encode() == line, number)
+        if (text := line.decode(errors="ignore")).encode() != line:
+            first.setdefault(False, number)
+        # Two bytes of Chinese may be UTF-8 by chance, but they seldom spell a Western letter.
+        elif text.startswith("\ufeff") or not text.encode("cp1252", "ignore").isascii():
+            first.setdefault(True, number)
     if len(first) > 1:
         raise BadInputError(
             f"{path}: line {first[True]} is in UTF-8, and line {first[False]} is in another "

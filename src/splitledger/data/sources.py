@@ -111,6 +111,8 @@ def list_folder(scans: Scans, wanted: Wanted) -> Listing:
     arithmetic, most = wanted.arithmetic_of_labels, wanted.packing.views
     table = Table(scans, wanted)
     folder = ScanFolder(Path(str(scans.folder)), arithmetic)
+    if arithmetic >= 3 and most > 1:
+        table.keep_labels_of_views_left_out(functools.partial(_key_of_row, table, folder))
     files: dict[str, tuple[Path | None, list[Row]]] = {}
     lines: dict[str, int] = {}  # of each file's last row
     studies, problems, skipped = [], list[tuple[int, str]](), 0
@@ -187,6 +189,12 @@ def _key_of(name: str, path: Path | None, row: Row, table: Table) -> _Key:
         return _Key(name)
     cell, in_path = table.patient(row, name)
     return _Key(study, table.whose(cell or in_path or (dicom.patient_id(path) if path else "")))
+
+
+def _key_of_row(table: Table, folder: ScanFolder, row: Row) -> object:
+    name, path = folder.find(row[table.file_column]) or (row[table.file_column], None)
+    key = _key_of(name, path, row, table)
+    return key if key.patient or not table.counts_studies(row) else name
 
 
 def _of_nobody(by_study: dict[_Key, dict[str, Row]], table: Table, most: int) -> list[_Key]:

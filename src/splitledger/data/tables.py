@@ -96,8 +96,8 @@ class Table:
         for name in (name for name, found in self._variable_columns.items() if not found):
             fix = "Give each of the job's `network.variables` a column, which may be empty."
             raise self._sheet.lacks(f"`{name}`", fix)
-        if arithmetic >= 3 and packing.views > 1 and self.unchosen_rows:
-            self._fill_in_from([row for _, row in every])
+        chosen = {line for line, _ in self.rows}
+        self._left_out = [row for line, row in every if line not in chosen]
         self._held_out_column = ""
         if not wanted.is_for_a_test:  # which scores every row
             self._find_sides()
@@ -223,6 +223,23 @@ class Table:
             merged[column] = next(iter(said or unread), "")
         return merged
 
+    def keep_labels_of_views_left_out(self, key_of: Callable[[Row], object]) -> None:
+        """`scans.only` may have left out the one view whose row has the study's labels."""
+        chosen = {row[self.file_column] for row in self._cells}
+        if not self._left_out or any(row[self.file_column] in chosen for row in self._left_out):
+            return  # it chooses among a file's reports, and the others must not count
+        labels = [*filter(None, [self._names_column] if self._names_column else self._own_columns)]
+        by_study = defaultdict[object, tuple[list[Row], list[Row]]](lambda: ([], []))
+        for side, rows in enumerate((self._cells, self._left_out)):
+            for row in rows:
+                with contextlib.suppress(ValueError):  # which is raised again for a chosen row
+                    by_study[key_of(row)][side].append(row)
+        columns = *labels, *self._variable_columns.values()
+        for (own, others), column in itertools.product(by_study.values(), columns):
+            if own and not any(row[column] for row in own):
+                said = {row[column] for row in others} - {""}
+                own[0][column] = _UNKNOWN if len(said) > 1 else "".join(said)
+
     def require_names_mean_presence(self, files: list[list[Row]]) -> None:
         """Refuses rows such as `1.png,mass,0`, where another column says if a finding is there."""
         if not self._names_column:
@@ -280,21 +297,6 @@ class Table:
                 return number
         allowed = YES_OR_NO if is_yes_or_no else "a number such as 52.5,"
         raise ValueError(f"`{column}` cannot be {cell!r}. Write {allowed} or nothing.")
-
-    def _fill_in_from(self, every: list[Row]) -> None:
-        """`scans.only` may have left out the one view whose row has the study's labels."""
-        columns = self._names_column, *self._own_columns, *self._variable_columns.values()
-        by_study = defaultdict[object, list[Row]](list)
-        for row in every:
-            with contextlib.suppress(ValueError):  # which is raised again for a chosen row
-                name = row[self.file_column]
-                cell, in_path = self.patient(row, name)
-                if (cell or in_path or not self.counts_studies(row)) and self.study(row, name):
-                    by_study[self.whose(cell or in_path), self.study(row, name)].append(row)
-        for rows, column in itertools.product(by_study.values(), filter(None, columns)):
-            if len(said := {row[column] for row in rows} - {""}) == 1:
-                for row in rows:
-                    [row[column]] = said
 
     def _restore_text(self, *columns: str) -> None:
         for column in filter(None, columns):
