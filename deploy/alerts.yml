@@ -36,7 +36,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.server }} takes no steps. Start it, or retire it."}
       - alert: LedgerMemberDown
-        expr: splitledger_ledger_member_voting == 0
+        expr: splitledger_ledger_member_failing == 1
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.member }} does not vote. One more would stop the run."}
@@ -61,7 +61,9 @@ groups:
   - name: splitledger-site  # for a hospital's IT, from `--metrics-file`
     rules:
       - alert: SiteNotRunning
-        expr: time() - splitledger_site_written_timestamp_seconds > 60 and splitledger_site_done == 0
+        expr: |
+          time() - splitledger_site_written_timestamp_seconds > 60
+          and (splitledger_site_done == 0 or splitledger_site_stays == 1)
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "The process of {{ $labels.hospital }} has stopped. See its log."}
@@ -76,6 +78,6 @@ groups:
       - alert: SiteCertificateExpiring
         expr: |
           splitledger_site_certificate_expiry_timestamp_seconds - time() < 14 * 86400
-          and splitledger_site_done == 0
+          and (splitledger_site_done == 0 or splitledger_site_stays == 1)
         labels: {severity: warning}
         annotations: {summary: "The certificate of {{ $labels.hospital }} has under 14 days left."}

@@ -6,14 +6,13 @@ import os
 import shutil
 import stat
 from pathlib import Path
-from unittest import mock
 
 import pytest
 
 from splitledger.audit.egress import summarise_all
 from splitledger.concurrency import Waits
 from splitledger.hospital.egress import EgressFile, anchor_path, read_record
-from splitledger.hospital.gauges import Gauges
+from splitledger.hospital.gauges import write_metrics
 from splitledger.hospital.history_file import HistoryFile
 from splitledger.installation.folders import folder_of, lay_out
 from splitledger.protocol.ports import Departure
@@ -118,5 +117,5 @@ def test_the_proxys_password_is_not_copied_into_a_later_job(site) -> None:
 
 def test_another_user_can_read_the_metrics_file(tmp_path: Path) -> None:
     with umask(0o077):
-        Gauges(path := tmp_path / "site.prom", *[mock.Mock()] * 6)._write(b"")
+        write_metrics(path := tmp_path / "site.prom", b"")
     assert stat.S_IMODE(path.stat().st_mode) == 0o644

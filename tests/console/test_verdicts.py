@@ -32,6 +32,7 @@ def test_nodes_that_die_between_jobs_are_named(tmp_path: Path, page: Page) -> No
     serving = ALL_UP | {"trunk-1": False, "trunk-7": False}
     overview = run.look(serving=serving, surroundings=TWO_MEMBERS, **idle)
     assert zeros(overview, "trunk_ready") == ["trunk-1", "trunk-7"]
+    assert zeros(overview, "ledger_member_failing") == ["ledger-0", "ledger-1"]
     page.goto(run.write_page(tmp_path / "page.html"))
     expect(page.locator("#verdict.bad")).to_contain_text(re.compile("ledger-2.*ledger-3 are not"))
     expect(page.locator("#verdict")).not_to_contain_text("ledger-0")

@@ -27,14 +27,15 @@ def test_the_file_follows_the_running_job_and_outlasts_it(tmp_path: Path) -> Non
     def written(running: Mock | None) -> list[list[float]]:
         asyncio.run(write(running))
         assert values(path.read_text(), "splitledger_site_written_timestamp_seconds")
+        assert values(path.read_text(), "splitledger_site_stays") == [1]
         return [
             values(path.read_text(), f"splitledger_site_{it}") for it in ("done", "saved_steps")
         ]
 
     add_progress(told := of_the_site(SITE, "a", TRUST, Mock(), is_done=True), 10, 10, False)
     gauges.file_of_the_process().write_bytes(told.exposition())
-    assert written(job) == [[0], [10]]
-    assert written(None) == [[0], []]
+    assert written(job) == [[1], [10]]
+    assert written(None) == [[1], []]
     assert written(other) == [[0], [0]]
     os.utime(gauges.file_of_the_process(), (0, 0))
     assert written(job) == [[0], [0]]

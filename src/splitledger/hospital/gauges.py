@@ -31,7 +31,7 @@ def of_the_site(name: str, run: str, trust: Trust, waits: Waits, is_done: bool) 
     """Returns the metrics that a hospital has between jobs too."""
     metrics = Metrics("splitledger_site", run=run, hospital=name)
     metrics.gauge("written_timestamp_seconds", "When this file was written", time.time())
-    metrics.gauge("done", "1 if the hospital has finished, and need not run any more", is_done)
+    metrics.gauge("done", "1 if the hospital has no job to finish", is_done)
     metrics.gauge("waiting", "1 if the hospital is waiting", bool(waits.describe()))
     expires = trust.own.expires.timestamp()
     metrics.gauge("certificate_expiry_timestamp_seconds", "When the certificate expires", expires)

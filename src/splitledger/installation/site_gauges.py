@@ -6,7 +6,6 @@ and otherwise says how the hospital stands without one. So the file ages only if
 
 import asyncio
 import contextlib
-import re
 import threading
 import time
 from dataclasses import dataclass
@@ -16,11 +15,11 @@ from splitledger.concurrency import Waits
 from splitledger.config.timing import METRICS_EVERY_S
 from splitledger.hospital.gauges import add_progress, of_the_site, write_metrics
 from splitledger.installation.copy import Copy
+from splitledger.monitoring.metrics import Metrics
 from splitledger.protocol.queue import Queued
 from splitledger.transport.trust import Trust
 
 _WRITING = threading.Lock()
-_DONE = re.compile(rb"^(splitledger_site_done\{.*\}) .*$", re.MULTILINE)
 
 
 @dataclass
@@ -38,7 +37,9 @@ class SiteGauges:
         """Only `start` is ever done, as it exits with its job."""
         run = (running or self._copy.queue.first).run
         told = await asyncio.to_thread(self._told_of, run) if running or is_done else None
-        exposition = _DONE.sub(rb"\1 %.1f" % is_done, told or self._without_a_process(run, running))
+        own = Metrics("splitledger_site", run=run, hospital=self._copy.config.name)
+        own.gauge("stays", "1 if the hospital is to keep running after its job", not is_done)
+        exposition = (told or self._without_a_process(run, running)) + own.exposition()
 
         def write() -> None:
             with _WRITING:  # as a write that was cancelled goes on in its thread
@@ -48,7 +49,7 @@ class SiteGauges:
 
     def _without_a_process(self, run: str, running: Queued | None) -> bytes:
         name = self._copy.config.name
-        metrics = of_the_site(name, run, self._trust, self._waits, is_done=False)
+        metrics = of_the_site(name, run, self._trust, self._waits, is_done=not running)
         if running and name in running.job.hospitals:  # and its process cannot start, or is slow to
             add_progress(metrics, 0, running.job.steps_of(name), is_paused=False)
         return metrics.exposition()

@@ -30,6 +30,9 @@ def exposition(overview: Overview) -> bytes:
         if member.raft_role != "unknown":
             votes, leads, name = not member.trouble, member.raft_role == "leader", member.name
             metrics.gauge("ledger_member_voting", "1 if the member votes", votes, member=name)
+            words = "1 if the member does not vote, and no other is the cause"
+            is_failing = member in overview.failing_members
+            metrics.gauge("ledger_member_failing", words, is_failing, member=name)
             metrics.gauge(
                 "ledger_member_leading", "1 if the member is the leader", leads, member=name
             )

@@ -97,10 +97,8 @@ def _servers(overview: Overview, has_begun: bool) -> Iterator[Notice]:
 
 
 def _ledger(overview: Overview) -> Iterator[Notice]:
-    """Names the members that are down, if any are, as the others cannot vote without them."""
-    troubled = [member for member in overview.members if member.trouble]
-    down = [member for member in troubled if member.raft_role == "silent"]
-    if names := [member.name for member in down or troubled]:
+    down = [member for member in overview.members if member.raft_role == "silent"]
+    if names := [member.name for member in overview.failing_members]:
         fix = (
             "The ledger needs three of its four members. Start this member again, or replace its "
             "machine."

@@ -144,6 +144,12 @@ class Overview(msgspec.Struct):
     read_at: float | None = None  # when the console last had the whole log
 
     @property
+    def failing_members(self) -> list[Member]:
+        """Only those that are down, if any are, as the others may not vote without them."""
+        troubled = [member for member in self.members if member.trouble]
+        return [member for member in troubled if member.raft_role == "silent"] or troubled
+
+    @property
     def is_over(self) -> bool:
         """A job has `ended` if it has failed or been cancelled without a final snapshot."""
         return self.phase in ("finished", "ended")
