@@ -11,8 +11,8 @@ processor. The answers were stored on a processor without AVX-512. On one with A
 No weight or prediction differed.
 
 **The fix.** The test allows 1e-12 for those two figures, and for the two intervals that use NumPy's logarithm, which is also picked by processor.
-Every other number must still have the same bits, and no stored answer was edited. `tests/stored/test_comparing.py` shows that the comparison
-still notices one bit of one prediction.
+Every other number must still have the same bits, but for [the prevalence's interval, which was wrong](intervals-rested-on-other-patients.md). No stored answer was edited. `tests/stored/test_comparing.py` shows that the comparison
+still notices one bit of one prediction. A second reader repeated the 32 differences, and agreed that the old test was wrong.
 
 **What we did not do.** Holding OpenBLAS to one kernel in every process could change the bits of a stored job whose own `Dataset` multiplies matrices.
 An exact sum in the product would not equal the stored answers either.

@@ -34,7 +34,7 @@ _ROUNDED_BY_THE_PROCESSOR = re.compile(
     r"|(brier|observed_to_expected)\.(low|high))"
 )
 # Releases up to 0.3.0 counted the wrong patients here. See tests/evaluation/test_denominators.py.
-_WAS_WRONG = re.compile(r"evaluate .*\.prevalence\.(low|high)")
+_HAD_A_WRONG_INTERVAL = re.compile(r"evaluate .*\.prevalence")
 _SCORING = """
 from splitledger.learning import numerics
 numerics.pin()
@@ -54,7 +54,9 @@ def unpack(name: str, home: Path, release: str = "0.2.0") -> dict[str, Any]:
 
 def assert_includes(now: Any, then: Any, place: str = "the answer") -> None:
     """Asserts that every value is still there, to the last bit. A table may have gained keys."""
-    if isinstance(then, dict) and isinstance(now, dict):
+    if _HAD_A_WRONG_INTERVAL.fullmatch(place) and then["low"] is not None:
+        assert 0 < now["low"] < now["value"] == then["value"] < now["high"] < 1, f"{place} is {now}"
+    elif isinstance(then, dict) and isinstance(now, dict):
         assert then.keys() <= now.keys(), f"{place} lacks {then.keys() - now.keys()}"
         for key, value in then.items():
             assert_includes(now[key], value, f"{place}.{key}")
@@ -62,8 +64,6 @@ def assert_includes(now: Any, then: Any, place: str = "the answer") -> None:
         assert len(now) == len(then), f"{place} has {len(now)} items, and had {len(then)}"
         for index, pair in enumerate(zip(now, then, strict=True)):
             assert_includes(*pair, f"{place}[{index}]")
-    elif _WAS_WRONG.fullmatch(place):
-        assert (now is None) == (then is None), f"{place} is {now!r}, and was {then!r}"
     elif _ROUNDED_BY_THE_PROCESSOR.fullmatch(place) and now and then:
         assert math.isclose(now, then, rel_tol=1e-12, abs_tol=1e-14), (
             f"{place} is {now!r}, and was {then!r}"
