@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 
 from splitledger.concurrency import stop
+from splitledger.config.versions import NEWEST, SECOND
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import NO_OP, Mark, Pause
 from splitledger.protocol.messages import Attach, Health, Heartbeat
@@ -32,7 +33,7 @@ FORKED = {
 }
 
 
-async def pair(one: Lone, own: list[bytes], others: list[bytes]):
+async def pair(one: Lone, own: list[bytes], others: list[bytes], rules: int = SECOND.rules):
     """Returns two servers that fetch each other's logs, and their tasks that compare those."""
     servers = {T0: one, T1: Lone(one.process, T1)}
 
@@ -47,6 +48,7 @@ async def pair(one: Lone, own: list[bytes], others: list[bytes]):
 
     for (name, server), log in zip(servers.items(), (own, others), strict=True):
         server.network.dial = lambda peer, name=name: dial(name, peer)
+        server.state.rules = rules
         server.archive.extend(log)
         await server.writes_the_log()
     comparing = [await started(each.reader.comparisons.run()) for each in servers.values()]
@@ -119,3 +121,15 @@ async def test_a_server_says_that_the_queue_knows_of_more_than_its_log(server: L
     server.archive.extend(BLANKED["wholly"])
     await server.reader.run_closed(0, **known)
     assert words in server.reader.lacks and bool(words) == bool(server.reader.lacks)
+
+
+@pytest.mark.parametrize("job", ["new", "finished"])
+@alone
+async def test_a_liar_cannot_fill_an_empty_entry_of_a_true_log(server: Lone, job: str) -> None:
+    forged = [entry or encoded(Pause(0))[0] for entry in TRUE]
+    rules = NEWEST.rules if job == "new" else SECOND.rules
+    _, (comparing, _) = await pair(server, TRUE, forged, rules)
+    with mock.patch.object(type(server.state), "finished", job == "finished"):
+        server.reader.comparisons.doubt(T1)
+        await asyncio.sleep(30)
+    assert not (comparing.done() or server.reader.comparisons.are_due)

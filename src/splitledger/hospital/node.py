@@ -23,6 +23,7 @@ from splitledger.config.job import Job
 from splitledger.config.policy import Policy
 from splitledger.config.timing import ANSWER_S, FOLLOW_APART_S, NO_NEWS_S
 from splitledger.errors import (
+    ClosedError,
     FatalError,
     FencedError,
     LostPartError,
@@ -65,6 +66,7 @@ from splitledger.protocol.entries import (
     SettledPart,
     Stopped,
     Voucher,
+    Waive,
 )
 from splitledger.protocol.lease import LeaseGauge
 from splitledger.protocol.messages import Follow, Item, News
@@ -173,7 +175,7 @@ class Hospital:
             job, model, workers, store, link, servers, grants, home, changed, waits
         )
         recomputer = Recomputer(name, job, model, workers, boundary, home)
-        self._rebuilder = Rebuilder(in_flight, state, recomputer, waits)
+        self._rebuilder = Rebuilder(in_flight, state, recomputer, waits, self._withdraw_waivers)
         self._overruns = Overruns(job, state, recomputer)
         self._refusals = Refusals(changed, waits, self._overruns)
         measuring = functools.partial(Measurement, model, workers, boundary)
@@ -300,6 +302,13 @@ class Hospital:
         )
 
     # Joining.
+
+    async def _withdraw_waivers(self) -> None:
+        """They spoke for a disk or mirror that is lost, and its `Join` comes after the rebuild."""
+        if not self._has_joined:
+            withdrawal = Waive.withdrawal(self._name, self._rebuilder.facts)
+            with contextlib.suppress(ClosedError):  # a closed job is not pruned
+                await self._home.offer(self._store.signer.signed(withdrawal))
 
     async def _join(self, last: int) -> None:
         join = self._join_after(last, self.state.nonce)

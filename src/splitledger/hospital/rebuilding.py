@@ -10,7 +10,7 @@ whose turn it is for that checkpoint of the trunk. So no two servers make the sa
 import asyncio
 import contextlib
 import datetime
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -108,6 +108,7 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
     _state: HospitalState
     _recomputer: Recomputer
     _waits: Waits
+    _keep_the_history: Callable[[], Awaitable[None]] | None = None  # from being pruned meanwhile
 
     def __post_init__(self) -> None:
         self._begun: dict[Save, asyncio.Task[Recomputed]] = {}
@@ -124,6 +125,8 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
             self._wait.enter_context(self._waits.on(lambda: self._progress))
             self.is_under_way, self._progress = True, _REBUILT
             self._began_s, self._told_s, self._first_heard = now_s(), now_s(), self._state.heard
+            if self._keep_the_history:
+                await self._keep_the_history()
         self._note_progress()
         self._begin(save)
         for each in later:

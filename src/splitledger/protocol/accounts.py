@@ -74,6 +74,7 @@ class Account(msgspec.Struct):
     mirrored: int | None = None
     # It has no mirror, and has waived steps all the same since it last joined: it consents to that.
     does_without: bool = False
+    withdrawn_at: int = 0  # the length of its feed when it last took its waivers back
 
     @property
     def studies(self) -> int:
@@ -100,6 +101,15 @@ class Account(msgspec.Struct):
         self.mirrored, self.does_without = 0 if has_mirror else None, False
         if saved := self.batches.saved:
             self.needs[0] = max(self.needs.get(0, 0), saved)
+
+    def may_withdraw(self, facts: int) -> bool:
+        return facts > self.withdrawn_at and (self.does_without or self.mirrored is not None)
+
+    def withdraw(self, facts: int) -> None:
+        """It is rebuilding its weights, so it counts as having a mirror with nothing in it."""
+        if self.may_withdraw(facts):
+            self.withdrawn_at = facts
+            self.note_restart(has_mirror=True)
 
     def waive(self, steps: int) -> None:
         self.needs = {version: until for version, until in self.needs.items() if until > steps}

@@ -324,6 +324,18 @@ class Waive(Tagged, frozen=True):
     incarnation: Number = 1  # the next may have another mirror
     signature: Signature = UNSIGNED
 
+    @classmethod
+    def withdrawal(cls, hospital: str, facts: int) -> "Waive":
+        """Takes all earlier waivers back, for a hospital that must rebuild before it can join.
+
+        That hospital has no incarnation yet. The length of its feed tells the rebuilds apart.
+        """
+        return cls(hospital, facts, incarnation=0)
+
+    @property
+    def is_withdrawal(self) -> bool:
+        return not self.incarnation
+
 
 class Retire(Tagged, frozen=True):
     """A hospital or a trunk server leaves the run permanently."""

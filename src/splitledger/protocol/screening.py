@@ -39,6 +39,8 @@ def could_count(state: State, hospital: str, entry: Proposal | Order) -> bool:
             is_news = bool(to_be_told(snapshots, entry))
         case Evaluation():
             is_news = entry.snapshot < len(snapshots) and entry != account.evaluation
+        case Waive() if entry.is_withdrawal:
+            is_news = account.may_withdraw(entry.steps)
         case Waive():
             is_news = any(until <= entry.steps for until in account.needs.values())
             if entry.snapshots is not None:

@@ -455,8 +455,11 @@ class State(msgspec.Struct, dict=True):
 
     def _waive(self, waive: Waive) -> list[Fact]:
         account = self.accounts.get(waive.hospital)
-        is_current = account is not None and waive.incarnation == account.incarnation
-        if account and is_current and self.is_from(waive.hospital, waive):
+        if account is None or not self.is_from(waive.hospital, waive):
+            return []
+        if waive.is_withdrawal:  # which no earlier release has written
+            account.withdraw(waive.steps)
+        elif waive.incarnation == account.incarnation:
             account.waive(waive.steps)
             account.does_without = waive.snapshots is None
             if waive.snapshots is not None:

@@ -17,6 +17,7 @@ from typing import Literal
 
 from splitledger.concurrency import Signal, Waits, now_s
 from splitledger.config.timing import CENSUS_S, FLUSH_S
+from splitledger.config.versions import SECOND
 from splitledger.errors import FatalError, StartAgainError
 from splitledger.protocol.entries import NO_OP
 from splitledger.protocol.messages import FetchLog, Log
@@ -87,6 +88,9 @@ class Comparisons:
         await asyncio.sleep(2 * FLUSH_S)  # as the other sends only what is on its disk
         other = await self._log_of(peer)
         match judge(own, other):
+            case "own" if not self._may_be_blanked(own, other):
+                self._differed_s[peer] = now_s()
+                return False
             case "own" if any(entry != NO_OP for entry in own[len(other) :]):
                 raise LinkError(f"{peer} has yet to store this server's last entries")
             case "own":
@@ -99,6 +103,13 @@ class Comparisons:
                 self._differed_s[peer] = now_s()
                 return False
         return True
+
+    def _may_be_blanked(self, own: list[bytes], other: list[bytes]) -> bool:
+        """Whether release 0.3.0 could have left this log. A liar can fill any empty entry too."""
+        state, pairs = self._archive.state, enumerate(zip(own, other, strict=False))
+        first = next(at for at, (here, there) in pairs if here != there)
+        has_finished_since = state.finished and any(entry != NO_OP for entry in own[first:])
+        return state.rules <= SECOND.rules and not has_finished_since
 
     async def _own_log(self) -> list[bytes]:
         entries = []
