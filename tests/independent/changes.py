@@ -90,7 +90,7 @@ def waivers(evidence: Evidence, reading: Reading, retraining: Retraining):
                 durable = max(durable, named.pop(path.name, 0))
             elif line.get("message", [""])[0] == "Propose":
                 kind, *fields = line["message"][1]
-                if kind == "Waive" and fields[1] > durable:
+                if kind == "Waive" and fields[3] and fields[1] > durable:
                     yield f"{life.node} waived {fields[1]} steps when its mirror had {durable}"
     for version, waived in reading.waived_by.items():
         yield Note("the coordinator pruned")

@@ -87,6 +87,7 @@ class Reading:
         self._counts: Counter[str] = Counter()
         self._needs: dict[str, dict[int, int]] = defaultdict(dict)
         self._waived: Counter[str] = Counter()
+        self._waived_as, self._withdrawn_at = Counter[str](), Counter[str]()
         self._mirrored: dict[str, int | None] = {}  # snapshots, or None without a mirror
         # For each of the coordinator's prunings, the steps that each hospital had then waived.
         self.waived_by: dict[int, dict[str, int]] = {}
@@ -285,8 +286,14 @@ class Reading:
             self._needs[hospital][0] = max(self._needs[hospital].get(0, 0), saved)
 
     def _waive(self, hospital: str, steps: int, snapshots: int | None, incarnation: int, _) -> None:
-        if incarnation != self.cursors[hospital][0]:
+        if not incarnation and steps > self._withdrawn_at[hospital]:  # it takes its waivers back
+            has_waived = 0 < self._waived_as[hospital] == self.cursors[hospital][0]
+            if has_waived or self._mirrored.get(hospital) is not None:
+                self._withdrawn_at[hospital] = steps
+                self._forget_waivers(hospital, has_mirror=True)
+        if not incarnation or incarnation != self.cursors[hospital][0]:
             return
+        self._waived_as[hospital] = incarnation
         if snapshots is not None:
             mirrored = self._mirrored.get(hospital) or 0
             self._mirrored[hospital] = max(mirrored, min(snapshots, len(self.snapshots)))

@@ -15,11 +15,12 @@ from splitledger.protocol.alliance import Alliance, Record
 from splitledger.protocol.entries import encode
 from splitledger.protocol.generations import AWAITED_LOG, FIRST_GENERATION, Generation
 from splitledger.protocol.messages import QueueNews
-from splitledger.protocol.notices import Answer
+from splitledger.protocol.notices import Answer, Enrolled
 from splitledger.protocol.ports import LinkError
+from splitledger.protocol.release import QUEUE
 from splitledger.protocol.turns import TRIMMED, labelled
 from splitledger.storage.queue_log import Bookmark
-from tests.notices import FIRST
+from tests.notices import FIRST, notice
 from tests.protocol.test_queue import queue_of, unfounded
 from tests.simulation.queues.servers import FakeCopy
 from tests.simulation.world import Process, World
@@ -64,6 +65,7 @@ def played(
     told: dict[str, tuple[Alliance, float]],
     generation: Generation = FIRST_GENERATION,
     known: Sequence[Record] = (),
+    in_its_file: int = 4,
 ) -> set[str] | None:
     """Returns who has declined, by the queue of trunk-0, or None if it does not call that current.
 
@@ -79,7 +81,9 @@ def played(
         return news, copy.count, queue.records[copy.count :]
 
     ledger.trim, ledger.append = mock.AsyncMock(), mock.AsyncMock()
-    server = SimpleNamespace(files={}, addresses={f"trunk-{n}": f"host-{n}:1" for n in range(4)})
+    server = SimpleNamespace(
+        files={}, addresses={f"trunk-{n}": f"host-{n}:1" for n in range(in_its_file)}
+    )
     server.write, bookmarks = server.files.__setitem__, mock.AsyncMock(read=Bookmark)
     (copy := FakeCopy("trunk-0", unfounded(), server)).take(0, known)
     scribe = Scribe("trunk-0", copy, bookmarks, hear, mock.Mock(), Waits())
@@ -187,3 +191,15 @@ def test_a_generation_is_not_passed_on_to_servers_whose_ledger_works(others, is_
     vouches = scribe.vouches_for_its_generation()
     process.unwind()
     assert vouches == is_passed_on
+
+
+@pytest.mark.parametrize("is_trimmed_since", [False, True])
+def test_an_emptied_server_finds_one_that_its_node_file_lacks(is_trimmed_since: bool) -> None:
+    enrolled = Enrolled(FIRST, "host-2:1")
+    named = labelled(QUEUE, encode(notice("trunk-2", enrolled)))
+    if is_trimmed_since:
+        records = recovered(queue_of(("trunk-2", enrolled))).records
+        played(ledger := trimmed_with(), {}, RECOVERED, records)
+        named = ledger.append.await_args_list[0].args[0]
+    told = {"trunk-2": (TRUE, 0.01)}
+    assert played(trimmed_with(named, sign_of(TRUE)), told, in_its_file=2) == {"mercy"}

@@ -277,7 +277,7 @@ def test_nor_may_one_that_sat_the_run_out_lose_what_it_inherited(
     for path in second.credentials(NAME).glob("start.*"):
         path.unlink()
     log.state.accounts.clear()
-    seconds = mock.Mock(job=second.job(), state=log.state)
+    seconds = mock.Mock(job=second.job(), state=log.state, standing=log.standing)
     monkeypatch.setattr(from_snapshot, "read_facts", lambda _: seconds)
     monkeypatch.setattr(from_snapshot, "load_snapshot", lambda *_: {"trunk": b""})
     with pytest.raises(BadInputError, match=r"start\.sides is missing"):

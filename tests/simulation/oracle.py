@@ -347,7 +347,7 @@ class Oracle:
                     not isinstance(entry, SettledPart) or any(kept),
                     f"durable: {entry.party} files a settlement that is not on its disk",
                 )
-            case Waive():
+            case Waive() if entry.incarnation:  # or else it takes the waivers back
                 self._check_mirrored(entry)
         replay.read(entry)
 

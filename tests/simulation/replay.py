@@ -57,6 +57,8 @@ class Site:
     waived: int = 0
     mirrored: int | None = None  # snapshots, since it last joined with a mirror
     needs: dict[int, int] = field(default_factory=dict)  # checkpoints, until which step
+    does_without: bool = False  # it has waived steps without a mirror, since it last joined
+    withdrawn_at: int = 0
 
 
 @dataclass
@@ -189,8 +191,16 @@ class Replay:
                 self.saved_in_pause = None
                 if not (self.is_closing or self.is_stopped):
                     self._stop()
+            case Waive(incarnation=0):
+                site = self.sites[entry.hospital]
+                has_waivers = site.does_without or site.mirrored is not None
+                if has_waivers and entry.steps > site.withdrawn_at:
+                    site.mirrored, site.does_without, site.withdrawn_at = 0, False, entry.steps
+                    if saved := len(site.states) - 1:
+                        site.needs[0] = max(site.needs.get(0, 0), saved)
             case Waive() if entry.incarnation == self.sites[entry.hospital].cursor[0]:
                 site = self.sites[entry.hospital]
+                site.does_without = entry.snapshots is None
                 site.waived = max(site.waived, entry.steps)
                 if entry.snapshots is not None:
                     site.mirrored = max(site.mirrored or 0, entry.snapshots)
@@ -424,6 +434,7 @@ class Replay:
                     self._world.seen["left open and fenced"] += 1
                     self._decide(step, "refused")
             site.cursor, site.mirrored = (join.incarnation, 0), 0 if join.has_mirror else None
+            site.does_without = False
             if saved := len(site.states) - 1:
                 site.needs[0] = max(site.needs.get(0, 0), saved)
 

@@ -15,6 +15,7 @@ from typing import Protocol
 import msgspec
 
 from splitledger.concurrency import Signal, Waits, every, now_s, race
+from splitledger.config.node import Address
 from splitledger.config.timing import (
     ABSENT_S,
     ANSWER_S,
@@ -30,7 +31,14 @@ from splitledger.protocol.alliance import Record, chain_after
 from splitledger.protocol.entries import encode
 from splitledger.protocol.generations import AWAITED_LOG, AWAITED_RECOVERY, Generation
 from splitledger.protocol.messages import QueueNews, RaftRole
-from splitledger.protocol.notices import Imported, Notice, Statement
+from splitledger.protocol.notices import (
+    Enrolled,
+    Imported,
+    Notice,
+    Statement,
+    author_of,
+    decode_notice,
+)
 from splitledger.protocol.ports import (
     LedgerBehindError,
     LedgerSpoiltError,
@@ -41,7 +49,7 @@ from splitledger.protocol.ports import (
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.release import QUEUE
 from splitledger.protocol.steps import MOST_NUMBER
-from splitledger.protocol.turns import ARCHIVED, TAIL, TRIMMED, Turn, labelled, unlabelled
+from splitledger.protocol.turns import ADDED, ARCHIVED, TAIL, TRIMMED, Turn, labelled, unlabelled
 from splitledger.storage.files import insist
 from splitledger.storage.queue_log import Bookmark
 from splitledger.trunk.log import reader
@@ -68,8 +76,13 @@ class Scribe:
         hear: Hear,
         sign: Callable[[Statement], Notice],
         waits: Waits,
+        learn: Callable[[dict[str, str]], Collection[str]] = lambda addresses: addresses,
     ) -> None:
-        """`hear` asks another server for the records that follow those of the copy."""
+        """`hear` asks another server for the records that follow those of the copy.
+
+        `learn` is given addresses for that, and returns the servers that can be asked.
+        """
+        self._learn, self._named = learn, set[str]()  # by the ledger, though the copy may lack them
         self._name, self._copy, self._bookmarks = name, copy, bookmarks
         self._hear, self._sign, self._waits = hear, sign, waits
         mark = bookmarks.read()
@@ -306,9 +319,11 @@ class Scribe:
                 while position < end:
                     position += len(values := await anext(batches))
                     for label, content in map(unlabelled, values):
-                        if label == TRIMMED:
-                            with contextlib.suppress(msgspec.DecodeError, ValueError):  # no sign
+                        with contextlib.suppress(msgspec.DecodeError, ValueError):  # it is void
+                            if label == TRIMMED:
                                 signs.add(msgspec.msgpack.decode(content, type=_Sign))
+                            elif added := _addresses_in(label, content):
+                                self._named |= added.keys() & self._learn(added)
         except TrimmedError as trimmed:
             return await self._signs_after(trimmed.through)
         except (LedgerUnavailableError, LedgerBehindError):
@@ -352,7 +367,8 @@ class Scribe:
 
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(None) as patience:
-                await every(map(ask, self._others))
+                unknown = sorted(self._named - self._copy.enrolled.keys() - {self._name})
+                await every(map(ask, [*self._others, *unknown]))
         return self._credible(answers, through, signs)
 
     def _credible(self, answers: dict[str, _Told], through: int, signs: list[_Sign]) -> list[_Told]:
@@ -454,8 +470,21 @@ class Scribe:
                     if is_due or announced < self._sign_due:
                         announced = max(self._sign_due, through if is_due else 0)
                         sign: _Sign = announced, self._copy.queue.chain_at(announced)
+                        later = self._copy.queue.enrolled.keys() & self._copy.servers
+                        if added := {name: self._copy.servers[name] for name in sorted(later)}:
+                            await ledger.append(labelled(ADDED, encode(added)))
                         await ledger.append(labelled(TRIMMED, encode(sign)))
                         self._trimmed = max(self._trimmed, announced)
                     if done < announced <= through:
                         await ledger.trim(announced)
                         done = announced
+
+
+def _addresses_in(label: str, content: bytes) -> dict[str, str]:
+    """Returns the later servers that an entry names. They may be the only ones with the queue."""
+    if label == ADDED:
+        return msgspec.msgpack.decode(content, type=dict[str, Address])
+    notice = decode_notice(content) if label == QUEUE else None
+    if notice and isinstance(notice.statement, Enrolled) and (name := author_of(notice, None)):
+        return {name: notice.statement.address}
+    return {}

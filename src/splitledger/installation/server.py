@@ -62,7 +62,9 @@ class Server(Node):
         super().__init__(copy, contacts, log_format)
         self._door, self._inboxes = door, f"@splitledger-{secrets.token_hex(8)}"
         self._revocations, bookmarks = door.trust.revocations, BookmarkFile(copy.kit.queue)
-        self._scribe = Scribe(self._name, copy, bookmarks, contacts.hear, copy.sign, self._waits)
+        self._scribe = Scribe(
+            self._name, copy, bookmarks, contacts.hear, copy.sign, self._waits, self._learn
+        )
         self._desk, self._wishes = Desk(copy, self._scribe, self._waits, self._has_log), Wishes()
         self._revocations.passes_generation_on = self._scribe.vouches_for_its_generation
         self._ends: dict[str, LogEnd] = {}  # of this server's log of each closed job
@@ -75,6 +77,10 @@ class Server(Node):
         jobs = self._inboxes, self.open, self.running_label
         answering = self._door.serve_jobs(self._desk.answer, *jobs)
         await super().run(answering, self._keep_doing(self._read), *beside)
+
+    def _learn(self, addresses: dict[str, str]) -> list[str]:
+        self._contacts.network.learn(addresses)
+        return [*self._contacts.network.servers]
 
     async def _read(self) -> None:
         """Has the scribe read each generation of the ledger."""

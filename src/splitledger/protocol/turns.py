@@ -18,6 +18,7 @@ _LABELLED = b"\xc1"  # with which no MessagePack begins
 # Labels, besides run IDs and `QUEUE`. No log keeps these entries.
 ARCHIVED = "archived"  # a run, and how much of its log the ledger need no longer keep
 TRIMMED = "trimmed"  # how much of the ledger `serve` discards, and the queue's chain hash there
+ADDED = "added"  # the addresses of the later servers, of which a trim discards the notices
 TAIL = "tail"  # the last entries of a log that had a ledger of its own, under release 0.2.0
 
 
