@@ -58,7 +58,7 @@ def test_log_spells_out_a_control_character_in_a_servers_name(monkeypatch, capsy
     step = {"position": 1, "step_id": "a", "epoch": 0, "batch": 0, "outcome": "saved"}
     step |= {"server": CONCEALING, "staleness": 0}
     monkeypatch.setattr(audit, "RunFolder", lambda _: Mock(lone_node=lambda: None))
-    monkeypatch.setattr("splitledger.audit.log.read_facts", Mock())
+    monkeypatch.setattr("splitledger.audit.log.read_facts", lambda _: Mock(standing=Mock(doubt="")))
     monkeypatch.setattr("splitledger.audit.log.decided_steps", lambda _: [step])
     audit.log(Path("nowhere"))
     assert "on \\x1b[8m" in capsys.readouterr().out

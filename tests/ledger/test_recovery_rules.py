@@ -14,6 +14,8 @@ import pytest
 from splitledger.config.timing import LOSS_NOTICED_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.authorities import Authorities
+from splitledger.identity.revocations import Revocations
+from splitledger.installation import server as serving
 from splitledger.operations import recovery
 from splitledger.protocol.generations import (
     AWAITED_LOG,
@@ -44,6 +46,7 @@ class Server:
     silent_for: int = 0  # so many questions about its log
     then: Callable[[], None] = lambda: None  # as it fails to answer one
     has_heard: Generation | None = None
+    is_overruled: bool = False
 
     async def hear(self, news: Generation) -> None:
         if news.rank <= (self.has_heard or self.generation).rank:
@@ -61,6 +64,7 @@ class Server:
         return mock.Mock(
             **{name: getattr(self, name) for name in ("generation", "ready", "closed", "durable")},
             once_stored=self.once_stored,
+            is_overruled=self.is_overruled,
             saved=0,
             position=len(self.log),
             chain_hash=self.log[: self.durable],
@@ -373,3 +377,30 @@ def test_a_server_with_the_queue_of_a_lost_time_is_named_too(tmp_path: Path) -> 
     with pytest.raises(FatalError, match="but trunk-1 has read a different log"):
         alliance.recover()
     assert not alliance.declared
+
+
+def test_an_overruled_generation_is_not_passed_on_while_the_ledger_is_down(tmp_path) -> None:
+    restored = [Server("abXYZ", "the ledger", durable=5) for _ in range(2)]
+    later = Server("ab", "the ledger", generation=LOST_TIME, is_overruled=True)
+    (alliance := Alliance(tmp_path, *restored, later)).generation = LOST_TIME
+    with pytest.raises(FatalError, match="but trunk-2 has read a different log"):
+        alliance.recover()
+    assert not any(server.has_heard for server in restored)
+
+
+def test_only_recover_has_a_server_vouch_again_for_an_overruled_generation(tmp_path) -> None:
+    authorities = Authorities.found(tmp_path / "authorities")
+    own, server = authorities.issue("trunk-3", tmp_path / "kit"), mock.Mock()
+    server._copy.credentials, server._scribe.is_in_touch = own, False
+    revocations = Revocations(own, lambda: None)
+
+    def vouches_after(news) -> bool:
+        asyncio.run(revocations.answer(mock.AsyncMock(peer="operator"), news))
+        return bool(serving.Server._vouches(server))
+
+    assert vouches_after(authorities.declare(LOST_TIME))
+    for server._scribe.is_overruled in True, False:  # the others' ledger works, and then is down
+        asyncio.run(serving.Server._note_if_overruled(server))
+    assert not vouches_after(authorities.revoked())
+    assert not vouches_after(authorities.declare(Generation((2,), is_ending=True)))
+    assert vouches_after(authorities.last_declared())

@@ -1,5 +1,6 @@
 """A hospital with a sound mirror loses nothing with its state disk, whatever has been pruned."""
 
+import asyncio
 import contextlib
 from collections.abc import Iterator
 
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from splitledger.config.job import Disks, Job
 from splitledger.config.training import Training
 from splitledger.hospital.boundary import Boundary
+from splitledger.hospital.rebuilding import Recomputer
 from splitledger.protocol.entries import Mark, Prune, Retire, Stop, encode
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.test_recoveries import run_for
@@ -268,3 +270,22 @@ def test_no_late_entry_speaks_for_a_finished_hospitals_new_mirror(
             alliance.log.land(entry)
         order(alliance, Prune(0))
         assert bool(alliance.oracle.replay.pruned) != bool(hospital.mirror.failing)
+
+
+def test_an_operator_cannot_prune_under_a_hospital_that_rebuilds(monkeypatch) -> None:
+    async def slowly(*arguments):
+        await asyncio.sleep(0 if is_quick else 3)
+        return await saved_step(*arguments)
+
+    saved_step, is_quick = Recomputer.saved_step, False
+    monkeypatch.setattr(Recomputer, "saved_step", slowly)
+    with training(BY_HAND) as (alliance, hospital):
+        order(alliance, Mark(0), 6)
+        hospital.mirror.restore([{} for _ in hospital.mirror.shelves])
+        restart(hospital, is_wiped=True)
+        run_for(alliance, 2)
+        order(alliance, Prune(0))
+        assert not alliance.oracle.replay.pruned
+        is_quick = True
+        run_for(alliance, 10)
+        assert has_first_part(alliance, hospital)

@@ -128,7 +128,7 @@ class Revocations:
     def __init__(self, credentials: Credentials, on_news: Callable[[], None]) -> None:
         self.core, self.edge = lists_of(credentials)
         self._signed = SignedGeneration(credentials.core_authority, credentials.generation)
-        self._on_news = on_news
+        self._on_news, self._overruled = on_news, credentials.overruled
         self._saved = Signal()
         self._saving = asyncio.Lock()
         self._unsaved: dict[RevokedList | SignedGeneration, int] = {}  # with the failed writes
@@ -197,6 +197,9 @@ class Revocations:
                 await self.take(opening)
                 if self._unsaved:
                     raise DeclinedError("not-durable")
+                if opening.generation and opening.generation == self._signed.content:
+                    with contextlib.suppress(OSError):  # `recover` keeps saying so
+                        self._overruled.unlink()
             case _:
                 raise DeclinedError("forbidden")
         lists = self.lists

@@ -221,6 +221,7 @@ class Desk:
             once_stored=scribe.once_stored,
             waiting={node: words for node, words in waiting.items() if words},
             logs={job.label: self.generation_of(job) for job in here},
+            is_overruled=copy.credentials.overruled.exists(),
             unready=[job.label for job in copy.queue.open if job.run not in self.saved],
             ends={job.label: _end_of(job) for job in copy.queue.jobs},
         )

@@ -133,14 +133,19 @@ class Scribe:
         return sorted(self._others - self._heard.keys() - self._absent)
 
     def vouches_for_its_generation(self) -> bool:
-        """Not while as many servers use an earlier ledger, as they may have been restored.
+        has_asked_all = self._asked.keys() >= {*self._others}
+        return self.is_in_touch or (has_asked_all and not self.is_overruled)
+
+    @property
+    def is_overruled(self) -> bool:
+        """Whether as many servers use an earlier ledger, as they may have been restored.
 
         This server's generation would then be of the lost time, and would cut off their logs.
         """
         number, heard = self.generation.number, [*filter(None, self._asked.values())]
         earlier = sum(news.is_in_touch and news.generation < number for news in heard)
         alike = 1 + sum(news.generation >= number for news in heard)
-        return self.is_in_touch or (earlier < alike and self._asked.keys() >= {*self._others})
+        return earlier >= alike and not self.is_in_touch
 
     async def raft_roles(self) -> dict[str, RaftRole]:
         return await self._ledger.raft_roles() if self._ledger else {}

@@ -26,7 +26,7 @@ from splitledger.config.timing import (
 )
 from splitledger.config.versions import FOLDER_FORMAT
 from splitledger.errors import LostStartError
-from splitledger.identity.credentials import Credentials
+from splitledger.identity.credentials import Credentials, write_private
 from splitledger.installation import code, upgrade
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
@@ -66,7 +66,7 @@ class Server(Node):
             self._name, copy, bookmarks, contacts.hear, copy.sign, self._waits, self._learn
         )
         self._desk, self._wishes = Desk(copy, self._scribe, self._waits, self._has_log), Wishes()
-        self._revocations.passes_generation_on = self._scribe.vouches_for_its_generation
+        self._revocations.passes_generation_on = self._vouches
         self._ends: dict[str, LogEnd] = {}  # of this server's log of each closed job
         self._was_whole: dict[str, bool] = {}  # as each closed job's last process was told
         self._running: dict[Duty, float] = {}  # when their processes were started
@@ -76,7 +76,24 @@ class Server(Node):
         self._desk.withdrawals.read()
         jobs = self._inboxes, self.open, self.running_label
         answering = self._door.serve_jobs(self._desk.answer, *jobs)
-        await super().run(answering, self._keep_doing(self._read), *beside)
+        await super().run(
+            answering, *map(self._keep_doing, (self._read, self._note_if_overruled)), *beside
+        )
+
+    def _vouches(self) -> bool:
+        """Whether it passes its generation on. Once that is overruled, no outage restores it."""
+        scribe = self._scribe
+        with contextlib.suppress(OSError):
+            is_doubted = not scribe.is_in_touch and self._copy.credentials.overruled.exists()
+            return not is_doubted and scribe.vouches_for_its_generation()
+        return False
+
+    async def _note_if_overruled(self) -> None:
+        note = self._copy.credentials.overruled
+        if self._scribe.is_overruled and not note.exists():
+            await asyncio.to_thread(write_private, note, b"")
+        elif self._scribe.is_in_touch and note.exists():
+            note.unlink()
 
     def _learn(self, addresses: dict[str, str]) -> list[str]:
         self._contacts.network.learn(addresses)

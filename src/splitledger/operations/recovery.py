@@ -115,6 +115,14 @@ def _losses_in(log: str, statuses: Mapping[str, Status], present: Generation) ->
     return [_Loss(longest.position, words)] if longest.position < stored else []
 
 
+def _overruling(statuses: Mapping[str, Status]) -> list[str]:
+    """Returns the servers whose ledger was seen to work beside another's later generation."""
+    overruled = [status.generation.number for status in statuses.values() if status.is_overruled]
+    return [
+        name for name, of in statuses.items() if of.generation.number < max(overruled, default=0)
+    ]
+
+
 def _require_one_queue(statuses: Mapping[str, Status]) -> None:
     """Raises if the servers' queues differ. No ledger has vouched for what they last copied."""
     sides: dict[bytes, list[str]] = {}
@@ -170,14 +178,15 @@ class _Recovery:
         if len(ready) == len(statuses):
             return
         reach = await every(map(self._operator.reaches_the_ledger, ready))
-        if not (working := [*itertools.compress(ready, reach)]):
+        working = [*itertools.compress(ready, reach)] or _overruling(statuses)
+        if not working:
             return
-        others = (server for server in statuses if server not in ready)
+        others = (server for server in statuses if server not in (*ready, *working))
         if odd := [each for each in others if await self._differ(each, working[0], statuses)]:
             raise FatalError(
-                f"The ledger works for {', '.join(working)}, but {', '.join(odd)} has read a "
-                "different log. Nothing has changed. If the others were restored from a backup, "
-                f"stop {', '.join(odd)}, move aside its `nodes/`, its `jobs/` and any file "
+                f"The ledger has last worked for {', '.join(working)}, but {', '.join(odd)} has "
+                "read a different log. Nothing has changed. If the others were restored from a "
+                f"backup, stop {', '.join(odd)}, move aside its `nodes/`, its `jobs/` and any file "
                 "`generation` in its credentials, and start it again. Otherwise stop the servers "
                 "that are wrong, and name each of them with `--without`."
             )

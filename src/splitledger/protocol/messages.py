@@ -653,6 +653,7 @@ class Status(Tagged, frozen=True, kw_only=True):
     releases: dict[str, Sighting] = {}  # of this server, and of the nodes that have called it
     slow: dict[str, Cause] = {}  # the servers and members that are slow beside their peers
     logs: dict[str, Generation] = {}  # of a `serve`: the logs that it can show, by label
+    is_overruled: bool = False  # its generation, by servers that use an earlier ledger
     unready: list[str] = []  # the open jobs that have no ready process there
     ends: dict[str, int | None] = {}  # of all logs by its queue. None for one in the ledger.
 
