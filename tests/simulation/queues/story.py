@@ -361,7 +361,7 @@ class Story:
             return generation
 
         authorities = SimpleNamespace(generation=oracle.generation, declare=declare)
-        authorities.revoked = lambda: authorities.generation
+        authorities.last_declared = lambda: authorities.generation
         operators = lambda label: FakeOperator(self, label)  # noqa: E731
         recovery = _ServedRecovery(operators(QUEUE), authorities, without, None, operators)
         try:
