@@ -119,10 +119,10 @@ def test_a_hospital_whose_state_is_lost_is_not_left_out_in_silence(tmp_path: Pat
 
 
 def test_the_checkpoint_is_not_needed_while_the_fingerprint_is_there(tmp_path: Path) -> None:
-    """SQLite could not open it on a read-only disk."""
+    """It may be lost. One that is there and cannot be read is another matter."""
     given = mock.Mock(), mock.Mock(), "hospital-0", Credentials(tmp_path), tmp_path
     with (
-        mock.patch.object(models, "read_hospital_state", side_effect=OSError),
+        mock.patch.object(models, "read_hospital_state", return_value=None),
         mock.patch.object(models, "open_hospital", return_value="opened"),
     ):
         with pytest.raises(BadInputError, match="checkpoint is missing or cannot be read"):
