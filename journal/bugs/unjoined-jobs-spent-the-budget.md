@@ -13,3 +13,4 @@ job notes those that it has left.
 **Cost.** A job that was open to the hospital counts even if nothing left, as a lost disk could hide that.
 
 A test of this fix found that declining a cancelled `first` later made the note void. The note now holds then too.
+The same test passed the limit with `retry` and `start`, so the first job's process now checks the total itself.

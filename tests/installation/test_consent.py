@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import subprocess
 from pathlib import Path
 from unittest import mock
 
@@ -24,7 +25,7 @@ from splitledger.protocol.notices import (
     Statement,
 )
 from splitledger.protocol.queue import Queued
-from tests.clusters import write_job
+from tests.clusters import SPLITLEDGER, write_job
 from tests.installation.lonely import Lonely
 
 FOUNDER, LATECOMER = "hospital-0", "hospital-1"
@@ -272,3 +273,14 @@ def test_only_a_person_accepts_pruning_without_a_mirror(site: Site) -> None:
     assert not consent.may_approve(site.copy, job, policy)
     site.copy.config = replace(site.copy.config, mirror="elsewhere")
     assert consent.may_approve(site.copy, job, policy)
+
+
+def test_the_first_jobs_process_keeps_the_total_without_serve(site: Site) -> None:
+    """That job may have been tried again, after another had taken its share."""
+    site.says(site.is_offered(2), "approved")
+    path = site.copy.node_file
+    path.write_text(path.read_text().replace("[policy]", "[policy]\nmax_total_label_epsilon = 2.5"))
+    done = subprocess.run(
+        [*SPLITLEDGER, "hospital", path], capture_output=True, timeout=120, check=False
+    )
+    assert done.returncode == 2 and b"epsilon 3" in done.stderr

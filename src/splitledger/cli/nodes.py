@@ -90,6 +90,8 @@ def hospital(
 
             asyncio.run(keep_unfinished(config, msgspec.convert(asks, Asked | None)))
             return
+        if not (ended or rebuilds):
+            _require_within_total(kit, config)
         with _lasting_objects():
             from splitledger.hospital.process import run_hospital
 
@@ -155,6 +157,17 @@ def rewind(
     point = "the job's beginning" if snapshot is None else f"snapshot {snapshot}"
     print(f"{config.name} will go on from {point}. Its earlier weights and history are kept in:")
     print(*folders, sep="\n")
+
+
+def _require_within_total(kit: Path, config: NodeConfig) -> None:
+    """For the first job, which needs no approval and no `serve`. Those check every other job."""
+    policy, has_queue = config.policy, RunFolder(Path(config.job).parent).queue.exists()
+    if policy and policy.max_total_label_epsilon and has_queue:
+        from splitledger.installation import consent
+        from splitledger.installation.copy import Copy
+
+        copy = Copy(node_file_in(kit))
+        consent.require_within_total(copy, copy.queue.first, policy)
 
 
 def _role_in(kit: Path, metrics_file: Path | None) -> str:
