@@ -139,6 +139,37 @@ def test_outputs_that_cannot_be_told_need_the_key():
     assert abs(own.predictions(own.state).mean() - 0.5) < 0.03
 
 
+class Ordinal(nn.Linear):
+    def __init__(self):
+        super().__init__(8, 1)
+        self.cuts = nn.Parameter(torch.tensor([-1.0, 1]))
+
+    def forward(self, features):
+        below = (self.cuts - super().forward(features)).sigmoid()
+        return functional.pad(below, (0, 1), value=1) - functional.pad(below, (1, 0))
+
+
+class Mixed(nn.Linear):
+    def __init__(self):
+        super().__init__(8, 6)
+        self.share = nn.Parameter(torch.tensor(0.5))
+
+    def forward(self, features):
+        return torch.lerp(*super().forward(features).sigmoid().chunk(2, 1), self.share)
+
+
+def build_bounded(setting, is_ordinal):
+    bottom, trunk, _ = build(setting, "findings").model
+    head, task = (Ordinal(), Classes()) if is_ordinal else (Mixed(), Findings())
+    return SplitNetwork(bottom=bottom, trunk=trunk, head=head, input_shape=(1, 8, 8), task=task)
+
+
+@pytest.mark.parametrize("is_ordinal", [False, True])
+def test_probabilities_are_told_if_their_bounds_rest_on_a_few_weights(is_ordinal):
+    network = network_of(job_of(build_bounded, {"is_ordinal": is_ordinal}))
+    assert network.ending.in_scoring.kind == "probabilities"
+
+
 def test_variables_are_not_added_to_probabilities():
     network = {"variables": {"age": (0, 100)}, "cut_after": ("0", "1")}
     with pytest.raises(BadInputError, match="are added to logits"):

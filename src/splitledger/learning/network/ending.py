@@ -109,17 +109,24 @@ class Ending:
     def _tell(self, training: bool) -> Outputs | None:
         if self._made_up is None:
             return Outputs()
-        return told_from(
-            self._trials(training, *self._made_up()), self.are_exclusive, self._declared
-        )
-
-    def _trials(self, training: bool, inputs: Tensor, skips: Skips) -> Iterator[Tensor]:
-        head, values = self._head, 0
-        moved = [
+        head, given = self._head, self._made_up()
+        every = [
             name
             for name in head.initial.keys() - head.momenta.keys()
             if name.startswith(("head.", OF_THE_HEAD)) and not name.startswith(REGRESSION)
         ]
+        # Bounds may rest on other weights, such as a share or cut points that must stay in order.
+        of_layers = [name for name in every if _is_a_layers_matrix(name, head.initial[name])]
+        for moved in of_layers, every:
+            trials = self._trials(training, moved, *given)
+            if told := told_from(trials, self.are_exclusive, self._declared):
+                return told
+        return None
+
+    def _trials(
+        self, training: bool, moved: list[str], inputs: Tensor, skips: Skips
+    ) -> Iterator[Tensor]:
+        head, values = self._head, 0
         for trial in range(_MOST_TRIALS):
             weights = head.initial | {n: _with_noise(head.initial[n], n, trial) for n in moved}
             given = _with_noise(inputs, "inputs", trial)
@@ -137,6 +144,10 @@ class Ending:
             values += math.prod(outputs.shape)
             if values >= _ENOUGH_VALUES and trial + 1 >= 2 * len(_SPREADS):
                 return
+
+
+def _is_a_layers_matrix(name: str, weight: Tensor) -> bool:
+    return weight.squeeze().dim() > 1 or (weight.dim() > 1 and name.endswith(".weight"))
 
 
 def _with_noise(tensor: Tensor, name: str, trial: int) -> Tensor:
