@@ -52,6 +52,17 @@ def test_a_line_that_lacks_only_its_end_is_missed_when_it_is_cut_off(tmp_path: P
         assert files.has_lost_scores(None) or metrics_path(tmp_path).read_bytes()
 
 
+def test_an_epochs_scores_outlast_damage_to_each_copy_in_turn(tmp_path: Path) -> None:
+    spare = tmp_path / "scores.jsonl"
+    with contextlib.closing(MetricsFiles(tmp_path, Waits(), spare)) as files:
+        asyncio.run(files.note_scores(1, 2, False, Scores(0.5, "AUROC", {})))
+    line = spare.read_bytes()
+    for path in spare, metrics_path(tmp_path):
+        path.write_bytes(line.replace(b"0.5", b"0.7"))
+        MetricsFiles(tmp_path, Waits(), spare).close()
+        assert path.read_bytes().endswith(line)
+
+
 def test_a_hospital_scores_again_what_damage_has_taken(tmp_path: Path) -> None:
     lines = "studies = [64, 64]", "epochs = 2", "trunk_servers = 2", "batch_size = 8"
     job_file = write_job(tmp_path, *lines, "[training]", "keep_best = true")
@@ -80,11 +91,13 @@ def test_a_hospital_scores_again_what_damage_has_taken(tmp_path: Path) -> None:
 
 
 def test_a_finished_run_rebuilds_a_lost_hospital_before_it_reports(tmp_path: Path) -> None:
-    run = train(tmp_path, "studies = [64, 64]", "trunk_servers = 2")
+    run = train(tmp_path, "studies = [64, 64]", "trunk_servers = 2", "epochs = 2")
+    first_epoch = by_epoch(read_notes(run.folder, [SITE]))[1]
     before, part = run.report, part_path(run.folder.state(SITE), 0)
     weights = part.read_bytes()
     shutil.rmtree(run.folder.state(SITE))
     splitledger("run", tmp_path / "job.toml", "--dir", run.folder.root)
     assert (run.report["auroc"], run.report["wall_s"]) == (before["auroc"], before["wall_s"])
     assert part.read_bytes() == weights
+    assert by_epoch(read_notes(run.folder, [SITE])).get(1) == first_epoch
     run.assert_promises_kept()

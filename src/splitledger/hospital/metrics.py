@@ -3,6 +3,9 @@
 A score waits until the disk has taken it, as the report would otherwise leave the hospital out.
 A loss that the disk does not take is dropped, with a warning. Each line ends with a digest of the
 rest, so that a damaged one is never taken for a score.
+
+The weights at a hospital's own epochs' ends are in no snapshot, so their scores cannot be made
+again. Those lines therefore have a *spare* copy outside the state folder, and each mends the other.
 """
 
 import contextlib
@@ -15,6 +18,7 @@ from pathlib import Path
 import msgspec
 
 from splitledger.concurrency import Waits
+from splitledger.identity.credentials import write_private
 from splitledger.learning.scores import coverage
 from splitledger.monitoring.curves import Curves
 from splitledger.protocol.models import Scores
@@ -56,24 +60,34 @@ def lines_of(state: Path) -> list[bytes]:
 class MetricsFiles:
     """Implements `MetricsLog`."""
 
-    def __init__(self, state: Path, waits: Waits) -> None:
-        self._waits = waits
+    def __init__(self, state: Path, waits: Waits, spare: Path | None = None) -> None:
+        self._waits, self._spare = waits, spare
         with contextlib.ExitStack() as files:
             self._metrics = _open_lines(metrics_path(state))
             files.callback(os.close, self._metrics)
-            notes = notes_in(lines_of(state))  # only now, as a torn line may have been cut off
+            notes = notes_in(lines := lines_of(state))  # only now, as a torn line may be cut off
+            self._of_epochs = self._mend_epochs(lines, spare) if spare else {}
             self._curves = files.enter_context(contextlib.closing(Curves(state / "tensorboard")))
             self._files = files.pop_all()
         self._noted = {None if each.final else each.epochs for each in notes if each.step is None}
         self.loss: float | None = None
         self.scores: Scores | None = None
 
+    def _mend_epochs(self, lines: list[bytes], spare: Path) -> dict[int, bytes]:
+        spared = _by_epoch(spare.read_bytes().splitlines() if spare.exists() else [])
+        own = _by_epoch(lines)
+        for epochs in sorted(spared.keys() - own.keys()):
+            _append_line(self._metrics, spared[epochs])
+        if (both := spared | own) != spared:
+            _write_spare(spare, both)
+        return both
+
     def has_lost_scores(self, epochs: int | None) -> bool:
         return epochs not in self._noted
 
     def note_loss(self, index: int, loss: float) -> None:
         try:
-            _append(self._metrics, {"step": index, "loss": loss})
+            _append_line(self._metrics, _line_of({"step": index, "loss": loss}))
         except OSError as error:
             log.warning("could not write to the metrics file: %s", error)
         self._curves.add(index, {"training/loss": loss})
@@ -95,7 +109,10 @@ class MetricsFiles:
 
     async def _keep(self, line: dict[str, object]) -> None:
         async def write() -> None:
-            _append(self._metrics, line)
+            if self._spare and (new := _by_epoch([_line_of(line)])):
+                self._of_epochs |= new
+                _write_spare(self._spare, self._of_epochs)
+            _append_line(self._metrics, _line_of(line))
             os.fsync(self._metrics)
 
         await insist(write, self._waits)
@@ -127,9 +144,23 @@ def _is_sound(line: bytes) -> bool:
     return line == _with_digest(line.rpartition(_BEFORE_DIGEST)[0])
 
 
-def _append(descriptor: int, fields: dict[str, object]) -> None:
+def _line_of(fields: dict[str, object]) -> bytes:
+    return _with_digest(msgspec.json.encode(fields).removesuffix(b"}"))
+
+
+def _by_epoch(lines: list[bytes]) -> dict[int, bytes]:
+    """Returns the sound lines with scores, but for the final ones."""
+    read = ((note, line) for line in lines if b'"scores"' in line for note in notes_in([line]))
+    return {note.epochs: line for note, line in read if note.scores and not note.final}
+
+
+def _write_spare(path: Path, lines: dict[int, bytes]) -> None:
+    write_private(path, b"".join(line + b"\n" for line in lines.values()))
+
+
+def _append_line(descriptor: int, line: bytes) -> None:
     """A disk that fills may take only a part of the line, which the next would run into."""
-    line = _with_digest(msgspec.json.encode(fields).removesuffix(b"}")) + b"\n"
+    line += b"\n"
     if (written_bytes := os.write(descriptor, line)) < len(line):
         os.ftruncate(descriptor, os.fstat(descriptor).st_size - written_bytes)
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))

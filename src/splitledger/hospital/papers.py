@@ -2,6 +2,7 @@
 
 They are its starting weights and its records of studies, which lie with the job's credentials. Only
 an earlier job, or studies that have changed since, could make them again. So its mirror has them.
+It has the scores of the hospital's own epochs too, which nothing could make again.
 """
 
 import contextlib
@@ -17,7 +18,8 @@ from splitledger.identity.credentials import Credentials, write_private
 log = logging.getLogger(__name__)
 
 RECORDS = sides.inherited_path(Path()).name, sides.own_path(Path()).name
-NAMES = *RECORDS, STARTING_WEIGHTS  # which are refused without their record, so that comes first
+SCORES = "scores.jsonl"
+NAMES = SCORES, *RECORDS, STARTING_WEIGHTS  # which are refused without their record, so come last
 _EMPTY = sides.Sides().encoded()
 
 
@@ -57,7 +59,7 @@ class PaperFiles:
     def read(self, name: str) -> bytes | None:
         with contextlib.suppress(OSError, BadInputError):
             data = (path := self._credentials / name).read_bytes()
-            if name != STARTING_WEIGHTS:
+            if name in RECORDS:
                 sides.require_whole(path, data)
             return data
         return None

@@ -19,6 +19,7 @@ from splitledger.config.node import NodeConfig
 from splitledger.errors import BadInputError
 from splitledger.hospital.history_file import progress_path
 from splitledger.hospital.keeping import keep_unfinished, mirror_of, records_of
+from splitledger.hospital.papers import SCORES
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import RESUMES, REWOUND, STARTS
 from splitledger.protocol.ports import DamagedError, Row
@@ -53,6 +54,8 @@ async def rewind(config: NodeConfig, snapshot: int | None) -> list[Path]:
             folders.append(move_aside(told, history.parent, _ASIDE))
         if shared := files_in(own := Path(config.credentials), f"{SHARED_EVALUATION}-*"):
             folders.append(move_aside(shared, own, _ASIDE))  # as they are of the lost model
+        if (scores := Path(config.credentials) / SCORES).exists():
+            folders.append(move_aside([scores], scores.parent, _ASIDE))
         folders.append(move_aside(written_in(state), state, _ASIDE))
         async with records_of(config, Waits()) as records:
             for number, part in parts.items():
@@ -67,7 +70,7 @@ async def _set_mirror_aside(config: NodeConfig) -> list[Path]:
     if (mirror := mirror_of(config)) is None:
         return []
     try:
-        folder = await mirror.set_aside(("checkpoint-", "snapshot-", "part-"), _ASIDE)
+        folder = await mirror.set_aside(("checkpoint-", "snapshot-", "part-", SCORES), _ASIDE)
     except OSError as error:
         raise BadInputError(
             f"The mirror {config.mirror} cannot be used: {error}. It would give the hospital its "

@@ -91,7 +91,9 @@ class _Shelf:
     async def _mirrored_names(self) -> list[str]:
         if not self._has_mirror:
             return []
-        return await asyncio.wait_for(self._mirror.names(), FAILING_APART_S)  # a share may hang
+        # A share may hang. Python 3.11's `wait_for` could drop the cancellation that ends `start`.
+        async with asyncio.timeout(FAILING_APART_S):
+            return await self._mirror.names()
 
     async def _mirrored(self, name: str) -> bytes | None:
         is_there = name in await self._mirrored_names()

@@ -61,6 +61,7 @@ class Site(Node):
         self._mirror_due_s: dict[str, float] = {}  # by run: when it is next checked
         self._sealed: dict[str, tuple[object, float]] = {}  # by run: as it stood, and until when
         self._awaiting: set[str] = set()  # the runs for which the job of their start is refilled
+        self._sealing = asyncio.Lock()  # as `start` also seals before it exits
         self._twins = Twins(copy, contacts)
         self._last_outcomes: dict[str, str] = {}  # the kind, of each job's last process
         self._end: JobEndedError | None = None  # of the process that `start` is for
@@ -322,7 +323,8 @@ class Site(Node):
 
         try:
             for with_mirror in False, True:  # a mirror that is away must not cost the first copy
-                await Models(self._copy, with_mirror).keep_all_of(job, self._has_left(job))
+                async with self._sealing:
+                    await Models(self._copy, with_mirror).keep_all_of(job, self._has_left(job))
         except (OSError, BadInputError) as error:
             words = f"cannot store both copies of its model of job {job.name} yet: {error!r}"
             self._tell(f"model of {job.run}", words)
