@@ -20,6 +20,7 @@ from splitledger.config.timing import (
     ENDED_SCRUB_S,
     FAILING_APART_S,
     LOOK_S,
+    OPENING_S,
     QUEUE_GOSSIP_S,
     REFILL_TURN_S,
     RETRY_S,
@@ -52,7 +53,7 @@ from splitledger.protocol.queue import Queued
 from splitledger.storage.log_end import LogEnd
 from splitledger.storage.queue_log import BookmarkFile
 from splitledger.transport.door import Door
-from splitledger.trunk.share import Closing, Share, checked_path
+from splitledger.trunk.share import Closing, Share, checked_path, starting_path
 
 log = logging.getLogger(__name__)
 
@@ -231,9 +232,18 @@ class Server(Node):
         opened = filter(self._is_in, self._copy.queue.open)
         open_duties = [Duty(job.run, job.attempt, share=self._turn_of(job)) for job in opened]
         sound = {job.run: job for job in self._kept() if not self._is_failing(job.run)}
+        self._hear_of_starts()
         wanted = self._wishes.granted({*sound}) | {job.run for job in self._to_refill()}
         closed = (job for run, job in sound.items() if run in wanted)
         return [*open_duties, *map(self._keeping, closed)]
+
+    def _hear_of_starts(self) -> None:
+        """A job keeps its place while its network is built, unless its code seems to stall."""
+        for duty, began_s in self._running.items():
+            if duty.is_closed and now_s() < began_s + 2 * OPENING_S:
+                with contextlib.suppress(OSError):
+                    starting_path(self._copy.kit.queue, duty.run).unlink()
+                    self._wishes.note_starting(duty.run)
 
     async def _scrub(self) -> None:
         """It first finds out which servers are absent, or every job would be checked twice."""

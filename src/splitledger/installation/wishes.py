@@ -22,12 +22,15 @@ class Wishes:
 
     def note(self, caller: str, run: str) -> None:
         """The caller has found no process that answers for the job."""
-        if run in self._granted_s:
-            self._granted_s[run] = now_s()
+        self.note_starting(run)
         if role_of(caller) == "trunk":
             self._of_servers.setdefault(run, caller)
         elif [*self._of_others.values()].count(caller) <= PLACES:
             self._of_others.setdefault(run, caller)
+
+    def note_starting(self, run: str) -> None:
+        if run in self._granted_s:
+            self._granted_s[run] = now_s()
 
     def forget(self, run: str) -> None:
         for each in self._of_servers, self._of_others, self._turns_s:

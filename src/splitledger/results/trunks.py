@@ -37,7 +37,7 @@ from splitledger.protocol.retries import doubt_about_closed
 from splitledger.protocol.snapshots import Snapshot, Standing, default_snapshot
 from splitledger.storage.files import files_in, part_path
 from splitledger.storage.records import records_path
-from splitledger.transport.network import TlsNetwork
+from splitledger.transport.network import OpeningError, TlsNetwork
 
 log = logging.getLogger(__name__)
 
@@ -198,7 +198,8 @@ class OverTheWire:
             try:
                 return await request(self._servers[0])
             except LinkError as error:
-                if isinstance(error, DeclinedError) and error.reason == "starting":
+                is_starting = isinstance(error, DeclinedError) and error.reason == "starting"
+                if is_starting or isinstance(error, OpeningError):  # it may wait for its place
                     deadline_s = latest_s
                 self._servers.append(self._servers.pop(0))
                 await asyncio.sleep(0.1)

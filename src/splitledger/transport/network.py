@@ -71,7 +71,7 @@ class OtherJobError(LinkError):
     """The server has accepted this node's certificate, but does not run its job."""
 
 
-class _OpeningError(OtherJobError):
+class OpeningError(OtherJobError):
     """The server is starting the process of a job that has ended."""
 
 
@@ -203,7 +203,7 @@ class TlsNetwork:
     async def _connect_once_open(self, peer: str) -> TlsChannel:
         until_s = now_s() + OPENING_S
         while now_s() < until_s:
-            with contextlib.suppress(_OpeningError):
+            with contextlib.suppress(OpeningError):
                 return await self._connect(peer)
             await asyncio.sleep(LOOK_S)
         return await self._connect(peer)
@@ -240,7 +240,7 @@ class TlsNetwork:
             return
         match await channel.receive_any():
             case OtherJob(is_opening=True):
-                raise _OpeningError(f"{peer} has not reopened this job yet. See its log")
+                raise OpeningError(f"{peer} has not reopened this job yet. See its log")
             case OtherRelease(own=theirs) if theirs != RELEASE:
                 raise LinkError(_other_release(peer, theirs))
         raise OtherJobError(

@@ -86,6 +86,7 @@ class ServerPorts:
     # By these two it tells `serve` that it holds all of a closed job, whenever `serve` doubts that.
     is_doubted: Callable[[], bool] = lambda: False
     vouch: Callable[[], None] = lambda: None
+    note_starting: Callable[[], None] = lambda: None  # a caller waits for its network to be built
 
 
 class Keeper:
@@ -141,6 +142,9 @@ class Keeper:
             # Only entries on its disk are sent, and a peer would take none for the log's end.
             if self.archive.durable < found and not isinstance(opening, messages.Fetch):
                 raise DeclinedError("not-ready")
+            if self.wanted and isinstance(opening, _FOR_THE_NETWORK):  # which is on its way
+                needed_until_s = now_s() + CLOSED_IDLE_S
+                self._ports.note_starting()
             answering += 1
             try:
                 await self._answer(channel, opening)

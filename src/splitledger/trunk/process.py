@@ -53,7 +53,7 @@ from splitledger.trunk.log.comparing import BlankedLogError
 from splitledger.trunk.log.salvage import Found, keep_taking_back, start_again_for, take_back_if_due
 from splitledger.trunk.log.window import Window
 from splitledger.trunk.server import TrunkServer
-from splitledger.trunk.share import Closing, Share, checked_path
+from splitledger.trunk.share import Closing, Share, checked_path, starting_path
 from splitledger.trunk.shared_memory import allocate_aside
 
 log = logging.getLogger(__name__)
@@ -237,10 +237,10 @@ async def _live(
 
     checked = checked_path(Path(share.queue), config.run) if share else None
 
-    def vouch() -> None:
+    def tell_serve(path_of: Callable[[Path, str], Path]) -> None:
+        assert share
         with contextlib.suppress(OSError):  # it tries again
-            assert checked
-            checked.touch()
+            path_of(Path(share.queue), config.run).touch()
 
     async def serve_a_generation(network: TlsNetwork, waits: Waits) -> None:
         revocations = network.trust.revocations
@@ -278,7 +278,8 @@ async def _live(
                 are_records_as_written=records.are_as_written,
                 zoned_s=share.zoned_s if share else 0,
                 is_doubted=lambda: bool(checked and not checked.exists()),
-                vouch=vouch,
+                vouch=lambda: tell_serve(checked_path),
+                note_starting=lambda: tell_serve(starting_path),
             )
             server = make(ports)
             archive = server.archive

@@ -40,3 +40,8 @@ class Share(msgspec.Struct, frozen=True):
 def checked_path(queue: Path, run: str) -> Path:
     """The file by which a closed job's process tells `serve` that it holds all, and lives on."""
     return queue / f"{run}.checked"
+
+
+def starting_path(queue: Path, run: str) -> Path:
+    """The file by which it tells `serve` that a caller waits for its network to be built."""
+    return queue / f"{run}.starting"
