@@ -246,13 +246,3 @@ def test_a_kit_that_is_older_than_an_admission_counts_that_site(lonely: Lonelies
         node = lonely("trunk-0")
         await node.hears_it_end(node.first, "", staying, known=(SITE, ADMITTED))
         assert next(shown.listed(node.copy, {})).endswith(f"{len(staying)} of 2 sites")
-
-
-@pytest.mark.parametrize("is_paused", [False, True])
-def test_no_paused_job_fails_for_a_report_that_no_step_could_take_back(lonely, is_paused):
-    @played
-    async def _() -> None:
-        node = lonely("trunk-0")
-        await node.hears(SITE, SiteReport(node.first, 0, 0, "failing"))
-        ended, _ = await watched(node, *[training(SITE, paused=is_paused)] * 3)
-        assert bool(ended) != is_paused

@@ -58,6 +58,16 @@ async def test_a_job_that_a_caller_keeps_open_is_still_found_whole(server: Lone)
 
 
 @alone
+async def test_a_caller_that_waits_for_the_network_keeps_the_job_open(server: Lone) -> None:
+    with mock.patch.object(Keeper, "wanted", wanted := asyncio.Event()):
+        closing, told = Closing(0, 0, (), is_whole=True), mock.Mock()
+        keeper = await kept(server, closing, note_starting=told)
+        await keeps_asking(server, A, AskSnapshots())
+    assert wanted.is_set() and told.called and not keeper.done()
+    await stop(keeper)
+
+
+@alone
 async def test_a_full_disk_is_freed_of_what_two_others_have_pruned(server: Lone) -> None:
     sums = [Blob("sum", str(version), digest(b"sum")) for version in (1, 32, 33, 64)]
     for blob in sums:

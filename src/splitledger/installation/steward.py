@@ -26,7 +26,6 @@ from splitledger.concurrency import now_s, race, stop
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import (
     AWAY_S,
-    HEALTHY_AFTER_S,
     LOOK_S,
     QUEUE_HOLD_S,
     QUEUE_LOOK_S,
@@ -319,8 +318,6 @@ class _Watch:
             )
         elif (sites := _awaited(job, status)) and all(job.site_is(s, "failing") for s in sites):
             why = f"it keeps stopping with an error at {', '.join(sites)}, whose logs say why"
-            if status and status.paused:  # so a site that has been mended has no step to show that
-                self._since_s |= {"saved": status.saved, "stuck": now_s() + HEALTHY_AFTER_S}
         else:
             self._since_s.pop("stuck", None)
             return None
