@@ -16,6 +16,7 @@ from splitledger.audit import disks
 from splitledger.audit.log import read_facts
 from splitledger.audit.replay import tasks
 from splitledger.audit.verify.command import verify
+from splitledger.cluster.logbook import Logbook
 from splitledger.concurrency import Waits, race
 from splitledger.config.folder import RunFolder
 from splitledger.data.opening import open_hospital
@@ -79,6 +80,9 @@ class Forger:
         """Gives servers the forged log, and moves each hospital's checkpoint over to it."""
         for server in servers or self.log.job.servers:
             asyncio.run(self._archive(server))
+        for note in self.folder.root.glob("credentials/*/stored-*"):  # of the true log's length
+            note.unlink()
+        replace(Logbook.load(self.folder), seen=None).save(self.folder)
         for hospital, feed in read_facts(self.folder).feeds.items():
             last = feed[-1]
             self.amend_hospital_state(
