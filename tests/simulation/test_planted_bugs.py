@@ -240,7 +240,7 @@ def empty_server_answers_for_a_failed_job(patch: Patch) -> None:
 
 @breaks("repair", seeds=CLOSED_SEEDS[:100])
 def parts_left_out_of_the_scrub(patch: Patch) -> None:
-    patch.setattr(Snapshots, "scrub", lambda self: asyncio.sleep(0))
+    patch.setattr(Snapshots, "scrub", lambda self, **__: asyncio.sleep(0))
 
 
 @breaks("snapshots", seeds=CLOSED_SEEDS[:100])
