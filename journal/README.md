@@ -21,6 +21,7 @@ Other pages have [the targets that we missed](missed-targets.md), [how long the 
 | [Sealed leases](sealed-leases.md) | a step counts once its `Save` was seen committed in time | a time in the `Save`; the hospital confirming |
 | [Committed is final](finality.md) | four members, a commit on three, and a bootstrap from three disks | three members and ten guards; an empty fifth seat; five members |
 | [etcd's database](etcds-database.md) | never copy or read it, and renew the cluster instead | four checks of it |
+| [Upkeep](upkeep.md) | every node keeps every job, under either command | refusing `drain` and `recover` beside `start` |
 | [Recovery](recovery.md) | one command, which ends a generation and signs the next | healing by itself |
 | [Witnesses](witnesses.md), since replaced | tell a hospital once two servers have the entry on disk | one server; a majority |
 | [The ledger's gate](ledger-gate.md) | no member votes on a disk that it found | three gates that let it, which a model refuted |

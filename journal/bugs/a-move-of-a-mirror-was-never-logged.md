@@ -13,3 +13,8 @@ for.
 `test_a_finished_hospital_tells_of_a_failing_mirror_however_long_that_takes`.
 
 **Cost.** Such a hospital does not exit while no server answers.
+
+**What is left.** If such a hospital is stopped before any server answers, the log keeps the old waiver. The servers
+cannot tell that from a hospital that is merely off and has a sound mirror, as they have heard the same from both. Only a
+fresh word from every hospital before each pruning would close this, and a hospital under `start` has exited by then. We
+reasoned this through, and did not try it.
