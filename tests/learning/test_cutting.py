@@ -116,7 +116,8 @@ def test_dropout_draws_in_training_alone_and_repeats_in_any_thread(kind) -> None
     check_network(job := job_of(kind, dropout=0.3), findings=14)
     hospital, trunk = open_hospital(job, "hospital-0", b"secret"), Trunk(job)
     private, served = hospital.initial_state(), trunk.served(trunk.initial_state())
-    assert network_of(job).trunk.keys_draws
+    part, given = network_of(job).trunk, torch.rand(2, *network_of(job).activation_shape)
+    assert not torch.equal(*(part.train(part.initial, given, key).output for key in "ab"))
 
     def step(batch):
         open_hospital(job, "hospital-0", b"other")  # which cuts a model while others are training
