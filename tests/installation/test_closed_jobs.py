@@ -10,6 +10,8 @@ import pytest
 from splitledger.config.timing import PLACE_S, REFILL_TURN_S
 from splitledger.installation import duties, steward, wishes
 from splitledger.protocol.generations import Generation
+from splitledger.protocol.ports import LinkError
+from splitledger.results import trunks
 from splitledger.storage.files import make_folder
 from splitledger.trunk import process
 from splitledger.trunk.share import Share, checked_path
@@ -152,3 +154,28 @@ def test_nor_does_a_server_whose_process_cannot_open_on_a_full_disk(lonely):
         for is_full in False, True:
             server._desk._written_s, server._desk._is_full = math.inf, is_full
             assert server.open("operator", "") != is_full
+
+
+def test_a_job_keeps_its_place_while_another_caller_floods(clock):
+    asked, runs = wishes.Wishes(), {*"abcd"}
+    asked.note("operator", "d")
+    granted = asked.granted(runs)
+    for run in "abc" * 50:
+        clock.now_s += 6
+        if run not in granted:
+            asked.note("mercy", run)
+        granted = asked.granted(runs)
+        assert "d" in granted and len(granted) == wishes.PLACES
+    asked.note("charite", "e")
+    assert asked.granted({"e", *runs}) == granted - {"d"} | {"e"}  # as "d" has had its turn
+
+
+def test_a_command_outlasts_the_change_to_the_network_after_a_long_wait(clock, monkeypatch):
+    async def request(_):
+        clock.now_s += 70
+        if clock.now_s == 70:
+            raise LinkError("the server has hung up")
+        return "features"
+
+    monkeypatch.setattr(trunks, "now_s", lambda: clock.now_s)
+    assert asyncio.run(trunks.OverTheWire._insist(mock.Mock(_servers=["trunk-0"]), request))

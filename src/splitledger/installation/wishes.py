@@ -40,15 +40,20 @@ class Wishes:
         for run in {*self._of_servers, *self._of_others} - possible:
             self.forget(run)
         for line in (lines := (self._of_servers, self._of_others)):
-            self._make_way([*line])
+            self._make_way(line)
         placed = (run for line in lines for run in [*line][:PLACES])
         self._granted_s = {run: self._granted_s.get(run, now_s()) for run in placed}
         return {*self._granted_s}
 
-    def _make_way(self, line: list[str]) -> None:
-        for run in line[:PLACES] if line[PLACES:] else ():
-            turn_s = min(self._turns_s.get(each, PLACE_S) for each in (run, *line[PLACES:]))
-            if now_s() > self._granted_s.get(run, now_s()) + turn_s:
+    def _make_way(self, line: dict[str, str]) -> None:
+        """A caller that has a place can take only its own."""
+        placed, waiting = [*line][:PLACES], [*line][PLACES:]
+        for run in placed:
+            others = {line[each] for each in placed} - {line[run]}
+            due = [each for each in waiting if line[each] not in others]
+            turn_s = min(self._turns_s.get(each, PLACE_S) for each in (run, *due))
+            if due and now_s() > self._granted_s.get(run, now_s()) + turn_s:
                 self.forget(run)  # whoever still needs it asks again, and is last
                 self._turns_s[run] = 2 * turn_s
+                line |= {each: line.pop(each) for each in waiting if each != due[0]}
                 return

@@ -198,6 +198,8 @@ class OverTheWire:
             try:
                 return await request(self._servers[0])
             except LinkError as error:
+                if tries == 1:  # which may have waited long for a closed job to open
+                    deadline_s = now_s() + _PATIENCE_S
                 is_starting = isinstance(error, DeclinedError) and error.reason == "starting"
                 if is_starting or isinstance(error, OpeningError):  # it may wait for its place
                     deadline_s = latest_s
