@@ -34,6 +34,10 @@ learned from noise. So a scan that is only scored (`is_new`) has the old convent
 
 ## A stretch that hides the picture
 
-A flat picture of unknown kind is held to the rule for X-rays: its middle 99% must span a tenth of the shades. That rule would
-refuse sound PET volumes. So any other picture is refused only if at most 0.1% of its pixels lie beyond an empty gap of three
-quarters of the shades. These two limits were chosen by reasoning, and not measured on real volumes.
+A tracer's scan is rightly dark but for a few spots, which fade into their surroundings. A marker does not fade. So a volume
+or a slice is refused if at most 0.1% of its pixels lie beyond an empty gap of three quarters of the shades. Any other flat
+picture may be an X-ray, whose marker may fill 5%. If the rest of such a picture spans under a tenth of the shades, a gap of
+0.4 is enough, and so is a pile of pixels at the very end, as smooth lettering makes.
+
+Our first rule for flat pictures looked only at the span of the middle 99%. It refused a PET in PNG, and missed an uneven
+marker of 0.6%. All these limits were chosen by reasoning and on made-up pictures, and not measured on real scans.

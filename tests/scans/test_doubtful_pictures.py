@@ -48,7 +48,9 @@ def drop(tag, paths):
 
 @pytest.mark.parametrize("rules", [(3, False), (2, True)], ids=["training", "an earlier model"])
 def test_old_forms_of_dicom_give_the_same_picture(tmp_path, rules):
+    (compressed := x_ray(HighBit=15)).compress(pydicom.uid.RLELossless)
     paths = [
+        saved(compressed, tmp_path / "compressed.dcm"),
         saved(x_ray(), tmp_path / "plain.dcm"),
         saved(x_ray(PixelData=(STORED << 4).tobytes(), HighBit=15), tmp_path / "high.dcm"),
         saved(x_ray(HighBit=15), tmp_path / "misstated.dcm"),
@@ -81,6 +83,8 @@ def test_a_volume_in_one_file_is_no_clip(tmp_path):
     study = x_ray(BODY.astype(np.uint16), SpacingBetweenSlices=-5)
     with pytest.raises(BadInputError, match=r"a volume in one file.*Convert it to NIfTI"):
         images.read_scan(saved(study, tmp_path / "a.dcm"), SHAPE, WINDOW)
+    cine = x_ray(BODY.astype(np.uint16), Modality="MR", FrameTime=40)
+    assert images.read_scan(saved(cine, tmp_path / "a.dcm"), SHAPE, WINDOW).shape == SHAPE
 
 
 def test_a_bare_volume_is_taken_as_stored_and_its_masks_fit(tmp_path):
@@ -129,6 +133,25 @@ def test_one_pixel_does_not_set_every_shade(tmp_path, name):
     with pytest.raises(BadInputError, match="a few extreme pixels"):
         images.read_scan(written(marked), shape)
     assert images.read_scan(tmp_path / name, shape, (600.0, 4095.0)).std() > 1
+
+
+@pytest.mark.parametrize(
+    "marker", [[65535] * 12, range(40000, 64000, 2000), [65535] * 8 + [15000, 30000, 40000, 50000]]
+)
+def test_a_marker_is_told_from_a_tracer(tmp_path, marker):
+    (marked := STORED.copy())[0, :12] = marker
+    with pytest.raises(BadInputError, match="a few extreme pixels"):
+        images.read_scan(saved(x_ray(marked), tmp_path / "a.dcm"), FLAT)
+    spot = 30_000 * np.exp(-((np.indices((256, 256)) - 99) ** 2).sum(0) / 18)
+    Image.fromarray(np.uint16(np.tile(STORED // 8, (8, 8)) + spot)).save(tmp_path / "pet.png")
+    assert images.read_scan(tmp_path / "pet.png", FLAT).shape == FLAT
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells a CT without negative values from an MRI")
+def test_a_ct_that_is_stored_with_an_offset_needs_a_window(tmp_path):
+    (body := np.where(BODY % 3, 1064, 24))[0, 0] = np.linspace(1500, 4095, 8)  # an implant
+    with pytest.raises(BadInputError, match="window"):
+        images.read_scan(write_nifti(tmp_path / "a.nii", body), SHAPE)
 
 
 def test_a_spare_frame_is_the_problem_of_its_own_file(tmp_path):

@@ -255,6 +255,13 @@ def test_serial_numbers_are_no_finding_under_any_heading(home):
     assert read(home, table(9001), wanted)
 
 
+@pytest.mark.xfail(strict=True, raises=BadInputError, reason="they look like serial numbers")
+def test_volumes_in_whole_cubic_millimetres_are_a_finding(home):
+    volumes = np.random.default_rng(0).normal(1.4e6, 1e5, 24)
+    rows = "".join(f"\n{number},{each:.0f}" for number, each in enumerate(volumes))
+    assert read(home, f"file,brain{rows}", NUMBERS._replace(findings=("brain",)))
+
+
 PROTECTED = Job(studies=(3,), data=Data(findings=WANTED.findings), privacy=Privacy(label_epsilon=1))
 
 

@@ -15,6 +15,7 @@ from splitledger.errors import BadInputError
 _FAINT = 0.1  # of the range from black to white. Twelve bits in a window of sixteen fill 0.06.
 _FAT_HU, _SHARE_BELOW_FAT = -100, 0.01
 _SHADES, _WIDE_GAP, _STRAY_SHARE = 100, 0.75, 0.001  # so few pixels lie so far from all others
+_MARKERS_SHARE = 0.05  # of an X-ray, at most
 _PIXELS_LOOKED_AT = 100_000
 _NEARLY_ALL = 0.5, 99.5  # percentiles
 
@@ -56,15 +57,19 @@ def require_fair_stretch(shown: NDArray[Any], may_be_x_ray: bool) -> None:
     between = values[(values > 0) & (values < 1)]
     if not between.size or between.min() == between.max():
         return
-    dark, bright = np.percentile(between, _NEARLY_ALL)
-    is_hidden = may_be_x_ray and bright - dark < _FAINT
-    if not is_hidden and bright - dark < 1 - _WIDE_GAP:
-        # A tracer or an implant is rightly bright, but it fades into its surroundings.
-        counts, _ = np.histogram(shown, _SHADES, (0, 1))
-        gaps = np.diff(filled := np.flatnonzero(counts))
-        below = counts[: filled[gaps.argmax()] + 1].sum()
-        are_few = min(below, shown.size - below) <= max(_STRAY_SHARE * shown.size, 1)
-        is_hidden = are_few and gaps.max() > _WIDE_GAP * _SHADES
+    share = _MARKERS_SHARE if may_be_x_ray else _STRAY_SHARE
+    dark, bright = np.quantile(between, (share, 1 - share))
+    if bright - dark >= 1 - _WIDE_GAP:
+        return
+    # A tracer is rightly bright, but it fades into its surroundings, in ever fewer pixels.
+    counts, _ = np.histogram(shown, _SHADES, (0, 1))
+    gaps = np.diff(filled := np.flatnonzero(counts)) / _SHADES
+    below = counts[: filled[gaps.argmax()] + 1].sum()
+    are_few = min(below, shown.size - below) <= max(share * shown.size, 1)
+    is_hidden = are_few and gaps.max() > _WIDE_GAP
+    if may_be_x_ray and bright - dark < _FAINT:
+        far_half = (counts[::-1] if bright < 0.5 else counts)[: _SHADES // 2]
+        is_hidden = gaps.max() > 0.4 or 2 * far_half[0] > far_half.sum()  # as smooth lettering has
     if is_hidden:
         raise BadInputError(
             "a few extreme pixels, such as a marker, leave the rest of the picture only "

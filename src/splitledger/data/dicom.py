@@ -144,12 +144,15 @@ def _read(path: Path, mends: bool) -> pydicom.FileDataset:
 def _require_clip(study: pydicom.Dataset, arithmetic: int) -> None:
     """Refuses a file whose frames may lie side by side, and not follow each other in time."""
     is_enhanced = "Enhanced" in pydicom.uid.UID(study.get("SOPClassUID") or "").name
+    may_be_slices = (
+        study.get("SpacingBetweenSlices") or dicom_shades.modality_of(study) in _OF_SLICES
+    )
+    is_timed = study.get("FrameTime") or study.get("FrameTimeVector")
     if is_enhanced or "PerFrameFunctionalGroupsSequence" in study:
         kind = "an enhanced multi-frame file"
     elif arithmetic >= 3 and (
-        study.get("SpacingBetweenSlices")
+        (may_be_slices and not is_timed)
         or "RECON" in str(study.get("ImageType"))
-        or dicom_shades.modality_of(study) in _OF_SLICES
         or any(len(set(np.ravel(study.get(tag) or 0))) > 1 for tag in _PLACES_OF_FRAMES)
     ):
         kind = "a volume in one file"
@@ -180,17 +183,17 @@ def _stored(study: pydicom.Dataset, frames: int, mends: bool) -> NDArray[Any]:
     bits, top = study.get("BitsStored") or 0, (study.get("HighBit") or 0) + 1
     if not (mends and 0 < bits < top <= (study.get("BitsAllocated") or 0)):
         return _decoded(study, frames)
-    if study.file_meta.TransferSyntaxUID.is_compressed:
-        raise BadInputError(
-            f"it is compressed, and has {bits} bits with the HighBit {top - 1}, on which decoders "
-            "disagree. Decompress it, or correct the HighBit."
-        )
     study.BitsStored = top  # or pydicom would keep the lowest bits, and not the highest
     wide, study.BitsStored = _decoded(study, frames), bits
     # Some machines state a HighBit of 15 for every picture, and fill the lowest bits all the same.
-    lowest = -(2 ** (bits - 1)) if study.PixelRepresentation else 0
-    is_low = lowest <= wide.min() and wide.max() < lowest + 2**bits
-    return wide if is_low and (wide % 2 ** (top - bits)).any() else wide >> (top - bits)
+    if not (wide % 2 ** (top - bits)).any():
+        return np.asarray(wide >> (top - bits))
+    if -(2 ** (bits - 1)) <= int(wide.min()) and int(wide.max()) < 2**bits:
+        return _decoded(study, frames)
+    raise BadInputError(
+        f"it has {bits} bits with the HighBit {top - 1}, but its pixels fill more bits, so nothing "
+        "shows which are the picture. Correct the HighBit or the BitsStored."
+    )
 
 
 def _decoded(study: pydicom.Dataset, frames: int) -> NDArray[Any]:

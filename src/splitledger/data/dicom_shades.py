@@ -128,7 +128,9 @@ def shown(
     if grey is None:
         grey = windowed(values, window)
     picture = Picture.of((1 - grey if kind == "MONOCHROME1" else grey)[None])
-    return picture._replace(is_stretched=is_stretched)
+    return picture._replace(
+        is_stretched=is_stretched, is_tomogram=modality_of(study) in ("CT", "MR")
+    )
 
 
 def _checked(

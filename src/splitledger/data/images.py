@@ -178,9 +178,9 @@ def _read(path: Path, shape: Shape, window: Window, arithmetic: int, is_new: boo
         picture = flat.read(path, window, arithmetic, mends)
     _require_shape(picture, shape, arithmetic)
     if mends and picture.is_stretched:
-        # Only DICOM says what it shows. And only NIfTI's channels are stretched one by one.
+        # Only NIfTI's channels are stretched one by one.
         for values in picture.values if nifti.is_nifti(path) else [picture.values]:
-            contrast.require_fair_stretch(values, may_be_x_ray=not is_dicom and frames == 1)
+            contrast.require_fair_stretch(values, frames == 1 and not picture.is_tomogram)
     return picture
 
 

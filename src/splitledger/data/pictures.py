@@ -74,6 +74,7 @@ class Picture(NamedTuple):
     plane: NDArray[Any] | None = None  # the same for a flat picture, whose values are as stored
     is_bare: bool = False  # its affine is the identity, as a script writes a bare array
     is_stretched: bool = False  # from its darkest pixel to its brightest, for want of a window
+    is_tomogram: bool = False  # as its header says, so it may show only noise and a bright spot
     exif: int = 1  # the orientation by which the values have been turned since they were stored
 
     @classmethod
