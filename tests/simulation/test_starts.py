@@ -52,3 +52,14 @@ def test_it_keeps_the_steps_that_ended_during_a_pause() -> None:
         order(alliance, Resume(0), for_s=3)
         kept = hospital.disk.records.visible[RESUMES, 0]
         assert msgspec.msgpack.decode(kept, type=HospitalState).applied == saved
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the state disk has them.")
+def test_a_start_survives_the_loss_of_the_state_disk() -> None:
+    with training(BY_ITSELF) as (alliance, hospital):
+        restart(hospital)
+        run_for(alliance, 5)
+        [kept] = starts_of(hospital)
+        restart(hospital, is_wiped=True)
+        run_for(alliance, 3)
+        assert kept in starts_of(hospital)
