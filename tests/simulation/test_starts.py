@@ -1,6 +1,7 @@
 """A hospital that has rewound a pruned job goes on from a checkpoint that the log has."""
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from splitledger.hospital.state import HospitalState

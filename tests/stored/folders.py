@@ -54,7 +54,7 @@ def unpack(name: str, home: Path, release: str = "0.2.0") -> dict[str, Any]:
 
 def assert_includes(now: Any, then: Any, place: str = "the answer") -> None:
     """Asserts that every value is still there, to the last bit. A table may have gained keys."""
-    if _HAD_A_WRONG_INTERVAL.fullmatch(place) and then["low"] is not None:
+    if _HAD_A_WRONG_INTERVAL.fullmatch(place) and then.get("low") is not None:
         assert 0 < now["low"] < now["value"] == then["value"] < now["high"] < 1, f"{place} is {now}"
     elif isinstance(then, dict) and isinstance(now, dict):
         assert then.keys() <= now.keys(), f"{place} lacks {then.keys() - now.keys()}"
