@@ -23,6 +23,7 @@ Other pages have [the targets that we missed](missed-targets.md), [how long the 
 | [etcd's database](etcds-database.md) | never copy or read it, and renew the cluster instead | four checks of it |
 | [Upkeep](upkeep.md) | every node keeps every job, under either command | refusing `drain` and `recover` beside `start` |
 | [Recovery](recovery.md) | one command, which ends a generation and signs the next | healing by itself |
+| [A log is known by its content](histories.md) | comparing two logs entry by entry | a hash in the queue; the majority; the longer log |
 | [Witnesses](witnesses.md), since replaced | tell a hospital once two servers have the entry on disk | one server; a majority |
 | [The ledger's gate](ledger-gate.md) | no member votes on a disk that it found | three gates that let it, which a model refuted |
 | [The history](history.md) | a write-ahead progress record beside it | memos kept by the servers; reading the history back |

@@ -15,6 +15,10 @@ the other log at the same position. So no content is ever given up, and the verd
 
 These options were only reasoned through.
 
+A review of the first version found that a lying server could fill an empty entry of a true log, and so have that log replaced.
+A log is therefore replaced only if release 0.3.0 or an earlier one began the job, and never if it has finished after the
+first difference. The replaced log stays on the disk.
+
 ## Generations of a lost time
 
 We first meant to sign the chain hash at each cut into the generation. That does not tell a restore from a recovery. A restored

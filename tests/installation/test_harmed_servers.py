@@ -6,6 +6,7 @@ Single guards are tested in `tests/trunk/test_forked_logs.py` and
 
 import asyncio
 import contextlib
+import itertools
 import json
 import re
 import shutil
@@ -22,6 +23,8 @@ from splitledger.trunk.log.archive import Archive
 from tests.clusters import splitledger, wait_until
 from tests.contracts.test_harmed_files import HARMS, SCRAPS
 from tests.installation.served import OWN_NETWORK, Served
+from tests.stored.alliances import SERVERS, serving
+from tests.stored.folders import Asker, unpack
 
 pytestmark = pytest.mark.drill
 
@@ -39,15 +42,13 @@ def running_a_later_job(home: Path, studies: int):
         yield served
 
 
-def log_at(served: Served, server: str) -> list[bytes]:
-    folder = RunFolder(served.folder("later", server))
-    return [row.entry for row in longest_copy(folder, folder.node(server).run)]
+def log_in(folder: RunFolder) -> list[bytes]:
+    return [row.entry for row in longest_copy(folder, folder.lone_node().run)]
 
 
-async def blank(served: Served, server: str) -> None:
+async def blank(folder: RunFolder) -> None:
     """Leaves what release 0.3.0 stored after the server's disk had been emptied under it."""
-    folder, length = RunFolder(served.folder("later", server)), len(log_at(served, server))
-    run, state = folder.node(server).run, folder.state(server)
+    length, run, state = len(log_in(folder)), folder.lone_node().run, Path(folder.lone_node().state)
     for path in written_in(state):
         shutil.rmtree(path) if path.is_dir() else path.unlink()
     async with own_records(state, server_of(run), Waits()) as records:
@@ -66,22 +67,22 @@ def is_whole(served: Served) -> bool:
 
 
 @pytest.mark.parametrize("blanked", [["trunk-0"], ["trunk-1", "trunk-2"]], ids=len)
-@pytest.mark.parametrize("has_finished", [True, False])
-def test_a_stored_blanked_log_is_mended(tmp_path: Path, has_finished: bool, blanked) -> None:
-    with running_a_later_job(tmp_path, 640 if has_finished else 400_000) as served:
-        if has_finished:
-            served.until("later", "finished")
-            wait_until(lambda: "waiting" not in splitledger("jobs", served.root).stdout)
-        served.kill(*(servers := served.job.servers))
-        true = min((log_at(served, server) for server in servers), key=len)
-        for server in blanked:
-            asyncio.run(blank(served, server))
-        served.serve(*servers)
-        wait_until(lambda: all(log_at(served, each)[: len(true)] == true for each in servers))
-        if not has_finished:
-            served.until_saved("later", served.shown("later")["saved_steps"] + 20)
-            splitledger("pause", served.folder("later"))
-        wait_until(lambda: passes("verify", served.folder("later")))
+def test_a_stored_blanked_log_is_mended(tmp_path: Path, blanked: list[str]) -> None:
+    def folder(server: str, job: str) -> RunFolder:
+        return RunFolder(tmp_path / "machines" / server).later_job(job)
+
+    def is_mended(job: str) -> bool:
+        return all(log_in(folder(each, job))[: len(true[job])] == true[job] for each in SERVERS)
+
+    unpack("kits", tmp_path, "0.3.0")
+    jobs = "second", "unfinished"
+    true = {job: min((log_in(folder(each, job)) for each in SERVERS), key=len) for job in jobs}
+    for server, job in itertools.product(blanked, jobs):
+        asyncio.run(blank(folder(server, job)))
+    with serving(Asker(tmp_path)) as alliance:
+        wait_until(lambda: all(map(is_mended, jobs)))
+        alliance.until("unfinished", "finished")
+        wait_until(lambda: all(passes("verify", tmp_path / "alliance/jobs" / job) for job in jobs))
 
 
 @pytest.mark.parametrize("harm", HARMS)

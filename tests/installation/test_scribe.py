@@ -167,6 +167,7 @@ def test_nor_is_a_liar_believed_that_has_erased_the_true_signs_from_the_ledger()
         (["restored", "restored"], False),
         (["restored", "down"], False),
         (["slow", "down"], False),
+        (["without a ledger", "down"], False),
         (["restored", "recovered"], True),  # `recover` has gone without the first
         (["blank", "blank"], True),  # they have new machines, and must be told
         (["down", "down"], True),
@@ -179,6 +180,7 @@ def test_a_generation_is_not_passed_on_to_servers_whose_ledger_works(others, is_
         if how == "down":
             raise LinkError
         said = {"generation": int(how == "recovered"), "is_in_touch": how == "restored"}
+        said["has_a_past"] = how != "blank"
         return QueueNews(0, 0, **said), 0, []
 
     server = SimpleNamespace(files={}, addresses={f"trunk-{n}": f"host-{n}:1" for n in range(3)})

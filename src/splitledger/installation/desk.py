@@ -155,6 +155,8 @@ class Desk:
             read_to=scribe.position * agrees(),
             stored_to=scribe.stored_to * agrees(),
             is_in_touch=scribe.is_in_touch,
+            has_a_past=copy.queue.is_founded
+            and scribe.generation.rank == (copy.queue.generation, False),
         )
         await channel.send(news, told)
 

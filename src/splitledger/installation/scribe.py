@@ -133,19 +133,23 @@ class Scribe:
         return sorted(self._others - self._heard.keys() - self._absent)
 
     def vouches_for_its_generation(self) -> bool:
-        has_asked_all = self._asked.keys() >= {*self._others}
-        return self.is_in_touch or (has_asked_all and not self.is_overruled)
-
-    @property
-    def is_overruled(self) -> bool:
-        """Whether as many servers use an earlier ledger, as they may have been restored.
+        """Not while as many servers have a past in an earlier one, as they may have been restored.
 
         This server's generation would then be of the lost time, and would cut off their logs.
         """
+        has_asked_all = self._asked.keys() >= {*self._others}
+        is_doubted = self._is_outnumbered_by(lambda news: news.has_a_past or news.is_in_touch)
+        return self.is_in_touch or (has_asked_all and not is_doubted)
+
+    @property
+    def is_overruled(self) -> bool:
+        """Whether as many servers use an earlier generation's ledger, and this one has none."""
+        return not self.is_in_touch and self._is_outnumbered_by(lambda news: news.is_in_touch)
+
+    def _is_outnumbered_by(self, counts: Callable[[QueueNews], bool]) -> bool:
         number, heard = self.generation.number, [*filter(None, self._asked.values())]
-        earlier = sum(news.is_in_touch and news.generation < number for news in heard)
-        alike = 1 + sum(news.generation >= number for news in heard)
-        return earlier >= alike and not self.is_in_touch
+        earlier = sum(counts(news) and news.generation < number for news in heard)
+        return earlier > sum(news.generation >= number for news in heard)
 
     async def raft_roles(self) -> dict[str, RaftRole]:
         return await self._ledger.raft_roles() if self._ledger else {}

@@ -552,6 +552,7 @@ class QueueNews(Tagged, frozen=True):
     read_to: Number = 0  # the position in the ledger up to which the queue has no other entry
     stored_to: Number = 0  # and up to which its disk says so
     is_in_touch: bool = False  # it has lately read the ledger of that generation to its end
+    has_a_past: bool = False  # it has a queue of that generation, and has heard of no end to that
     unheard_s: dict[str, Number] = {}  # since each hospital's `serve` last called it
 
 
