@@ -293,7 +293,7 @@ def test_a_site_that_has_never_started_may_list_the_first_jobs_studies(lonely: L
         node = lonely(SITE)
         await node.hears_it_open(node.first)
         with mock.patch.object(Data, "is_real", True):
-            folders.require_record(node.copy.kit.root)
+            await asyncio.to_thread(folders.require_record, node.copy.kit.root)
 
 
 def test_that_holds_however_the_jobs_folder_is_reached(lonely: Lonelies) -> None:
