@@ -24,7 +24,10 @@ RUNS = [
 @pytest.mark.parametrize(("release", "name"), RUNS)
 def test_every_command_answers_as_the_release_did(tmp_path: Path, release: str, name: str) -> None:
     for words, then in unpack(name, tmp_path, release).items():
-        assert_includes(Asker(tmp_path).answer(*words.split()), then, words)
+        # An interrupted run has no result, so its snapshot must now be named.
+        is_named = name == "interrupted" and words.startswith(("evaluate", "predict", "export"))
+        asked = [*words.split(), *["--snapshot", "0"] * is_named]
+        assert_includes(Asker(tmp_path).answer(*asked), then, words)
 
 
 @pytest.mark.parametrize("job_file", ["job.toml", "run/job.toml"])
