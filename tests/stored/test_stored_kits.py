@@ -31,6 +31,8 @@ def test_the_unfinished_the_failed_and_the_waiting_job_go_on(tmp_path: Path, rel
         alliance.take_free_ports()
         alliance.serve()
         alliance.until("unfinished", "finished")
+        # The jobs that the sites have yet to begin would not hide their missing labels.
+        alliance.allow_unprotected_labels()
         asker.run("retry", "alliance", "broken")
         asker.run("approve", f"machines/{SITES[1]}", "waiting")  # the other site has already
         for job in "broken", "waiting":
