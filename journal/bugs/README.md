@@ -53,6 +53,14 @@ settling would explain that in so short a job, but we did not time them apart.
 | 90df1a5 | 93.9, 99.3 and 98.1 | 0.837, 0.836 and 0.837 | 8.7, 6.1 and 4.3 s |
 | f92e5f5 | 94.3, 95.6 and 94.5 | 0.841, 0.834 and 0.840 | 4.1, 6.5 and 6.0 s |
 
+We timed release 0.3.0 and the first fixes for 0.4 with the first command above, in turn, on 32 cores of a virtual Zen 3. The median
+was 5% lower, within the release's own range. The host was busy during the worst run.
+
+| Commit | Saved steps a second, over the whole job | Processor time of a step |
+|---|---|---|
+| 3f33f931 | 98.1, 106.7 and 105.8 | 210, 210 and 205 ms |
+| 71db98a6 | 100.7, 104.8 and 89.6 | 212, 207 and 229 ms |
+
 ## What they cost in formats and availability
 
 Release 0.2.0 has protocol 14 and folder format 5. A run or a kit in an earlier format is refused, and left untouched.
@@ -66,12 +74,15 @@ Testers left these leads, mostly from reading the code. Each needs a reproductio
 | Where | What may happen |
 |---|---|
 | A server that has missed a `retry` | In two runs with such a server, whose disk was full, a cancelled job had not closed after 35 and 100 s. |
-| The queue | A node that is mended during a pause may still count as failing. With three or more closed jobs wanted at once, each slow to open, a server may close each before it answers. A server once checked a closed job twice in a row. |
+| The queue | A node that is mended during a pause may still count as failing. A server once checked a closed job twice in a row. |
 | Cut links | Two groups of servers that reach the ledger, but not each other, may elect coordinators in turn for ever. |
 | The operator's commands | Commands on a removed job may blame the firewall. Between jobs, `status` knows only the servers' releases. |
 | Upgrades | `[start]` under another PyTorch does not check the constants that a build draws at random. After a restore of all servers, a new job may stay `waiting` at the hospitals if the lost time had retries. |
-| Settling | A head that gives probabilities to a hand-written loss may get an offset on the scale of probabilities. With `label_epsilon = 1`, the offsets hardly correct a large drift. A retired hospital that is wiped and has no mirror cannot make its settlement again. |
+| Settling | With `label_epsilon = 1`, the offsets hardly correct a large drift. A retired hospital that is wiped and has no mirror cannot make its settlement again. |
 | Two members in one zone | A member that stalls between its reads of two disks, through a whole bootstrap and the loss of that zone, may miss a commit. The model reads all disks in one step. |
-| Tables | An unlisted word for "unread" in a list of findings counts as no finding. One file that is spelt in two ways is two studies. |
-| Pictures | Only DICOM X-rays are checked for a few extreme pixels. A half-empty `PixelSpacing` or `WindowCenter` is refused in Python's words. |
-| Lost records | After a hospital loses its starting weights and both records of studies, `run` says that studies were removed, although the mirror has those files. |
+| Room for a job | The servers still take the job's `prune_unmirrored` for a hospital's consent when they judge whether the job fits. |
+| Restores | `Generation.back_to` may give wrong cuts after restores from two backups. `rewind` may refuse if the mirror is merely full. A hospital's backup from before a `rewind` may overwrite its mirror. |
+| `start` | It may exit with "could not repair" for a sound failed job while no server answers. |
+| The budget of ε | A retry of an unprotected first job may spend the budget of a hospital that has joined only another job. |
+| Certificates | `serve` may exit for good if its clock is past the certificate's end as it starts. A member with read-only credentials may keep admitting a revoked server. |
+| Results | `leakage` seems to count an inverted reconstruction as no match. `fit --trunk` checks only shapes. `export` may fold offsets wrongly into a head that pools after its sigmoid. |

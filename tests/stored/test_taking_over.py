@@ -164,6 +164,7 @@ def test_steps_that_only_the_old_ledger_has_outlast_kills_on_the_way(tmp_path: P
         assert asker.verify(f"machines/{SITES[0]}/jobs/unfinished") == 0
 
 
+@pytest.mark.parametrize("release", ["0.2.0"])
 @pytest.mark.parametrize("first", ["removed", "failed"])
 def test_a_later_job_goes_on_whatever_became_of_the_first_ledger(
     tmp_path: Path, earlier: list[str], first: str

@@ -6,6 +6,7 @@ and otherwise says how the hospital stands without one. So the file ages only if
 
 import asyncio
 import contextlib
+import re
 import threading
 import time
 from dataclasses import dataclass
@@ -15,10 +16,10 @@ from splitledger.concurrency import Waits
 from splitledger.config.timing import METRICS_EVERY_S
 from splitledger.hospital.gauges import add_progress, of_the_site, write_metrics
 from splitledger.installation.copy import Copy
-from splitledger.monitoring.metrics import Metrics
 from splitledger.protocol.queue import Queued
 from splitledger.transport.trust import Trust
 
+_STAYS = re.compile(rb"^(splitledger_site_stays\{.*\}) .*$", re.MULTILINE)
 _WRITING = threading.Lock()
 
 
@@ -37,9 +38,8 @@ class SiteGauges:
         """Only `start` is ever done, as it exits with its job."""
         run = (running or self._copy.queue.first).run
         told = await asyncio.to_thread(self._told_of, run) if running or is_done else None
-        own = Metrics("splitledger_site", run=run, hospital=self._copy.config.name)
-        own.gauge("stays", "1 if the hospital is to keep running after its job", not is_done)
-        exposition = (told or self._without_a_process(run, running)) + own.exposition()
+        told = told or self._without_a_process(run, running)
+        exposition = told if is_done else _STAYS.sub(rb"\1 1.0", told)
 
         def write() -> None:
             with _WRITING:  # as a write that was cancelled goes on in its thread
