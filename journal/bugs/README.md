@@ -86,3 +86,4 @@ Testers left these leads, mostly from reading the code. Each needs a reproductio
 | The budget of ε | A retry of an unprotected first job may spend the budget of a hospital that has joined only another job. |
 | Certificates | `serve` may exit for good if its clock is past the certificate's end as it starts. A member with read-only credentials may keep admitting a revoked server. |
 | Results | `leakage` seems to count an inverted reconstruction as no match. `fit --trunk` checks only shapes. `export` may fold offsets wrongly into a head that pools after its sigmoid. |
+| The gate | An empty history counts as a job that the hospital has begun. `studies-census` is not mirrored. A restored kit may lack an earlier job's code, and so refuse a job that starts from it. |

@@ -20,5 +20,5 @@
 `test_the_checkpoint_overrules_a_fingerprint_from_a_backup` in `tests/scans/test_sides.py`, and
 `test_a_hospital_whose_start_failed_before_it_joined_gets_its_list` in `tests/scans/test_lost_sides.py`.
 
-**Cost.** `held-out` with `[start]` reads the earlier run's log. If the checkpoint cannot be opened, as on a read-only
-disk, `evaluate` still goes by the fingerprint alone.
+**Cost.** `held-out` with `[start]` reads the earlier run's log. Up to 0.3.0, `evaluate` went by the fingerprint alone if the
+checkpoint could not be read. It now refuses.

@@ -55,7 +55,8 @@ def test_an_order_for_a_copy_does_not_reach_the_original(tmp_path: Path) -> None
                 assert "No trunk server of the run in" in done.stderr
             assert not (await cluster.operator.newest()).stopped
             page = tmp_path / "page.html"
-            await asyncio.to_thread(splitledger, "console", copy, "--html", page, status=1)
+            done = await asyncio.to_thread(splitledger, "console", copy, "--html", page, status=1)
+            assert "has not read this run's log" in done.stderr and not page.exists()
             shown = json.loads(Store(RunFolder(copy).console).overview_json() or b"")
             assert not any(server["vitals"] for server in shown["servers"])
             revoke = "certificate", "revoke", copy, "hospital-0"

@@ -176,12 +176,14 @@ def test_a_later_job_goes_on_whatever_became_of_the_first_ledger(
         alliance.serve()
         alliance.submit("second", projects.job(ENDLESS, private))
         if first == "failed":
-            alliance.until_more_saved(SITES[0])
+            for site in SITES:
+                alliance.until_more_saved(site)
             alliance.stop()
             for server in SERVERS:
                 (alliance.kit(server) / "broken").touch()
             alliance.serve()
-        alliance.until_more_saved(SITES[0], "second")
+        for site in SITES:  # as one with missing labels begins no protected job of that release
+            alliance.until_more_saved(site, "second")
         if first == "removed":
             old.run("remove", "alliance", "first", "--yes")
             wait_until(lambda: not any(home.glob("machines/ledger-*/nodes/*/etcd-*")))
