@@ -197,3 +197,47 @@ def test_a_copy_joins_again_if_an_older_one_joins_before_it_hears_that_it_is_rep
     own, other = (turn.to_bytes(3) + b"s" * 13 for turn in (2, others))
     end = fenced_by(lambda nonce: SIGNER.nonce_after(1, nonce, other), own)
     assert (end.kind == "replaced") == stops
+
+
+@pytest.mark.parametrize("clock_s", [-3600, 0, 3600])
+@pytest.mark.parametrize("how", ["switched on later", "rebooted while cut off", "suspended"])
+def test_the_older_copy_stops_whenever_it_starts_and_whatever_its_clock_says(twins, how, clock_s):
+    @played
+    async def _() -> None:
+        old, new = twins
+        its_clock = mock.patch("time.time", return_value=time.time() + clock_s)
+        with its_clock:
+            older = await started(old)
+        await tell(new, old)
+        for _ in range(40 if how == "suspended" else 1):
+            newer = await started(new)
+        with its_clock:
+            older = old.as_site() if how == "rebooted while cut off" else older
+            await tell(old, new)
+            older = old.as_site() if how == "switched on later" else older
+            with contextlib.suppress(FatalError):
+                await older._twins.announce()
+        await tell(new, old)
+        await newer._twins.announce()
+        await tell(old, new)
+        with pytest.raises(FatalError, match="has taken over"):
+            await older._twins.announce()
+        assert how == "suspended" or older._twins.turn < newer._twins.turn
+
+
+def test_an_older_kit_goes_on_if_no_newer_copy_runs_until_a_new_one_starts(twins, tmp_path):
+    @played
+    async def _() -> None:
+        old, new = twins
+        await started(old)
+        await tell(new, old)
+        await started(new)
+        await tell(old, new)
+        for _ in range(2):
+            await (older := await started(old))._twins.announce()
+        with (third := Lonely(old._alliance, tmp_path / "third", SITE)).contacts:
+            await tell(third, old)
+            await started(third)
+        await tell(old, third)
+        with pytest.raises(FatalError, match="has taken over"):
+            await older._twins.announce()
