@@ -18,6 +18,7 @@ from splitledger.errors import (
 )
 
 DESCRIPTOR = "SPLITLEDGER_OUTCOME_FD"  # the variable that names that file
+RESTING = b"rests"  # in a paused job. Every outcome is longer, and so replaces it.
 
 Kind = Literal[
     "done", "failed", "killed", "retired", "replaced", "other secret", "lost start", "lost part"
@@ -54,7 +55,8 @@ def outcome_told(status: int, told: bytes) -> Outcome:
         return Outcome("failed", status, f"it ended with status {status}: see the lines above")
 
 
-def tell_parent(outcome: Outcome) -> None:
+def tell_parent(outcome: Outcome | bytes) -> None:
     """Leaves the outcome for `serve` or `run`, if one of them has started this process."""
     if descriptor := os.environ.get(DESCRIPTOR):
-        os.pwrite(int(descriptor), msgspec.msgpack.encode(outcome), 0)
+        told = outcome if isinstance(outcome, bytes) else msgspec.msgpack.encode(outcome)
+        os.pwrite(int(descriptor), told, 0)

@@ -79,6 +79,7 @@ def hospital(
     asks: Annotated[str | None, typer.Option("--asks", hidden=True)] = None,
     rebuilds: Annotated[bool, typer.Option("--rebuilds", hidden=True)] = False,
     served: Annotated[int | None, typer.Option("--served", hidden=True)] = None,
+    checks_log: Annotated[bool, typer.Option("--checks-log", hidden=True)] = False,
 ) -> None:
     """Run a hospital, until it has trained on all its studies and stored its final snapshot."""
     with _started("hospital", kit, form) as config:
@@ -96,7 +97,7 @@ def hospital(
             from splitledger.hospital.process import run_hospital
 
         with asyncio.Runner(loop_factory=SparingLoop) as runner:
-            runner.run(run_hospital(config, metrics_file, ended, served, rebuilds))
+            runner.run(run_hospital(config, metrics_file, ended, served, rebuilds, checks_log))
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -119,6 +119,8 @@ class HospitalPorts:
     turn: int = 0  # of its `serve` among the hospital's copies, if it has one
     is_served: bool = False  # as the running job's hospital
     in_flight: int | None = None  # if it is to keep fewer steps open than the job allows
+    checks_log: bool = False  # if it has finished, as the servers may have been restored since
+    note_resting: Callable[[], None] = lambda: None  # it would submit a step, but for a pause
 
 
 class Hospital:
@@ -271,6 +273,9 @@ class Hospital:
         await self._mend_parts()
         self._scorer.notice_lost_scores()
         if self.state.scored:
+            if self._ports.checks_log:
+                with contextlib.suppress(ClosedError):
+                    await self._home.news(self._history.vouched(self.state.follow))
             return
         async with self._tasks, self._rebuilder:
             await race(
@@ -296,6 +301,7 @@ class Hospital:
         self._ports.accept_studies(self.state.batches)
         await race(
             self._submit(),
+            self._tell_of_a_pause(),
             self._grants.run(),
             self._parts.keep_filing(),
             self._mirror.keep_waiving(),
@@ -412,6 +418,11 @@ class Hospital:
             task = self._tasks.create_task(self._make(attempt, next_may_ask))
             self._open[step.id] = attempt, task
             next_may_ask = attempt.next_may_ask
+
+    async def _tell_of_a_pause(self) -> None:
+        await self._changed.until(lambda: self.state.paused)
+        self._ports.note_resting()
+        await asyncio.Event().wait()
 
     def _is_training(self) -> bool:
         is_held = self.state.paused or self._scorer.is_far_behind

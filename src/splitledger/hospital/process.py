@@ -48,6 +48,7 @@ from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.check import check_last_batch
 from splitledger.learning.terms import own_terms
+from splitledger.outcomes import RESTING, tell_parent
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in, usable_memory_bytes
 from splitledger.protocol.accounts import Batches
 from splitledger.storage.files import PartFiles, settlement_path
@@ -78,15 +79,17 @@ async def run_hospital(
     has_ended: bool = False,
     turn: int | None = None,
     only_rebuilds: bool = False,
+    checks_log: bool = False,
 ) -> None:
     """Once its job `has_ended`, it has only to keep its model, for which it may need no study.
 
     `turn` is that of the `serve` which has started it, among the hospital's copies. It
-    `only_rebuilds` its snapshots of a job that has stopped without a final one.
+    `only_rebuilds` its snapshots of a job that has stopped without a final one. If it `checks_log`,
+    it asks a server even though it has finished.
     """
     await take_back_lost_papers(config)
     try:
-        await _take_part(config, metrics_file, has_ended, turn, only_rebuilds)
+        await _take_part(config, metrics_file, has_ended, turn, only_rebuilds, checks_log)
     except (BadInputError, OtherStudiesError, OtherTermsError) as error:
         if is_passing(error) or not (config.mirror or has_ended):
             raise
@@ -105,6 +108,7 @@ async def _take_part(
     has_ended: bool,
     turn: int | None,
     only_rebuilds: bool,
+    checks_log: bool,
 ) -> None:
     job = config.own_job()
     gate = Gate(config, job)
@@ -209,7 +213,8 @@ async def _take_part(
             ports = replace(ports, note_joined=credentials.note_joined, turn=turn or 0)
             ports = replace(ports, is_served=turn is not None and not has_ended)
             ports = replace(ports, papers=PaperFiles(credentials.folder))
-            ports = replace(ports, in_flight=in_flight)
+            ports = replace(ports, in_flight=in_flight, checks_log=checks_log)
+            ports = replace(ports, note_resting=lambda: tell_parent(RESTING))
             if fingerprint:
                 ports = replace(ports, require_unchanged=fingerprint.require_unchanged)
                 ports = replace(ports, note_judged=note_judged, stamp_of=fingerprint.stamp_of)

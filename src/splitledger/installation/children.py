@@ -9,18 +9,24 @@ import contextlib
 import os
 import subprocess
 import sys
+from collections.abc import Callable
 
 import psutil
 
 from splitledger.allocator import preloading_tcmalloc
-from splitledger.outcomes import DESCRIPTOR, Outcome, outcome_told
+from splitledger.outcomes import DESCRIPTOR, RESTING, Outcome, outcome_told
 from splitledger.process import dying_with_us
 
 _LOOK_S = 0.05
 
 
-async def run_command(*arguments: object, is_quiet: bool = False) -> Outcome:
-    """Runs `splitledger` to its end. If it is cancelled, it returns once that is gone."""
+async def run_command(
+    *arguments: object, is_quiet: bool = False, rests: Callable[[], None] = lambda: None
+) -> Outcome:
+    """Runs `splitledger` to its end. If it is cancelled, it returns once that is gone.
+
+    `rests` is called once the process has said that it takes part in a paused job.
+    """
     with os.fdopen(os.memfd_create("outcome"), "rb") as told:
         process = subprocess.Popen(  # noqa: ASYNC220
             [sys.executable, "-P", "-m", "splitledger", *map(str, arguments)],
@@ -32,6 +38,8 @@ async def run_command(*arguments: object, is_quiet: bool = False) -> Outcome:
         )
         try:
             while process.poll() is None:
+                if os.pread(told.fileno(), len(RESTING), 0) == RESTING:
+                    rests()
                 await asyncio.sleep(_LOOK_S)
         finally:
             await _kill(process)

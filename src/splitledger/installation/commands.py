@@ -22,7 +22,7 @@ from splitledger.config.timing import (
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials, write_private
-from splitledger.installation import code, consent, offers, removal, upgrade
+from splitledger.installation import code, consent, final_orders, offers, removal, upgrade
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import fetch_trunk, folder_of, lay_out, policy_of
@@ -48,6 +48,7 @@ from splitledger.storage.files import make_folder
 log = logging.getLogger(__name__)
 
 _RIGHTS = {"operator": "an operator", "hospital": "a hospital"}
+_COMMANDS = {Cancelled: "cancel", LeftOut: "leave-out", Removed: "remove"}
 
 
 class OvertakenError(FatalError):
@@ -89,8 +90,38 @@ async def up_to_date(copy: Copy, needs_the_ledger: bool = True) -> AsyncIterator
     """Brings the copy up to the ledger's end or, if that is not needed, as near as it can."""
     with _in_touch(copy) as contacts:
         await _catch_up(contacts, needs_the_ledger or not (copy.count or _is_new(copy)))
+        if contacts.current:
+            await _repeat_lost_orders(copy, contacts)
         await _delete_removed(copy)
         yield contacts
+
+
+async def _repeat_lost_orders(copy: Copy, contacts: Contacts) -> None:
+    """One that fails stops no other command, and is tried again by the next."""
+    for order in final_orders.lost(copy):
+        job = copy.job(order.run)
+        command = f"`splitledger {_COMMANDS[type(order)]}` for job {job.name}"
+        if copy.queue.is_in_force(order, copy.config.name):
+            final_orders.note(copy, order)
+        elif isinstance(order, LeftOut) and job.has_final_snapshot:
+            log.warning("The servers have lost %s, and the job has ended since.", command)
+            final_orders.forget(copy, order)
+        else:
+            log.warning("The servers have lost %s, as after a restore. It is repeated.", command)
+            try:
+                await _repeat(copy, contacts, job, order)
+            except (BadInputError, FatalError) as error:
+                log.warning("%s could not be repeated. %s", command, error)
+
+
+async def _repeat(copy: Copy, contacts: Contacts, job: Queued, order: final_orders.Final) -> None:
+    if isinstance(order, LeftOut):
+        await say(copy, contacts, order)
+    elif not job.is_over:
+        await say(copy, contacts, Cancelled(job.run, job.attempt))
+    if isinstance(order, Removed):
+        await _until_ended(copy, contacts, job)
+        await say(copy, contacts, Removed(job.run, job.attempt))
 
 
 async def _delete_removed(copy: Copy) -> None:
@@ -99,6 +130,8 @@ async def _delete_removed(copy: Copy) -> None:
         for job in (each for each in copy.queue.jobs if each.is_removed):
             try:
                 await asyncio.to_thread(removal.at_an_operator, copy, job)
+                if not final_orders.was_removed(copy, job.run):
+                    final_orders.note(copy, Removed(job.run, job.attempt))
             except OSError as error:
                 log.warning("Some files of the removed job %s are left: %s", job.name, error)
 
@@ -245,7 +278,8 @@ def submit(copy: Copy, path: Path, name: str) -> Queued:
 
 
 def _require_free(copy: Copy, plan: Plan) -> None:
-    if any(other.is_removed for other in copy.named(plan.name)):
+    was_removed = final_orders.was_removed(copy, plan.run)  # though the servers may have forgotten
+    if was_removed or any(other.is_removed for other in copy.named(plan.name)):
         raise BadInputError(
             f"There is a job {plan.name} already, which has been removed and cannot run again. "
             "Give `--name` a new name."
@@ -463,6 +497,9 @@ async def retry(copy: Copy, name: str) -> Queued:
         if not (returning := sorted(job.returning)) and job.has_no_site and job.lacks_sites:
             raise BadInputError(f"No site takes part in job {name}. Submit it under a new name.")
         await say(copy, contacts, job.offer(copy.queue.next_attempt))
+        final_orders.forget(copy, Cancelled(job.run, job.attempt))
+        for site in returning:
+            final_orders.forget(copy, LeftOut(job.run, site))
         if returning:
             log.warning(
                 "A certificate that is now revoked had left the job without sites, so these are no "
@@ -546,6 +583,11 @@ async def say(copy: Copy, contacts: Contacts, statement: Statement) -> None:
         raise OvertakenError(
             f"The queue did not take this change.{state} See `splitledger jobs DIR`."
         )
+    # To cancel a job that had ended has changed nothing, and must not end it after a restore.
+    has_cancelled = isinstance(statement, Cancelled) and copy.job(statement.run).is_cancelled
+    if has_cancelled or isinstance(statement, LeftOut | Removed):
+        assert isinstance(statement, final_orders.Final)
+        final_orders.note(copy, statement)
 
 
 def require_a_voice(copy: Copy) -> None:

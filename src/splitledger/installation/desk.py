@@ -58,6 +58,7 @@ class Desk:
     ) -> None:
         """`has_log` says whether this server has a process for a job's log, when one is wanted."""
         self.saved: dict[str, int] = {}  # steps, by run, where this server has just counted them
+        self.paused: dict[str, bool] = {}  # as this server's process of each open job says, by run
         self.waits = waits  # of `serve`, which `splitledger jobs` shows
         self.awaited: dict[str, str] = {}  # by this server's process of each open job, by run
         self._copy, self._scribe, self._has_log = copy, scribe, has_log

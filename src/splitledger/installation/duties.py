@@ -6,6 +6,7 @@ failing, and is still tried again now and then, since a person may have mended i
 
 import asyncio
 import contextlib
+import functools
 import logging
 import math
 import random
@@ -83,6 +84,8 @@ class Node:
         self._sizes: dict[str, tuple[int, float]] = {}  # their bytes, and when to count them again
         self._refusal: BadInputError | None = None  # to start the process that `start` ends with
         self._begun = "", -math.inf  # the last job to run here, and since when
+        self._read_to = copy.count, copy.chain  # the queue, at the last look
+        self._resting: set[str] = set()  # the runs whose present process has taken part in a pause
 
     async def run(self, *beside: Work) -> None:
         contacts = self._contacts
@@ -164,6 +167,7 @@ class Node:
 
     async def _see_to_duties(self) -> None:
         self._copy.read_again()
+        self._forget_a_lost_time()
         jobs, duties = self._copy.queue.jobs, self._duties()
         duties = [duty for duty in duties if duty not in self._given_up]
         for duty, child in list(self._children.items()):
@@ -177,6 +181,14 @@ class Node:
             if duty not in self._children:
                 self._children[duty] = asyncio.create_task(self._do(duty))
         await self._delete_removed(jobs)  # whose children, if they had any, are gone by now
+
+    def _forget_a_lost_time(self) -> None:
+        """The servers may have been restored. What this node knew of each job may then be false."""
+        (count, chain), copy = self._read_to, self._copy
+        if copy.queue.chains[count : count + 1] != [chain]:
+            for known in self._given_up, self._failed_s, self._contacts.saved:
+                known.clear()
+        self._read_to = copy.count, copy.chain
 
     async def _delete_removed(self, jobs: list[Queued]) -> None:
         """A job whose folder is damaged or unreadable must not keep the others on the disk."""
@@ -216,7 +228,8 @@ class Node:
             nonlocal errors, signals
             saved = self._contacts.saved.get(duty.run, 0)
             await asyncio.sleep(HEALTHY_AFTER_S)
-            while self._contacts.saved.get(duty.run, 0) <= saved:  # an error may be slow to come
+            # An error may be slow to come, so only a saved step counts, unless none can be saved.
+            while self._contacts.saved.get(duty.run, 0) <= saved and not self._is_resting(duty):
                 await asyncio.sleep(LOOK_S)
             errors = signals = 0
             with contextlib.suppress(OSError):
@@ -224,6 +237,7 @@ class Node:
             return await asyncio.Future()
 
         while True:
+            self._resting.discard(duty.run)
             outcome = await race(self._run_once(duty), until_healthy())
             status, error = outcome.status, outcome.words
             if status >= 0 and self._ends_with(duty):
@@ -241,6 +255,10 @@ class Node:
                 if duty.is_closed or self._job(duty).is_over:
                     self._failed_s[duty.run] = now_s()
             await asyncio.sleep(FAILING_APART_S if is_failing else LOOK_S)
+
+    def _is_resting(self, duty: Duty) -> bool:
+        """Says whether its process would work if the job were not paused."""
+        return duty.run in self._resting
 
     async def _run_once(self, duty: Duty) -> Outcome:
         try:
@@ -268,7 +286,8 @@ class Node:
         job, copy = self._job(duty), self._copy
         node_file = copy.node_file if job.is_first else folder_of(copy, job).node_file(self._name)
         options = "--log-format", self._log_format, *self._arguments(duty)
-        return await run_command(self._role, node_file, *options)
+        rests = functools.partial(self._resting.add, duty.run)
+        return await run_command(self._role, node_file, *options, rests=rests)
 
     def _describe_repairs(self) -> str:
         unsure = (job for job in self._kept() if not self._is_whole(self._keeping(job)))

@@ -365,6 +365,9 @@ class Server(Node):
         )
         return ["--share", msgspec.json.encode(share).decode()]
 
+    def _is_resting(self, duty: Duty) -> bool:
+        return self._desk.paused.get(duty.run, False)
+
     async def _report(self, duty: Duty, error: str) -> None:
         job, error = self._job(duty), error[:MOST_WORDS]
         if not (duty.is_closed or job.is_over) and error != job.server_errors.get(self._name, ""):

@@ -340,7 +340,9 @@ class Site(Node):
         if self._job(duty).is_over:
             return ["--ended"]
         metrics = ["--metrics-file", self._gauges.file_of_the_process()] if self._gauges else []
-        return ["--served", self._twins.serving().turn, *metrics]
+        # A hospital that has finished needs no server under `start`, but asks one that is there.
+        is_under_way = self._contacts.current and not self._job(duty).finished
+        return ["--served", self._twins.turn, *metrics, *["--checks-log"] * bool(is_under_way)]
 
     def _questions_about(self, job: Queued) -> list[str]:
         """Only the log knows whether an empty folder has lost anything."""

@@ -124,6 +124,7 @@ class Steward:
         finally:
             desk.saved.pop(run, None)
             desk.awaited.pop(run, None)
+            desk.paused.pop(run, None)
             self._most_jobs.pop(run, None)
 
     async def _keep_telling(self, watch: "_Watch") -> Close:
@@ -132,6 +133,7 @@ class Steward:
         while True:
             await asyncio.sleep(LOOK_S)
             desk.awaited[run] = watch.waiting
+            desk.paused[run] = bool(watch.now and watch.now.paused)
             if self._crowds_another(job := copy.job(run)):
                 log.info("job %s would leave an earlier job too little memory, and waits", job.name)
                 return Close(run, job.turn, saved=self._scribe.saved.get(run, 0), gives_way=True)

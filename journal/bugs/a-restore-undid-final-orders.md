@@ -1,0 +1,20 @@
+# A restore of all servers brought a removed job back
+
+**Found by.** An independent test of the operator's tools.
+
+**How it showed.** After the runbook's restore, `jobs` listed a removed job as finished, and `export` wrote its trunk. By the
+same cause, a cancelled job ran again, and a site that had been left out was back.
+
+**Cause.** Those orders were only in the queue, which the backup took back. The operator's folder then replaced its own,
+longer copy of the queue with the servers'.
+
+**Fix.** The operator's folder notes each `cancel`, `leave-out` and `remove`, with the chain hash of a queue that had it
+(`installation/final_orders.py`). Every command on the queue first repeats the orders whose hash the servers lack, and says
+so. `retry` forgets what it undoes. `submit` refuses a removed job that the servers no longer know.
+
+We did not repeat whatever the old copy of the queue had, because a restore is also how an operator undoes a thief's orders.
+
+**Test.** `tests/installation/test_restored_queue.py`.
+
+**Cost.** The job is back until the operator's first command on the queue. If the operator's folder is restored too, nobody
+who may give the orders remembers them. `drain` and `retire` are not repeated, as they need the running jobs' consent.

@@ -1,0 +1,91 @@
+"""A restore of all servers undoes no final order, and leaves no job in the way."""
+
+from unittest import mock
+
+import pytest
+
+from splitledger.config.folder import OPERATOR
+from splitledger.errors import BadInputError
+from splitledger.installation import commands
+from splitledger.installation.duties import Duty
+from splitledger.protocol.notices import LeftOut
+from tests.installation.lonely import SITE, alliance, desks, lonely, played
+
+__all__ = ["alliance", "desks", "lonely"]  # fixtures
+
+
+def backed_up(desks):
+    records = [*desks.nodes["trunk-0"].copy.queue.records]
+
+    def restore():
+        for node in desks.nodes.values():
+            node.copy.take(0, records)
+
+    return restore
+
+
+@pytest.mark.parametrize("at_the_backup", ["finished", "waiting", "unknown"])
+def test_a_removed_job_stays_removed(lonely, desks, at_the_backup):
+    @played
+    async def _():
+        backups, copy = {"unknown": backed_up(desks)}, lonely(OPERATOR).copy
+        job = await desks.all(lambda node: node.hears_of_an_offer())
+        backups["waiting"] = backed_up(desks)
+        await desks.all(lambda node: node.hears_it_end(job.run))
+        backups["finished"] = backed_up(desks)
+        await commands.remove(copy, job.name, is_confirmed=True)
+        for _ in range(2):
+            backups[at_the_backup]()
+            await commands.look(copy)
+            assert at_the_backup == "unknown" or desks.nodes["trunk-1"].copy.job(job.run).is_removed
+            with pytest.raises(BadInputError, match="has been removed"):
+                commands._require_free(copy, job.plan)
+
+
+@pytest.mark.parametrize("retried_by", [None, "itself", "another"])
+def test_a_cancelled_job_stays_cancelled_unless_it_was_retried(lonely, desks, retried_by):
+    @played
+    async def _():
+        job, copy = await desks.all(lambda node: node.hears_of_an_offer()), lonely(OPERATOR).copy
+        restore = backed_up(desks)
+        await commands.cancel(copy, job.name)
+        if retried_by == "itself":
+            await commands.retry(copy, job.name)
+        elif retried_by:
+            await desks.all(lambda node: node.hears(OPERATOR, job.offer(2)))
+            await commands.look(copy)
+        restore()
+        await commands.look(copy)
+        assert copy.job(job.run).is_cancelled == (not retried_by)
+
+
+def test_a_site_stays_left_out(lonely, desks):
+    @played
+    async def _():
+        restore, copy = backed_up(desks), lonely(OPERATOR).copy
+        async with commands.up_to_date(copy) as contacts:
+            await commands.say(copy, contacts, LeftOut(copy.config.run, SITE))
+        restore()
+        await commands.look(copy)
+        assert desks.nodes["trunk-1"].copy.queue.first.left_out == {SITE}
+
+
+def test_a_hospital_that_was_retired_in_the_lost_time_takes_up_the_job_again(lonely):
+    @played
+    async def _():
+        site = (node := lonely(SITE)).as_site()
+        site._do = mock.AsyncMock()
+        await site._finish(duty := Duty(node.first, 0), is_retired=True)
+        await node.hears_of_an_offer()
+        await site._see_to_duties()
+        assert not site._children
+        node.copy.take(0, node.copy.queue.records[:1])
+        await site._see_to_duties()
+        assert [*site._children] == [duty]
+
+
+def test_a_finished_hospital_checks_the_log_only_if_a_server_is_there(lonely):
+    site = (node := lonely(SITE)).as_site()
+    assert "--checks-log" not in site._arguments(Duty(node.first, 0))
+    node.contacts.current.add("trunk-0")
+    assert "--checks-log" in site._arguments(Duty(node.first, 0))
