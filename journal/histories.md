@@ -21,10 +21,16 @@ first difference. The replaced log stays on the disk.
 
 ## Generations of a lost time
 
-We first meant to sign the chain hash at each cut into the generation. That does not tell a restore from a recovery. A restored
-log is usually shorter than the cut, so the hash cannot be checked, and the members and `serve` have no log to check it against.
-A server that `recover` went without must even take a generation that cuts its log. So the check lies with the sender: a generation is
-passed on only by someone who has evidence that it is the present one.
+A signature shows that a generation was once begun, but not that it is the present one. We needed a proof that a lost time cannot give.
+
+| Option | Outcome |
+|---|---|
+| The sender withholds a generation while other servers object | Built, and broken three times. A sender that hears nobody cannot tell a restore from an outage. |
+| The chain hash at each cut, alone | A restored log may be shorter than the cut, and the members have no log to check. It remains as a second guard. |
+| Every server that took part must show the generation | It fails if `recover` went without all the servers that were later restored. |
+| `recover` signs the generation with a nonce of each running process | Chosen. A restored node is a new process, so no clock and no count of servers is needed. |
+
+A node that misses that summons follows once it sees the ledger commit in the new generation. At least two members were then summoned.
 
 ## Counting without reading
 

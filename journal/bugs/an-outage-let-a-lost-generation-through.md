@@ -8,8 +8,8 @@ and set their logs aside. The same happened if that server returned during the o
 
 **Fix.** Any server with a queue of an earlier generation objects. A server that has once seen the others' ledger work
 notes that beside its credentials. It then passes its generation on only after `recover` has confirmed it, and `recover`
-names it instead. The case in which such a server returns while all other servers are down, and the members run, is
-still open.
+names it instead. The case in which such a server returns while all other servers are down, and the members run, stayed
+open. [Its fix](a-lone-server-passed-a-lost-generation-on.md) has replaced this one and its tests.
 
 **Test.** `tests/installation/test_scribe.py`: `test_a_generation_is_not_passed_on_to_servers_whose_ledger_works`, and
 the tests of an overruled generation in `tests/ledger/test_recovery_rules.py`.

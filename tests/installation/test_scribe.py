@@ -161,40 +161,6 @@ def test_nor_is_a_liar_believed_that_has_erased_the_true_signs_from_the_ledger()
     assert played(trimmed_with(sign_of(FALSE)), {"trunk-1": (FALSE, 0.01)}) != set()
 
 
-@pytest.mark.parametrize(
-    ("others", "is_passed_on"),
-    [
-        (["restored", "restored"], False),
-        (["restored", "down"], False),
-        (["slow", "down"], False),
-        (["without a ledger", "down"], False),
-        (["restored", "recovered"], True),  # `recover` has gone without the first
-        (["blank", "blank"], True),  # they have new machines, and must be told
-        (["down", "down"], True),
-    ],
-)
-def test_a_generation_is_not_passed_on_to_servers_whose_ledger_works(others, is_passed_on) -> None:
-    async def hear(peer: str) -> tuple[QueueNews, int, list]:
-        how = others[int(peer[-1]) - 1]
-        await asyncio.sleep(100 if how == "slow" else 0.01)
-        if how == "down":
-            raise LinkError
-        said = {"generation": int(how == "recovered"), "is_in_touch": how == "restored"}
-        said["has_a_past"] = how != "blank"
-        return QueueNews(0, 0, **said), 0, []
-
-    server = SimpleNamespace(files={}, addresses={f"trunk-{n}": f"host-{n}:1" for n in range(3)})
-    server.write, bookmarks = server.files.__setitem__, mock.AsyncMock(read=Bookmark)
-    copy = FakeCopy("trunk-0", unfounded(), server)
-    scribe = Scribe("trunk-0", copy, bookmarks, hear, mock.Mock(), Waits())
-    process = Process(world := World(0), "trunk-0")
-    process.create_task(scribe.run(trimmed_with(), RECOVERED))
-    world.run(lambda: world.now_s > 5)
-    vouches = scribe.vouches_for_its_generation()
-    process.unwind()
-    assert vouches == is_passed_on
-
-
 @pytest.mark.parametrize("is_trimmed_since", [False, True])
 def test_an_emptied_server_finds_one_that_its_node_file_lacks(is_trimmed_since: bool) -> None:
     enrolled = Enrolled(FIRST, "host-2:1")

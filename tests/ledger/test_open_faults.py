@@ -10,13 +10,12 @@ import pytest
 from splitledger.cluster import launcher
 from splitledger.config.timing import MEMBER_PATIENCE_S
 from splitledger.errors import FatalError
-from splitledger.installation.scribe import Scribe
 from splitledger.ledger.member import process, slow_leader
 from splitledger.protocol.disk_needs import reserve_bytes
-from splitledger.protocol.generations import AWAITED_LOG, Generation
+from splitledger.protocol.generations import AWAITED_LOG
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage import blobs
-from tests.trunk.lone import JOB, T0, T1, alone, started
+from tests.trunk.lone import JOB, alone, started
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
 
@@ -41,13 +40,6 @@ async def test_a_run_stops_if_every_server_has_lost_the_log(_) -> None:
     with mock.patch.object(launcher, "waiting_for", lambda _: AWAITED_LOG):
         watching = await started(launcher.Cluster._stop_if_beyond_repair(cluster), after_s=600)
     assert watching.done() and isinstance(watching.exception(), FatalError)
-
-
-def test_a_lone_server_passes_no_generation_on_that_no_ledger_has_confirmed() -> None:
-    """The silent servers may have been restored, and the members would take that generation."""
-    scribe = Scribe(T0, mock.Mock(servers={T0: "", T1: ""}), *[mock.MagicMock()] * 4)
-    scribe.generation, scribe._asked = Generation((9,)), {T1: None}
-    assert not scribe.vouches_for_its_generation()
 
 
 def test_a_full_server_leaves_a_member_beside_it_the_room_for_a_new_etcd() -> None:

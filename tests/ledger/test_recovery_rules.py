@@ -14,8 +14,6 @@ import pytest
 from splitledger.config.timing import LOSS_NOTICED_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.authorities import Authorities
-from splitledger.identity.revocations import Revocations
-from splitledger.installation import server as serving
 from splitledger.operations import recovery
 from splitledger.protocol.generations import (
     AWAITED_LOG,
@@ -27,6 +25,10 @@ from splitledger.protocol.roster import Place, Roster, Stage
 from tests.simulation.world import Process, World
 
 PRESENT = Generation((2,))
+
+
+def cut_at(end: int) -> Generation:
+    return Generation((2, end), hashes={1: {"": "abcde"[:end]}})
 
 
 @dataclass
@@ -46,7 +48,6 @@ class Server:
     silent_for: int = 0  # so many questions about its log
     then: Callable[[], None] = lambda: None  # as it fails to answer one
     has_heard: Generation | None = None
-    is_overruled: bool = False
 
     async def hear(self, news: Generation) -> None:
         if news.rank <= (self.has_heard or self.generation).rank:
@@ -64,7 +65,6 @@ class Server:
         return mock.Mock(
             **{name: getattr(self, name) for name in ("generation", "ready", "closed", "durable")},
             once_stored=self.once_stored,
-            is_overruled=self.is_overruled,
             saved=0,
             position=len(self.log),
             chain_hash=self.log[: self.durable],
@@ -77,7 +77,7 @@ class Alliance:
 
     def __init__(self, folder: Path, *servers: Server | None) -> None:
         self.servers = {f"trunk-{number}": server for number, server in enumerate(servers)}
-        self.network = mock.Mock(servers=self.servers)
+        self.network, self.nonces = mock.Mock(servers=self.servers), set()
         self.generation, self.declared, self.took_s = PRESENT, [], 0.0
         self.generation_file = folder / "generation"
         self._folder, self._hearing = mock.Mock(authorities=folder), []
@@ -95,8 +95,11 @@ class Alliance:
         assert not world.failure
         return task.result()
 
-    def last_declared(self) -> Generation:
-        return self.generation
+    def generation_numbered(self, number: int) -> Generation:
+        return self.generation.back_to(number)
+
+    def summon(self, generation: Generation, _) -> Generation:
+        return generation
 
     def declare(self, generation: Generation) -> Generation:
         self.declared.append(generation)
@@ -141,8 +144,8 @@ def test_the_new_ledger_begins_at_the_end_of_the_longest_log_once_all_have_stopp
 ) -> None:
     alliance = Alliance(tmp_path, Server("abcd", waits=""), Server("abc", unread="de"))
     status = alliance.recover()
-    assert alliance.declared == [Generation((2,), is_ending=True), Generation((2, 5))]
-    assert (status.position, status.ready, status.generation) == (5, True, Generation((2, 5)))
+    assert alliance.declared == [Generation((2,), is_ending=True), cut_at(5)]
+    assert (status.position, status.ready, status.generation) == (5, True, cut_at(5))
 
 
 @pytest.mark.parametrize("silent_for", [0, 3])
@@ -165,19 +168,19 @@ def test_a_server_that_dies_as_logs_are_compared_is_not_called_wrong(tmp_path: P
 def test_a_server_that_restarts_as_logs_are_compared_cuts_no_log_short(tmp_path, log_then) -> None:
     alliance = Alliance(tmp_path, Server("abc"), longest := Server("abcde", silent_for=1))
     longest.then = lambda: setattr(longest, "log", log_then)
-    assert alliance.recover().generation == Generation((2, 5))
+    assert alliance.recover().generation == cut_at(5)
 
 
 def test_a_server_that_is_put_back_to_the_old_ledger_does_not_count_as_recovered(tmp_path) -> None:
     server = Server("abcde", silent_for=1, stages={"trunk-1": "retired"})
     server.then = lambda: vars(server).update(generation=PRESENT, ready=True)
-    assert Alliance(tmp_path, server).recover().generation == Generation((2, 5))
+    assert Alliance(tmp_path, server).recover().generation == cut_at(5)
 
 
 def test_a_server_that_still_uses_the_old_ledger_is_waited_for(tmp_path: Path) -> None:
     """Another may say that the ledger is lost, and the ledger may come back all the same."""
     servers = (Server("abc", durable=3, ready=True, unread="d") for _ in range(2))
-    assert Alliance(tmp_path, *servers).recover().generation == Generation((2, 4))
+    assert Alliance(tmp_path, *servers).recover().generation == cut_at(4)
 
 
 WITHOUT_A_MEMBER = AWAITED_RECOVERY_WITHOUT.format("ledger-3")
@@ -227,13 +230,13 @@ def test_every_server_that_may_hold_more_is_heard(tmp_path, stage, without, is_a
             alliance.recover(*without, start_s=5)
         assert not alliance.declared and 5 <= alliance.took_s < 6
     else:
-        assert alliance.recover(*without).generation == Generation((2, 4))
+        assert alliance.recover(*without).generation == cut_at(4)
 
 
 def test_a_server_that_the_operator_goes_without_has_no_say(tmp_path: Path) -> None:
     wrong = Server("abXYZ", stages={"trunk-0": "retired"})
     alliance = Alliance(tmp_path, Server("abcd"), Server("abc"), wrong)
-    assert alliance.recover("trunk-2").generation == Generation((2, 4))
+    assert alliance.recover("trunk-2").generation == cut_at(4)
 
 
 @pytest.mark.parametrize(
@@ -266,7 +269,7 @@ def test_what_had_been_stored_is_cut_off_only_by_name(tmp_path, logs, once_store
         with pytest.raises(FatalError, match=f"up to position {stored},.*-loss-after {end}`"):
             alliance.recover(**accepted)
     assert not alliance.declared
-    assert alliance.recover(loss_after=end).generation == Generation((2, end))
+    assert alliance.recover(loss_after=end).generation == cut_at(end)
 
 
 def test_a_log_that_is_lost_as_the_old_ledger_ends_is_not_cut_off(tmp_path: Path) -> None:
@@ -348,7 +351,7 @@ def test_restored_servers_are_recovered_at_the_end_of_their_own_log(tmp_path: Pa
 
 def test_neither_a_revocation_nor_a_new_kit_carries_the_generation(tmp_path: Path) -> None:
     authorities = Authorities.found(tmp_path / "authorities")
-    assert authorities.declare(LOST_TIME) == authorities.last_declared()
+    assert authorities.declare(LOST_TIME) == authorities.generation
     assert not authorities.revoked().generation
     assert not authorities.issue("trunk-3", tmp_path / "kit").generation.exists()
 
@@ -379,28 +382,13 @@ def test_a_server_with_the_queue_of_a_lost_time_is_named_too(tmp_path: Path) -> 
     assert not alliance.declared
 
 
-def test_an_overruled_generation_is_not_passed_on_while_the_ledger_is_down(tmp_path) -> None:
-    restored = [Server("abXYZ", "the ledger", durable=5) for _ in range(2)]
-    later = Server("ab", "the ledger", generation=LOST_TIME, is_overruled=True)
+@pytest.mark.parametrize("waits", ["the ledger", AWAITED_RECOVERY])
+@pytest.mark.parametrize("is_ending", [False, True])
+def test_a_lost_generation_is_not_passed_on_while_the_ledger_is_down(tmp_path, waits, is_ending):
+    own = Generation(PRESENT.ends, is_ending)
+    restored = [Server("abXYZ", waits, durable=5, generation=own) for _ in range(2)]
+    later = Server("ab", "the ledger", generation=LOST_TIME)
     (alliance := Alliance(tmp_path, *restored, later)).generation = LOST_TIME
     with pytest.raises(FatalError, match="but trunk-2 has read a different log"):
         alliance.recover()
     assert not any(server.has_heard for server in restored)
-
-
-def test_only_recover_has_a_server_vouch_again_for_an_overruled_generation(tmp_path) -> None:
-    authorities = Authorities.found(tmp_path / "authorities")
-    own, server = authorities.issue("trunk-3", tmp_path / "kit"), mock.Mock()
-    server._copy.credentials, server._scribe.is_in_touch = own, False
-    revocations = Revocations(own, lambda: None)
-
-    def vouches_after(news) -> bool:
-        asyncio.run(revocations.answer(mock.AsyncMock(peer="operator"), news))
-        return bool(serving.Server._vouches(server))
-
-    assert vouches_after(authorities.declare(LOST_TIME))
-    for server._scribe.is_overruled in True, False:  # the others' ledger works, and then is down
-        asyncio.run(serving.Server._note_if_overruled(server))
-    assert not vouches_after(authorities.revoked())
-    assert not vouches_after(authorities.declare(Generation((2,), is_ending=True)))
-    assert vouches_after(authorities.last_declared())

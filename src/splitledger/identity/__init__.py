@@ -5,6 +5,7 @@
     authorities.py   the operator's side: signing and revoking
     new_kits.py      the files that a hospital's new kit may have
     revocations.py   a node's copy of the lists of revoked certificates
+    succession.py    which generation of the ledger a node belongs to
 
 Nothing here opens a connection. `transport/` uses these to decide whom to talk to.
 """

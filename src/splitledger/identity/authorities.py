@@ -8,6 +8,7 @@ ledger, and whose certificates are no good for a server.
     core-key.pem, edge-key.pem  needed only to sign
     core.crl, edge.crl          the certificates that each has revoked
     generation                  the ledger's, once `recover` has begun a new one
+    generation-N                an earlier one, to which a restore may bring the servers back
     issued/NAME.N.pem           every certificate ever signed, so that it can be revoked
 """
 
@@ -15,7 +16,7 @@ import datetime
 import ipaddress
 import itertools
 import secrets
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 
 import filelock
@@ -36,7 +37,7 @@ from splitledger.identity.credentials import (
     read_key,
     write_private,
 )
-from splitledger.identity.revocations import SignedGeneration, sign_generation
+from splitledger.identity.succession import SignedGeneration, sign_generation, sign_summons
 from splitledger.protocol.generations import Generation
 from splitledger.protocol.messages import Revoked
 from splitledger.protocol.notices import Warranted, warranted
@@ -160,18 +161,29 @@ class Authorities:
     def generation_file(self) -> Path:
         return self._folder / "generation"
 
-    def last_declared(self) -> Revoked:
-        return replace(self.revoked(), generation=self._signed_generation().content)
+    def generation_numbered(self, number: int) -> Generation:
+        """A later generation that began after a restore has other cuts for that number."""
+        kept = map(self._signed_generation, self._folder.glob("generation*"))
+        later = [each.generation for each in kept if each.generation.number >= number]
+        return min(later, key=lambda each: each.number, default=self.generation).back_to(number)
 
-    def declare(self, generation: Generation) -> Revoked:
-        """Returns the news for the nodes. A beginning is noted first, so no number recurs."""
-        signed = sign_generation(generation, read_key(self._folder / "core-key.pem"))
+    def declare(self, generation: Generation) -> Generation:
+        """Notes a beginning before any node hears of it, so that no number recurs."""
         if not generation.is_ending:
-            write_private(self._signed_generation().path, signed)
-        return replace(self.revoked(), generation=signed)
+            if (last := self._signed_generation()).content:
+                write_private(self._folder / f"generation-{last.generation.number}", last.content)
+            key = read_key(self._folder / "core-key.pem")
+            write_private(self.generation_file, sign_generation(generation, key))
+        return generation
 
-    def _signed_generation(self) -> SignedGeneration:
-        return SignedGeneration(self._folder / "core.pem", self.generation_file)
+    def summon(self, generation: Generation, nonces: Collection[bytes]) -> Revoked:
+        """Returns the news that brings the processes with these nonces into that generation."""
+        key = read_key(self._folder / "core-key.pem")
+        summons = sign_summons(sign_generation(generation, key), nonces, key)
+        return replace(self.revoked(), summons=summons)
+
+    def _signed_generation(self, path: Path | None = None) -> SignedGeneration:
+        return SignedGeneration(self._folder / "core.pem", path or self.generation_file)
 
     def holders(self) -> list[str]:
         names = {path.name.split(".")[0] for path in (self._folder / "issued").glob("*.pem")}

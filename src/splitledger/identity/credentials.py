@@ -141,11 +141,6 @@ class Credentials:
         return self.enrolment / "generation"
 
     @property
-    def overruled(self) -> Path:
-        """Exists once the other servers were seen to use an earlier ledger than that generation."""
-        return self.enrolment / "generation-overruled"
-
-    @property
     def secret_file(self) -> Path:
         return self.enrolment / "secret"
 

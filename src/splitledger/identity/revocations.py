@@ -9,7 +9,8 @@ The lists lie with the credentials, so a node that has lost its disk does not fo
 
 Under `serve` a node is several processes, which share those files and read them again and again.
 
-The ledger's generation revokes every earlier ledger. It is signed, spread and kept in the same way.
+The ledger's generation revokes every earlier ledger. It travels and is kept with the lists, but a
+node does not take it from anybody: see `succession.py`.
 """
 
 import asyncio
@@ -20,11 +21,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-import msgspec
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives import hashes
-from cryptography.hazmat.primitives.asymmetric import ec
+from msgspec.structs import replace
 
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.node import role_of
@@ -37,13 +35,12 @@ from splitledger.identity.credentials import (
     peer_certificate,
     write_private,
 )
-from splitledger.protocol.generations import FIRST_GENERATION, Generation
+from splitledger.identity.succession import Succession
+from splitledger.protocol.generations import Generation
 from splitledger.protocol.messages import AskRevoked, Revoked, SwapRevoked
 from splitledger.protocol.ports import Channel, DeclinedError
 
 log = logging.getLogger(__name__)
-
-_ECDSA = ec.ECDSA(hashes.SHA256())
 
 
 class RevokedList:
@@ -90,58 +87,27 @@ def lists_of(credentials: Credentials) -> tuple[RevokedList, RevokedList]:
     )
 
 
-class SignedGeneration:
-    """The latest generation of the ledger that the core authority has signed."""
-
-    def __init__(self, authority: Path, path: Path, job: str = "") -> None:
-        """`job` is for the ledger that a later job had to itself under release 0.2.0."""
-        self._authority, self._job = Certificate.read(authority), job
-        self.path = path
-        self.content = b""
-        self.generation = FIRST_GENERATION
-        with contextlib.suppress(FileNotFoundError):
-            self.take(path.read_bytes())
-
-    def take(self, content: bytes) -> bool:
-        """Adopts one if the authority signed it and it is later. Returns whether it did."""
-        if content == self.content:
-            return False
-        try:
-            signed, signature = msgspec.msgpack.decode(content, type=tuple[bytes, bytes])
-            self._authority.key.verify(signature, self._job.encode() + signed, _ECDSA)
-            generation = msgspec.msgpack.decode(signed, type=Generation)
-        except (msgspec.DecodeError, InvalidSignature):
-            return False
-        if is_news := generation.rank > self.generation.rank:
-            self.content, self.generation = content, generation
-        return is_news
-
-
-def sign_generation(generation: Generation, key: ec.EllipticCurvePrivateKey) -> bytes:
-    signed = msgspec.msgpack.encode(generation)
-    return msgspec.msgpack.encode((signed, key.sign(signed, _ECDSA)))
-
-
 class Revocations:
     """Both authorities' lists. `on_news` is called whenever one has grown."""
 
     def __init__(self, credentials: Credentials, on_news: Callable[[], None]) -> None:
         self.core, self.edge = lists_of(credentials)
-        self._signed = SignedGeneration(credentials.core_authority, credentials.generation)
-        self._on_news, self._overruled = on_news, credentials.overruled
+        self.succession = Succession(credentials.core_authority, credentials.generation)
+        self._on_news = on_news
         self._saved = Signal()
         self._saving = asyncio.Lock()
-        self._unsaved: dict[RevokedList | SignedGeneration, int] = {}  # with the failed writes
+        self._unsaved: dict[RevokedList | Succession, int] = {}  # with the failed writes
         self.told_by: dict[str, float] = {}  # when this process last took each node's lists
-        self.passes_generation_on: Callable[[], bool] = lambda: True  # to whoever asks
+        self._nonces: dict[str, bytes] = {}  # of the servers and members that have called
+        self._summons = b""  # the operator's last, for those
 
     @property
     def lists(self) -> Revoked:
-        return Revoked(self.core.content, self.edge.content, self._signed.content)
+        return Revoked(self.core.content, self.edge.content, self.succession.content)
 
     @property
     def generation(self) -> Generation:
-        return self._signed.generation
+        return self.succession.generation
 
     async def until_later_than(self, number: int, is_ending: bool) -> None:
         """Waits for news of the ledger's generation."""
@@ -154,11 +120,24 @@ class Revocations:
         return int.from_bytes(hospitals_serial) in self.edge.serials
 
     async def take(self, lists: Revoked) -> None:
-        offered = (self.core, lists.core), (self.edge, lists.edge), (self._signed, lists.generation)
-        for own, content in offered:
+        for own, content in (self.core, lists.core), (self.edge, lists.edge):
             if own.take(content):
-                self._unsaved[own] = 0
-                self._on_news()
+                self._note_news(own)
+        if self.succession.hear(lists.generation, lists.summons):
+            self._note_news(self.succession)
+        await self._save_and_tell()
+
+    async def enter(self, signed: bytes) -> None:
+        """Takes an offered generation that the ledger's members have been seen to use."""
+        if self.succession.take(signed):
+            self._note_news(self.succession)
+        await self._save_and_tell()
+
+    def _note_news(self, own: RevokedList | Succession) -> None:
+        self._unsaved[own] = 0
+        self._on_news()
+
+    async def _save_and_tell(self) -> None:
         try:
             await self.save()
         finally:
@@ -192,20 +171,20 @@ class Revocations:
                 await asyncio.sleep(REVOCATIONS_DELAY_S)
             case SwapRevoked(core, edge) if role_of(channel.peer) in CORE_ROLES:
                 await self.take(Revoked(core, edge))
-                self.told_by[channel.peer] = now_s()
+                self.told_by[channel.peer], self._nonces[channel.peer] = now_s(), opening.nonce
             case Revoked() if role_of(channel.peer) == "operator":
                 await self.take(opening)
+                self._summons = opening.summons or self._summons
                 if self._unsaved:
                     raise DeclinedError("not-durable")
-                if opening.generation and opening.generation == self._signed.content:
-                    with contextlib.suppress(OSError):  # `recover` keeps saying so
-                        self._overruled.unlink()
             case _:
                 raise DeclinedError("forbidden")
-        lists = self.lists
-        await channel.send(
-            lists if self.passes_generation_on() else Revoked(lists.core, lists.edge)
-        )
+        await channel.send(self._answer_to(opening))
+
+    def _answer_to(self, opening: AskRevoked | SwapRevoked | Revoked) -> Revoked:
+        if isinstance(opening, Revoked):
+            return replace(self.lists, nonces=[self.succession.nonce, *self._nonces.values()])
+        return replace(self.lists, summons=self._summons * isinstance(opening, SwapRevoked))
 
     def guard(self, context: ssl.SSLContext) -> ssl.SSLContext:
         """Makes the context's connections fail at their next read once the peer is revoked."""

@@ -155,9 +155,6 @@ class Desk:
             generation=copy.queue.generation,
             read_to=scribe.position * agrees(),
             stored_to=scribe.stored_to * agrees(),
-            is_in_touch=scribe.is_in_touch,
-            has_a_past=copy.queue.is_founded
-            and scribe.generation.rank == (copy.queue.generation, False),
         )
         await channel.send(news, told)
 
@@ -224,7 +221,6 @@ class Desk:
             once_stored=scribe.once_stored,
             waiting={node: words for node, words in waiting.items() if words},
             logs={job.label: self.generation_of(job) for job in here},
-            is_overruled=copy.credentials.overruled.exists(),
             unready=[job.label for job in copy.queue.open if job.run not in self.saved],
             ends={job.label: _end_of(job) for job in copy.queue.jobs},
         )

@@ -103,8 +103,6 @@ class Scribe:
         self._heard: dict[str, QueueNews] = {}  # last, from each other server
         self._missed_since_s: dict[str, float] = {}
         self._absent: set[str] = set()
-        # Of each server that it has asked in this generation: what that one last said, if anything.
-        self._asked: dict[str, QueueNews | None] = {}
 
     @property
     def position(self) -> int:
@@ -132,25 +130,6 @@ class Scribe:
         """The servers that have never answered this process, and are not yet taken for absent."""
         return sorted(self._others - self._heard.keys() - self._absent)
 
-    def vouches_for_its_generation(self) -> bool:
-        """Not while as many servers have a past in an earlier one, as they may have been restored.
-
-        This server's generation would then be of the lost time, and would cut off their logs.
-        """
-        has_asked_all = self._asked.keys() >= {*self._others}
-        is_doubted = self._is_outnumbered_by(lambda news: news.has_a_past or news.is_in_touch)
-        return self.is_in_touch or (has_asked_all and not is_doubted)
-
-    @property
-    def is_overruled(self) -> bool:
-        """Whether as many servers use an earlier generation's ledger, and this one has none."""
-        return not self.is_in_touch and self._is_outnumbered_by(lambda news: news.is_in_touch)
-
-    def _is_outnumbered_by(self, counts: Callable[[QueueNews], bool]) -> bool:
-        number, heard = self.generation.number, [*filter(None, self._asked.values())]
-        earlier = sum(counts(news) and news.generation < number for news in heard)
-        return earlier > sum(news.generation >= number for news in heard)
-
     async def raft_roles(self) -> dict[str, RaftRole]:
         return await self._ledger.raft_roles() if self._ledger else {}
 
@@ -160,7 +139,7 @@ class Scribe:
         self._ledger = None if generation.is_ending else ledger
         self._loss = "an earlier `recover` has not finished" if generation.is_ending else ""
         self.once_stored, self._has_failed = generation.start, False
-        self._watched_from, self._asked = MOST_NUMBER, {}
+        self._watched_from = MOST_NUMBER
         self._sign_due = generation.start if generation.cuts else 0
         try:
             with self._waits.on(self.describe):
@@ -293,6 +272,9 @@ class Scribe:
         copy, generation = self._copy, self.generation
         while (number := copy.queue.generation) < generation.number:
             end = min(generation.ends[number:])
+            if generation.is_of_another_log(number, self.position, self._chain_of_notices, QUEUE):
+                self._loss = "this server's queue is not the one that the last `recover` went by"
+                return
             if self.position > end:
                 self._position = end
                 copy.take(0, [each for each in copy.queue.records if each.position <= end])
@@ -304,6 +286,14 @@ class Scribe:
                 await self._bridge(end, signs)
             else:  # any server that has the queue will leave one
                 await asyncio.sleep(LOOK_S)
+
+    def _chain_of_notices(self, position: int) -> bytes:
+        """Returns the chain hash at the last notice up to that position in the ledger."""
+        queue = self._copy.queue
+        counts = (
+            n for n, of in enumerate(queue.records, 1) if of.notice and of.position <= position
+        )
+        return queue.chains[max(counts, default=0)]
 
     async def _bridge(
         self, through: int, signs: Collection[_Sign] = (), may_skip: bool = False
@@ -406,13 +396,12 @@ class Scribe:
         try:
             news, after, records = await self._hear(server)
         except (LinkError, OSError):
-            self._asked[server] = None
             if now_s() > self._missed_since_s.setdefault(server, now_s()) + ABSENT_S:
                 self._absent.add(server)
             return None
         self._missed_since_s.pop(server, None)
         self._absent.discard(server)
-        self._heard[server] = self._asked[server] = news
+        self._heard[server] = news
         is_alike = copy.queue.generation <= news.generation <= self.generation.number
         return (news.read_to, records) if is_alike and after == count == copy.count else None
 

@@ -27,7 +27,7 @@ from splitledger.config.timing import (
 )
 from splitledger.config.versions import FOLDER_FORMAT
 from splitledger.errors import LostStartError
-from splitledger.identity.credentials import Credentials, write_private
+from splitledger.identity.credentials import Credentials
 from splitledger.installation import code, upgrade
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
@@ -38,6 +38,7 @@ from splitledger.installation.scribe import Scribe
 from splitledger.installation.steward import Steward, is_kept
 from splitledger.installation.wishes import Wishes
 from splitledger.ledger.client import EtcdLedger, members_nearest_first
+from splitledger.ledger.succession import until_replaced
 from splitledger.outcomes import Outcome
 from splitledger.protocol.notices import (
     MOST_WORDS,
@@ -67,7 +68,6 @@ class Server(Node):
             self._name, copy, bookmarks, contacts.hear, copy.sign, self._waits, self._learn
         )
         self._desk, self._wishes = Desk(copy, self._scribe, self._waits, self._has_log), Wishes()
-        self._revocations.passes_generation_on = self._vouches
         self._ends: dict[str, LogEnd] = {}  # of this server's log of each closed job
         self._was_whole: dict[str, bool] = {}  # as each closed job's last process was told
         self._running: dict[Duty, float] = {}  # when their processes were started
@@ -77,24 +77,7 @@ class Server(Node):
         self._desk.withdrawals.read()
         jobs = self._inboxes, self.open, self.running_label
         answering = self._door.serve_jobs(self._desk.answer, *jobs)
-        await super().run(
-            answering, *map(self._keep_doing, (self._read, self._note_if_overruled)), *beside
-        )
-
-    def _vouches(self) -> bool:
-        """Whether it passes its generation on. Once that is overruled, no outage restores it."""
-        scribe = self._scribe
-        with contextlib.suppress(OSError):
-            is_doubted = not scribe.is_in_touch and self._copy.credentials.overruled.exists()
-            return not is_doubted and scribe.vouches_for_its_generation()
-        return False
-
-    async def _note_if_overruled(self) -> None:
-        note = self._copy.credentials.overruled
-        if self._scribe.is_overruled and not note.exists():
-            await asyncio.to_thread(write_private, note, b"")
-        elif self._scribe.is_in_touch and note.exists():
-            note.unlink()
+        await super().run(answering, self._keep_doing(self._read), *beside)
 
     def _learn(self, addresses: dict[str, str]) -> list[str]:
         self._contacts.network.learn(addresses)
@@ -106,9 +89,10 @@ class Server(Node):
         while True:
             generation = revocations.generation
             tls = revocations.guard(copy.credentials.client_context())
-            ledger = EtcdLedger(members_nearest_first(copy.config), tls, generation.number)
+            members = members_nearest_first(copy.config)
+            ledger = EtcdLedger(members, tls, generation.number)
             try:
-                later = revocations.until_later_than(*generation.rank)
+                later = until_replaced(generation.rank, revocations, copy.credentials, members)
                 await race(self._scribe.run(ledger, generation), later)
             finally:
                 await ledger.close()

@@ -37,6 +37,8 @@ _SEE_JOBS = "A later job's folder is jobs/NAME: see `splitledger jobs DIR`."
 JOB_HAS_FINISHED = f"This job has finished, so it accepts no more commands. {_SEE_JOBS}"
 JOB_IS_CLOSED = f"This job has ended or waits for its turn, so it accepts no commands. {_SEE_JOBS}"
 
+_MOST_NONCES = 1000  # from one server, so that a liar cannot make the summons too long to send
+
 
 class Operator:
     def __init__(self, config: NodeConfig, job: str | None = None) -> None:
@@ -44,6 +46,7 @@ class Operator:
         credentials.require_valid(config.name)
         self.network = TlsNetwork(credentials, config.servers, proxy=config.proxy, job=job)
         self.run, self.zones = config.run, config.zones
+        self.nonces: set[bytes] = set()  # of the running nodes, as `revoke` has last heard
         self._marking = asyncio.Lock()
         self._position = 0  # of the last status that it went by
 
@@ -67,6 +70,7 @@ class Operator:
         servers = self.network.servers
         # All are told first, or one that lies at once would keep the lists from the others.
         answers = await asyncio.gather(*(self.ask(server, lists, Revoked) for server in servers))
+        self.nonces = {nonce for held in answers if held for nonce in held.nonces[:_MOST_NONCES]}
         for server, held in zip(servers, answers, strict=True):
             if held and (held.core, held.edge) != (lists.core, lists.edge):
                 raise FatalError(

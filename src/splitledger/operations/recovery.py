@@ -7,7 +7,7 @@ steps that no server has, and comes back by itself.
    ledger for good, and writes what it has read to its disk.
 2. When every server has done so, none has acted on an entry beyond the longest of their logs. The
    operator declares a new generation that begins there.
-3. The members hear of it from the servers, and bootstrap an empty cluster at that position. The
+3. The members are summoned through the servers, and bootstrap an empty cluster there. The
    other servers copy what they lack from the one that has it.
 
 So it loses nothing that a server's disk holds, even if the old ledger comes back meanwhile. It may
@@ -48,13 +48,19 @@ from splitledger.protocol.generations import (
     FIRST_GENERATION,
     Generation,
 )
-from splitledger.protocol.messages import Revoked, Status
+from splitledger.protocol.messages import Status
 from splitledger.protocol.queue import FIRST
 from splitledger.protocol.release import QUEUE
 from splitledger.protocol.roster import Roster
 from splitledger.storage.files import exclusive
 
 Survey = Mapping[str, Status | None]
+
+_WAYS_OUT = (
+    "Nothing has changed. If the others were restored from a backup, stop {0}, move aside its "
+    "`nodes/`, its `jobs/` and any file `generation` in its credentials, and start it again. "
+    "Otherwise stop the servers that are wrong, and name each of them with `--without`."
+)
 
 
 async def recover_ledger(
@@ -115,12 +121,20 @@ def _losses_in(log: str, statuses: Mapping[str, Status], present: Generation) ->
     return [_Loss(longest.position, words)] if longest.position < stored else []
 
 
-def _overruling(statuses: Mapping[str, Status]) -> list[str]:
-    """Returns the servers whose ledger was seen to work beside another's later generation."""
-    overruled = [status.generation.number for status in statuses.values() if status.is_overruled]
-    return [
-        name for name, of in statuses.items() if of.generation.number < max(overruled, default=0)
-    ]
+def _require_one_generation(statuses: Mapping[str, Status]) -> None:
+    """While no ledger works, nothing shows whether a later generation is of a lost time."""
+    latest = max((status.generation for status in statuses.values()), key=lambda its: its.number)
+
+    def may_have_been_restored(of: Status) -> bool:
+        was_measured = of.generation.is_ending and latest.keeps(of.generation, of.position)
+        return of.generation.number < latest.number and of.position > 0 and not was_measured
+
+    if earlier := ", ".join(name for name, of in statuses.items() if may_have_been_restored(of)):
+        later = ", ".join(n for n, of in statuses.items() if of.generation.number == latest.number)
+        raise FatalError(
+            f"{earlier} took no part in the last recovery, but {later} has read a different log "
+            f"since. {_WAYS_OUT.format(later)}"
+        )
 
 
 def _require_one_queue(statuses: Mapping[str, Status]) -> None:
@@ -164,7 +178,8 @@ class _Recovery:
                 "an old copy. Copy the file `generation` from a server's credentials "
                 f"to {self._authorities.generation_file}."
             )
-        present = old.back_to(max(status.generation.number for status in statuses.values()))
+        latest = max(status.generation.number for status in statuses.values())
+        present = self._authorities.generation_numbered(latest)
         await self._require_one_past(statuses)
         if not await self._is_needed(present):
             return None
@@ -178,17 +193,15 @@ class _Recovery:
         if len(ready) == len(statuses):
             return
         reach = await every(map(self._operator.reaches_the_ledger, ready))
-        working = [*itertools.compress(ready, reach)] or _overruling(statuses)
+        working = [*itertools.compress(ready, reach)]
         if not working:
+            _require_one_generation(statuses)
             return
         others = (server for server in statuses if server not in (*ready, *working))
         if odd := [each for each in others if await self._differ(each, working[0], statuses)]:
             raise FatalError(
                 f"The ledger has last worked for {', '.join(working)}, but {', '.join(odd)} has "
-                "read a different log. Nothing has changed. If the others were restored from a "
-                f"backup, stop {', '.join(odd)}, move aside its `nodes/`, its `jobs/` and any file "
-                "`generation` in its credentials, and start it again. Otherwise stop the servers "
-                "that are wrong, and name each of them with `--without`."
+                f"read a different log. {_WAYS_OUT.format(', '.join(odd))}"
             )
 
     async def _differ(self, server: str, working: str, statuses: dict[str, Status]) -> bool:
@@ -207,7 +220,8 @@ class _Recovery:
         statuses = await self.until_stopped(ending, self._authorities.declare(ending))
         self._require_no_loss(statuses, ending)
         longest = await self.longest_of(statuses)
-        return await self._begin(ending.cut_off(longest.position, self._next_number))
+        hashes = {"": longest.chain_hash}
+        return await self._begin(ending.cut_off(longest.position, self._next_number, hashes))
 
     @property
     def _next_number(self) -> int:
@@ -216,13 +230,13 @@ class _Recovery:
     async def _is_needed(self, present: Generation) -> bool:
         """Only what is said of the present generation counts, so every server is told of it."""
         signs = [AWAITED_RECOVERY, *map(AWAITED_RECOVERY_WITHOUT.format, self._without)]
-        until_s, is_the_last = now_s() + LOSS_NOTICED_S, present == self._authorities.generation
+        until_s = now_s() + LOSS_NOTICED_S
         while True:
             statuses = await self._until_all(
                 lambda status: status.generation.number == present.number,
                 ORDER_PATIENCE_S,
                 "does not answer.",
-                self._authorities.last_declared() if is_the_last else None,
+                present,
             )
             said = {name: words for of in statuses.values() for name, words in of.waiting.items()}
             is_lost = any(sign in words for sign in signs for words in said.values())
@@ -267,7 +281,7 @@ class _Recovery:
                 f"lose all later steps for good, add `--accept-loss-after {least}`."
             )
 
-    async def until_stopped(self, ending: Generation, news: Revoked | None) -> dict[str, Status]:
+    async def until_stopped(self, ending: Generation, news: Generation | None) -> dict[str, Status]:
         return await self._until_all(
             lambda status: status.generation == ending and status.durable == status.position,
             ORDER_PATIENCE_S,
@@ -300,8 +314,8 @@ class _Recovery:
         statuses = await self._until_all(
             lambda status: status.generation == new and status.ready,
             ORDER_PATIENCE_S,
-            "has not reached the new ledger yet. Training resumes by itself once three members "
-            "run. Check with `splitledger status DIR`.",
+            "has not reached the new ledger yet. See that three members run, and run the "
+            "command again.",
             self._authorities.declare(new),
             _counted,
         )
@@ -317,14 +331,14 @@ class _Recovery:
         holds: Callable[[Status], bool],
         within_s: float,
         otherwise: str,
-        news: Revoked | None = None,
+        news: Generation | None = None,
         among: Callable[[Survey], list[str]] = _not_gone,
     ) -> dict[str, Status]:
         """Tells the servers the news, until the condition holds for each of those `among` them."""
         operator, until_s = self._operator, now_s() + within_s
         while True:
-            if news:
-                await operator.revoke(news)
+            if news:  # whose answers have the nonces for the next turn
+                await operator.revoke(self._authorities.summon(news, operator.nonces))
             survey = await operator.survey()
             heard = {name: of for name, of in survey.items() if of and name not in self._without}
             named = among(dict.fromkeys(survey) | heard) if heard else []
@@ -420,7 +434,9 @@ class _ServedRecovery(_Recovery):
         longest = {label: await jobs[label].longest_of(of) for label, of in stopped.items()}
         cuts = {label: its for label, its in ends.items() if its}
         cuts |= {label: status.position for label, status in longest.items()}
-        new = ending.cut_off(end, self._next_number, cuts)
+        hashes = {label: status.chain_hash for label, status in longest.items()}
+        hashes[QUEUE] = next(iter(statuses.values())).chain_hash
+        new = ending.cut_off(end, self._next_number, hashes, cuts)
         begun = await self._begin(new)
         await every(jobs[label].until_back() for label in jobs if begun.ends.get(label, 0) is None)
         return begun

@@ -4,12 +4,15 @@ A ledger that is spoilt, or has lost too many disks, is replaced by `splitledger
 command *ends* the ledger's generation, so that no trunk server reads any further. It then begins
 the next generation at the end of the longest log that a server holds.
 
-A node belongs to one generation from its start to its end, and starts again when it hears of a
-later one. Nodes of different generations share neither a cluster nor a log.
+A node belongs to one generation from its start to its end, and starts again once it has proof of a
+later one. Nodes of different generations share neither a cluster nor a log. Each cut names the
+chain hash of the log that was measured, and a log with another hash there is never cut.
 
 Under `serve` the ledger holds several logs. Each is then cut off where its own longest copy ends,
 and has a generation of its own, whose `ends` are positions in that log.
 """
+
+from collections.abc import Callable
 
 import msgspec
 
@@ -28,6 +31,8 @@ class Generation(msgspec.Struct, frozen=True):
     is_ending: bool = False
     # Of each generation that ended under `serve`: where each job's log was cut off, by its label.
     cuts: dict[int, dict[str, int]] = {}
+    # Likewise, the chain hash at the cut of each log that was measured, and of the queue.
+    hashes: dict[int, dict[str, bytes]] = {}
 
     @property
     def number(self) -> int:
@@ -54,22 +59,42 @@ class Generation(msgspec.Struct, frozen=True):
 
         One of release 0.2.0 had a ledger of its own, until the generation with the number `since`.
         """
-        numbers = (
+        numbers = [
             number for number in range(since, self.number) if number in self.cuts or not label
-        )
+        ]
         ends = (self.cuts_at(number).get(label, 0) for number in numbers)
-        return Generation((*earlier_ends, *ends), self.is_ending)
+        hashes = {
+            own: {"": self.hashes[number][label]}
+            for own, number in enumerate(numbers, len(earlier_ends))
+            if label in self.hashes.get(number, ())
+        }
+        return Generation((*earlier_ends, *ends), self.is_ending, hashes=hashes)
 
     def back_to(self, number: int) -> "Generation":
         """Returns the earlier generation that has this number."""
         cuts = {ended: its for ended, its in self.cuts.items() if ended < number}
-        return Generation(self.ends[:number], cuts=cuts)
+        hashes = {ended: its for ended, its in self.hashes.items() if ended < number}
+        return Generation(self.ends[:number], cuts=cuts, hashes=hashes)
 
-    def cut_off(self, end: int, number: int, cuts: dict[str, int] | None = None) -> "Generation":
+    def cut_off(
+        self, end: int, number: int, hashes: dict[str, bytes], cuts: dict[str, int] | None = None
+    ) -> "Generation":
         """Returns the generation with that `number`. Any between this one and that are empty."""
         ended = range(self.number, number)
-        all_cuts = self.cuts if cuts is None else self.cuts | dict.fromkeys(ended, cuts)
-        return Generation((*self.ends, *(end for _ in ended)), cuts=all_cuts)
+        return Generation(
+            (*self.ends, *(end for _ in ended)),
+            cuts=self.cuts if cuts is None else self.cuts | dict.fromkeys(ended, cuts),
+            hashes=self.hashes | dict.fromkeys(ended, hashes),
+        )
+
+    def is_of_another_log(
+        self, number: int, position: int, hash_at: Callable[[int], bytes], label: str = ""
+    ) -> bool:
+        """Whether a log of the generation `number` is known not to be the one that was cut off."""
+        ended = min(range(number, self.number), key=self.ends.__getitem__, default=None)
+        if ended is None or not 0 < self.ends[ended] <= position:
+            return False
+        return self.hashes.get(ended, {}).get(label) not in (None, hash_at(self.ends[ended]))
 
     def keeps(self, earlier: "Generation", position: int) -> bool:
         """Whether a log that was read so far in an earlier generation is a prefix of this one's."""

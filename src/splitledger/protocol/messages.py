@@ -348,6 +348,8 @@ class Report(Tagged, frozen=True):
     memory: Memory = Memory()
     turned_away: list[int] = []  # the tickets of steps that had a credit, but found or kept no room
     delays: Delays | None = None  # at most twice for each heartbeat
+    present: list[str] = []  # hospitals whose programs run, and
+    stopped: list[str] = []  # those whose programs have just ended: see protocol/sightings.py
 
 
 class Credits(Tagged, frozen=True):
@@ -476,6 +478,8 @@ class Addresses(Tagged, frozen=True):
 
 # From anyone to a trunk server. Its transport answers these: see `identity/revocations.py`.
 
+Nonce = Annotated[bytes, msgspec.Meta(max_length=8)]
+
 
 class AskRevoked(Tagged, frozen=True):
     """Asks for the revocation lists. The answer is `Revoked`.
@@ -492,6 +496,7 @@ class SwapRevoked(Tagged, frozen=True):
     core: bytes
     edge: bytes
     release: tuple[Number, Number, Number] = NUMBERS
+    nonce: Nonce = b""  # of its process, for `recover` to sign
 
 
 class Revoked(Tagged, frozen=True):
@@ -500,6 +505,8 @@ class Revoked(Tagged, frozen=True):
     core: bytes
     edge: bytes
     generation: bytes = b""  # of the ledger, signed likewise, unless it is still the first
+    summons: bytes = b""  # a generation again, signed together with the nonces of running nodes
+    nonces: list[Nonce] = []  # for an operator: the server's, and those of the nodes that call it
 
 
 # From anyone's `preflight` to a trunk server.
@@ -519,8 +526,6 @@ class Terms(Tagged, frozen=True):
 
 
 # From anyone to a trunk server's `serve`, of the queue. A notice is answered with `Done`.
-
-Nonce = Annotated[bytes, msgspec.Meta(max_length=8)]
 
 
 class AskQueue(Tagged, frozen=True):
@@ -551,8 +556,6 @@ class QueueNews(Tagged, frozen=True):
     generation: Number = 0  # of the ledger
     read_to: Number = 0  # the position in the ledger up to which the queue has no other entry
     stored_to: Number = 0  # and up to which its disk says so
-    is_in_touch: bool = False  # it has lately read the ledger of that generation to its end
-    has_a_past: bool = False  # it has a queue of that generation, and has heard of no end to that
     unheard_s: dict[str, Number] = {}  # since each hospital's `serve` last called it
 
 
@@ -654,7 +657,6 @@ class Status(Tagged, frozen=True, kw_only=True):
     releases: dict[str, Sighting] = {}  # of this server, and of the nodes that have called it
     slow: dict[str, Cause] = {}  # the servers and members that are slow beside their peers
     logs: dict[str, Generation] = {}  # of a `serve`: the logs that it can show, by label
-    is_overruled: bool = False  # its generation, by servers that use an earlier ledger
     unready: list[str] = []  # the open jobs that have no ready process there
     ends: dict[str, int | None] = {}  # of all logs by its queue. None for one in the ledger.
 

@@ -152,9 +152,9 @@ class TlsNetwork:
 
     async def swap_lists(self, server: str) -> Revoked:
         """Returns a server's revocation lists, and gives it this node's."""
-        own = self.trust.revocations.lists
+        own, nonce = self.trust.revocations.lists, self.trust.revocations.succession.nonce
         async with self.dial(server) as channel:
-            await channel.send(SwapRevoked(own.core, own.edge))
+            await channel.send(SwapRevoked(own.core, own.edge, nonce=nonce))
             return await channel.receive(Revoked)
 
     async def swap_lists_with_all(self) -> None:

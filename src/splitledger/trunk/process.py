@@ -20,6 +20,7 @@ from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.network.approval import require_code
 from splitledger.ledger.client import EtcdLedger, members_nearest_first
+from splitledger.ledger.succession import until_replaced
 from splitledger.process import ThreadWorkers, live_in
 from splitledger.protocol.budget import holds_a_pass, left_by_rounds
 from splitledger.protocol.generations import Generation
@@ -293,7 +294,11 @@ async def _live(
             beyond_a_gap: Found = {}
             left_out = take_back_if_due(archive, state, is_due, beyond_a_gap.update)
             network.trust.has_left = lambda name: name in server.archive.state.retired
-            later = [] if share else [revocations.until_later_than(*generation.rank)]
+            later = (
+                []
+                if share
+                else [until_replaced(generation.rank, revocations, credentials, members)]
+            )
             await race(
                 run(server),
                 keep_up(network, waits) if is_open else watch(network, waits),
@@ -310,7 +315,6 @@ async def _live(
 
     async def serve(waits: Waits) -> None:
         network = TlsNetwork(credentials, config.servers, config.listen, takes_orders=is_open)
-        network.trust.revocations.passes_generation_on = lambda: not share  # or `serve` does
         with contextlib.closing(network):
             while True:
                 before = network.trust.revocations.generation

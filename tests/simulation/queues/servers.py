@@ -46,7 +46,6 @@ class FakeCopy(QueueLog):
         self.config, self.revoked = SimpleNamespace(name=name), (0, 0)
         self.servers = self.enrolled = self.staying = server.addresses
         self.machines = Machines.at(self.servers)
-        self.credentials = SimpleNamespace(overruled=SimpleNamespace(exists=bool))
         super().__init__(None, empty)
 
     def _path(self, number: int) -> SimpleNamespace:

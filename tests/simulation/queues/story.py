@@ -38,7 +38,7 @@ SETTLE_S = 90.0  # from the end of the last fault until every server has every l
 
 class FakeOperator(Operator):
     def __init__(self, story: "Story", label: str) -> None:
-        self._story = story
+        self._story, self.nonces = story, set()
         self.network = FakeNetwork(
             story.wires_of(label), asyncio.get_running_loop(), story.addresses
         )
@@ -361,7 +361,8 @@ class Story:
             return generation
 
         authorities = SimpleNamespace(generation=oracle.generation, declare=declare)
-        authorities.last_declared = lambda: authorities.generation
+        authorities.generation_numbered = oracle.generation.back_to
+        authorities.summon = lambda generation, _: generation
         operators = lambda label: FakeOperator(self, label)  # noqa: E731
         recovery = _ServedRecovery(operators(QUEUE), authorities, without, None, operators)
         try:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from splitledger.config.job import MEMBERS
 from splitledger.config.zones import latest
-from splitledger.identity.revocations import SignedGeneration
+from splitledger.identity.succession import SignedGeneration
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import folder_of

@@ -52,6 +52,7 @@ from splitledger.ledger.member.rules import QUORUM, Found
 from splitledger.ledger.member.slow_leader import keep_relieving
 from splitledger.ledger.member.startup import Startup
 from splitledger.ledger.patience import Patience
+from splitledger.ledger.succession import keep_entering, until_replaced
 from splitledger.process import ThreadWorkers, say_waiting, waiting_path
 from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, Addresses, CheckIn
 from splitledger.protocol.ports import Network
@@ -74,6 +75,7 @@ async def run_member(config: NodeConfig) -> None:
     others_tls = revocations.guard(credentials.client_context())
     own_tls = credentials.client_context()
     own_tls.check_hostname = False  # we dial our own etcd where it listens, not as others know it
+    addresses = [member.client for member in config.members.values()]
     with exclusive(Path(config.state)), contextlib.closing(calls):
         async with (
             open_session(others_tls, dials_afresh=True) as by_address,
@@ -87,7 +89,8 @@ async def run_member(config: NodeConfig) -> None:
                 )
                 await race(
                     member.run(),
-                    revocations.until_later_than(number, is_ending=True),
+                    until_replaced((number, True), revocations, credentials, addresses),
+                    keep_entering(revocations, member.is_awaited_in),
                     calls.run(number, member.keep_checking_in),
                 )
                 log.warning(
@@ -159,6 +162,16 @@ class _Member:
             # On a very slow disk or link, impatience would start it over and over for ever.
             if not self._has_voted:
                 self._patience_s = min(self._patience_s * 1.5, LONGEST_MEMBER_PATIENCE_S)
+
+    async def is_awaited_in(self, generation: int) -> bool:
+        """Whether this member has nothing to lose, and two others wait in that later generation.
+
+        Their ledger cannot commit before it joins them, as when a zone with two members is new.
+        """
+        if not (self._startup.found and self._startup.found.is_blank):
+            return False
+        theirs = self._endpoints.of_generation(generation)
+        return len(await theirs.nonces(list(self._others))) > len(self._config.members) - QUORUM
 
     async def keep_checking_in(
         self, network: Network, generation: int, heed: Callable[[Addresses], None]

@@ -131,6 +131,9 @@ class RecoveryEndpoints:
         self._transfer_s: dict[tuple[str, str], float] = {}  # and a log, by member and question
         self._late: set[str] = set()
 
+    def of_generation(self, generation: int) -> "RecoveryEndpoints":
+        return RecoveryEndpoints(self._members, generation, self._session)
+
     def path_of(self, question: str) -> str:
         return f"/recovery/{self._generation}/{question}"
 

@@ -40,6 +40,7 @@ from splitledger.ledger.member.recovery_endpoint import (
 )
 from splitledger.ledger.member.rules import BootstrapFrom, Found, Wait
 from splitledger.ledger.patience import Patience
+from splitledger.ledger.succession import commits_in
 from splitledger.protocol.generations import Generation
 
 log = logging.getLogger(__name__)
@@ -55,6 +56,7 @@ class Startup:
     _endpoints: RecoveryEndpoints
     _read_disk: Callable[[], Awaitable[Found]]
     _say_waiting: Callable[[str], None]
+    found: Found | None = None  # on the disk, while the member waits
 
     async def way_in(self, endpoint: RecoveryEndpoint) -> Invitation | Admission:
         """Waits until we can join a cluster, or have accepted an invitation to bootstrap one."""
@@ -63,7 +65,10 @@ class Startup:
             return await endpoint.invitation
 
         timing = map(self._endpoints.keep_timing, self._config.members)
-        return await race(invited(), self._bootstrap(endpoint), self._join(endpoint), *timing)
+        try:
+            return await race(invited(), self._bootstrap(endpoint), self._join(endpoint), *timing)
+        finally:
+            self.found = None
 
     async def _is_the_member(self, nonces: dict[str, str], endpoint: RecoveryEndpoint) -> bool:
         name = self._config.name
@@ -123,12 +128,12 @@ class Startup:
                 await asyncio.sleep(MEMBER_WRITE_S)
 
     async def _commits_for_us(self, member: Gateway) -> bool:
-        its = await member.bootstrap_of((await member.probe()).cluster_id)
-        return (its.job, its.generation) == ("", self._generation.number)
+        return await commits_in(member, self._generation.number)
 
     async def _bootstrap(self, endpoint: RecoveryEndpoint) -> Invitation:
         """Asks the rules again and again until they allow a bootstrap, and enough accept it."""
         name, found = self._config.name, await self._read_disk()
+        self.found = found
         shown = {endpoint.nonce: found}  # each waiting member's disk, by its nonce
         waited_turns = 0
         while True:

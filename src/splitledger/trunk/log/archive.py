@@ -23,6 +23,7 @@ from msgspec.structs import replace
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.job import Job
 from splitledger.config.timing import FLUSH_S, RETRY_AT_ONCE_S
+from splitledger.errors import FatalError
 from splitledger.protocol.entries import (
     Admitted,
     Begin,
@@ -42,6 +43,11 @@ T = TypeVar("T")
 
 CHECKPOINT_RECORDS = 1000
 _FACTS_HASHES = 1000  # that are remembered, for a heartbeat that is behind this server
+_OF_ANOTHER_LOG = (
+    "This server's log is not the one that `splitledger recover` went by, so it may have saved "
+    "steps that the other servers lack. It has been left as it is. If the other servers' log is "
+    "the right one, move this server's state folder aside, and start it again."
+)
 
 
 def feed_table(hospital: str) -> str:
@@ -104,6 +110,9 @@ class Archive:
             self.extend([logged.entry])
             if logged.chain_hash != self.state.chain_hash:
                 raise DamagedError(f"the log's hash chain breaks at {self.state.position}")
+        written_in = checkpoint.generation.number
+        if generation.is_of_another_log(written_in, self.state.position, self.chain_hash_at):
+            raise FatalError(_OF_ANOTHER_LOG)
         if not generation.keeps(checkpoint.generation, self.state.position):
             raise DamagedError("its log has entries that `splitledger recover` left out")
         self.generation = max(generation, checkpoint.generation, key=lambda each: each.rank)
