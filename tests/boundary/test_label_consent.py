@@ -140,6 +140,8 @@ def test_an_old_job_that_would_expose_labels_is_not_begun(kit: RunFolder, census
     old, studies = job.with_versions(SECOND), mock.Mock(census=lambda: census)
     require_whole_protection(job, config, studies)
     require_whole_protection(old, config, mock.Mock(census=lambda: Census(8, [0], {})))
+    config.history_path.parent.mkdir(exist_ok=True)
+    config.history_path.touch()
     with pytest.raises(BadInputError, match=KEY):
         require_whole_protection(old, config, studies)
     has_trained(kit)

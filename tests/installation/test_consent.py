@@ -159,6 +159,20 @@ def test_a_policy_leaves_a_job_to_a_person_once_many_scores_would_be_shared(site
     assert answers == [True] * 49 + [False]
 
 
+@pytest.mark.parametrize(
+    ("decided", "approved"),
+    [({}, 2), ({"max_total_label_epsilon": 7}, 3), ({"allow_unprotected_labels": True}, 4)],
+)
+def test_many_jobs_get_no_more_privacy_unasked_than_one_could(site, decided, approved) -> None:
+    policy, answers = Policy(answer_automatically=True, **decided), []
+    with mock.patch.object(type(site.copy.credentials), "is_of_a_trial", lambda _: False):
+        for _ in range(4):
+            answer = consent.automatic_answer(site.copy, job := site.is_offered(2), policy)
+            answers.append(bool(answer) and answer[0].says == "approved")
+            site.says(job, "approved")
+    assert answers == [True] * approved + [False] * (4 - approved)
+
+
 def test_a_job_that_protects_no_label_spends_everything(site: Site) -> None:
     bare = site.says(site.is_offered(None), "approved")
     assert site.accepts(bare, None)

@@ -12,7 +12,7 @@ from splitledger.config.files import Section
 from splitledger.config.job import Job, Positive
 from splitledger.errors import BadInputError
 
-_WEAKEST_EPSILON = 5  # which flips one label in 150
+WEAKEST_EPSILON = 5  # which flips one label in 150
 _LIMITS = (  # the keys whose defaults are not their strictest values
     "max_label_epsilon",
     "max_total_label_epsilon",
@@ -120,9 +120,9 @@ def why_unprotected(job: Job) -> str | None:
     """Returns a sentence that says why the job's labels are unprotected, or None."""
     if (epsilon := job.privacy.label_epsilon) is None:
         return "The job has no `privacy.label_epsilon`, so a trunk server could read every label."
-    if epsilon > _WEAKEST_EPSILON:
+    if epsilon > WEAKEST_EPSILON:
         return (
-            f"The job's `privacy.label_epsilon` is {epsilon:g}. Above {_WEAKEST_EPSILON}, a trunk "
+            f"The job's `privacy.label_epsilon` is {epsilon:g}. Above {WEAKEST_EPSILON}, a trunk "
             "server could read nearly every label."
         )
     return None

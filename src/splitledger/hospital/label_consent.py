@@ -33,9 +33,7 @@ def label_refusal(job: Job, config: NodeConfig) -> str | None:
 
 def require_whole_protection(job: Job, config: NodeConfig, studies: Studies) -> None:
     """Raises before a hospital begins a job whose arithmetic would expose its blanks or copies."""
-    has_begun = (
-        config.history_path.exists() or Credentials(Path(config.credentials)).studies.exists()
-    )
+    has_begun = _has_a_history(config) or Credentials(Path(config.credentials)).studies.exists()
     is_old = job.versions.arithmetic <= SECOND.arithmetic
     if has_begun or not (is_old and studies.census) or why_unprotected(job):
         return
@@ -67,9 +65,12 @@ def note_asked(job: Job, config: NodeConfig) -> None:
 
 
 def began_unasked(job: Job, config: NodeConfig) -> bool:
-    """A history that `rewind` has set aside shows that as well as the present one."""
-    if job.versions != FIRST or Path(config.credentials, _ASKED).exists():
-        return False
+    was_asked = job.versions != FIRST or Path(config.credentials, _ASKED).exists()
+    return not was_asked and _has_a_history(config)
+
+
+def _has_a_history(config: NodeConfig) -> bool:
+    """One that `rewind` has set aside counts as well as the present one."""
     now = config.history_path
     histories = now, *(each / now.name for each in files_in(now.parent, "rewound-*"))
     return any(each.exists() and each.stat().st_size > 0 for each in histories)

@@ -19,7 +19,7 @@ from splitledger.config.files import read_toml
 from splitledger.config.job import Job
 from splitledger.config.names import plain
 from splitledger.config.node import NodeConfig
-from splitledger.config.policy import Policy
+from splitledger.config.policy import WEAKEST_EPSILON, Policy
 from splitledger.errors import BadInputError
 from splitledger.hospital import gate, origins
 from splitledger.identity.credentials import write_private
@@ -144,15 +144,21 @@ def require_within_total(copy: Copy, job: Queued, policy: Policy) -> None:
     _note_unjoined_first(copy)
     if (most := policy.max_total_label_epsilon) is None:
         return
+    total, finding = _most_spent_with(copy, job, policy)
+    if total > round(most, 9):
+        raise BadInputError(
+            f"With job {job.name}, the jobs that this site has approved would spend "
+            f"{_in_words(total)} on {finding}, but `policy.max_total_label_epsilon` "
+            f"of its node file is {most:g}. Ask for a job with a smaller "
+            "`privacy.label_epsilon`, or decline an approved job that has not begun."
+        )
+
+
+def _most_spent_with(copy: Copy, job: Queued, policy: Policy) -> tuple[float, str]:
+    """Returns the largest total of ε among the job's findings, and that finding."""
     totals = spent(copy, _counted_with(copy, job, policy))
-    for finding in _findings(copy, job.job):
-        if totals[finding] > most * (1 + 1e-9):
-            raise BadInputError(
-                f"With job {job.name}, the jobs that this site has approved would spend "
-                f"{_in_words(totals[finding])} on {finding}, but `policy.max_total_label_epsilon` "
-                f"of its node file is {most:g}. Ask for a job with a smaller "
-                "`privacy.label_epsilon`, or decline an approved job that has not begun."
-            )
+    finding = max(_findings(copy, job.job), key=totals.__getitem__)
+    return round(totals[finding], 9), finding
 
 
 def _counted_with(copy: Copy, job: Queued, policy: Policy) -> list[Queued]:
@@ -216,7 +222,17 @@ def may_approve(copy: Copy, job: Queued, policy: Policy) -> bool:
         return False
     if _scores_with(copy, job, policy) > policy.max_automatic_scores:
         return False
+    if _adds_up_to_no_protection(copy, job, policy):
+        return False
     return set(job.job.data.findings) <= set(policy.findings)
+
+
+def _adds_up_to_no_protection(copy: Copy, job: Queued, policy: Policy) -> bool:
+    """Several jobs must not get, unasked, what the site would refuse to one."""
+    has_decided = policy.max_total_label_epsilon or policy.allow_unprotected_labels
+    if has_decided or copy.credentials.is_of_a_trial():
+        return False
+    return _most_spent_with(copy, job, policy)[0] > WEAKEST_EPSILON
 
 
 def _scores_with(copy: Copy, job: Queued, policy: Policy) -> int:
