@@ -7,8 +7,8 @@ tests:
       - {series: 'splitledger_phase{run="stuck", phase="training"}', values: 1x25}
       - {series: 'splitledger_saved_steps_total{run="paused"}', values: 300x25}
       - {series: 'splitledger_phase{run="paused", phase="training"}', values: 0x25}
-      - {series: 'splitledger_trunk_ready{run="stuck", server="trunk-1"}', values: 0x25}
-      - {series: 'splitledger_trunk_ready{run="over", server="trunk-1"}', values: 0x25}
+      - {series: 'splitledger_trunk_failing{run="stuck", server="trunk-1"}', values: 1x25}
+      - {series: 'splitledger_trunk_failing{run="over", server="trunk-1"}', values: 1x25}
       - {series: 'splitledger_phase{run="over", phase="finished"}', values: 1x25}
       - {series: 'splitledger_phase{run="earlier", phase="finished"}', values: 1x25}
       - {series: 'splitledger_queue_needs_operator{run="earlier"}', values: 1x25}
@@ -20,6 +20,19 @@ tests:
           - {labels: '{alertname="QueueNeedsOperator", run="earlier"}', value: 1}
           - {labels: '{alertname="TrunkServerDown", run="stuck"}', value: 1}
           - {labels: '{alertname="TrunkServerDown", run="over"}', value: 1}
+  - name: a console that stops looking alerts between jobs, but not after a run on one machine
+    interval: 1m
+    input_series:
+      - {series: 'splitledger_look_timestamp_seconds{run="served"}', values: 0x25}
+      - {series: 'splitledger_phase{run="served", phase="finished"}', values: 1x25}
+      - {series: 'splitledger_trunk_ready{run="served", server="trunk-0"}', values: 1x25}
+      - {series: 'splitledger_look_timestamp_seconds{run="local"}', values: 0x25}
+      - {series: 'splitledger_phase{run="local", phase="finished"}', values: 1x25}
+    promql_expr_test:
+      - expr: count by (alertname, run) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="ConsoleBlind", run="served"}', value: 1}
   - name: a node that is slow most of the time is named, and one that was slow once is not
     interval: 1m
     input_series:

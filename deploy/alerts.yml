@@ -7,7 +7,8 @@ groups:
         expr: |
           up{job="splitledger"} == 0
           or (time() - splitledger_look_timestamp_seconds > 60
-              unless on (run) splitledger_phase{phase="finished"} == 1)
+              unless on (run) (splitledger_phase{phase="finished"} == 1
+                               unless on (run) splitledger_trunk_ready))
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "The console is down or has stopped looking, so no other alert fires."}
@@ -31,15 +32,15 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Over a fifth of the steps of {{ $labels.hospital }} are refused."}
       - alert: TrunkServerDown
-        expr: splitledger_trunk_ready == 0
+        expr: splitledger_trunk_failing == 1
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.server }} takes no steps. Start it, or retire it."}
+        annotations: {summary: "{{ $labels.server }} takes no steps. The console says why."}
       - alert: LedgerMemberDown
         expr: splitledger_ledger_member_failing == 1
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.member }} does not vote. One more would stop the run."}
+        annotations: {summary: "{{ $labels.member }} does not vote. The ledger needs three of its four members."}
       - alert: NodeSlow  # also if it is given work again now and then, and relapses
         expr: |
           avg_over_time(splitledger_node_slow[5m]) > 0.5

@@ -8,12 +8,10 @@ import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from typing import Any, TypeVar
 
+from splitledger.clock import boot_time_s
+
 T = TypeVar("T")
 U = TypeVar("U")
-
-
-def _boot_time_s() -> float:
-    return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 def now_s() -> float:
@@ -31,10 +29,10 @@ class _SparingSelector(selectors.DefaultSelector):
     _looked_s = 0.0
 
     def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
-        if timeout == 0 and _boot_time_s() < self._looked_s + self._APART_S:
+        if timeout == 0 and boot_time_s() < self._looked_s + self._APART_S:
             return []
         ready = super().select(timeout)
-        self._looked_s = _boot_time_s() if ready else 0.0
+        self._looked_s = boot_time_s() if ready else 0.0
         return ready
 
 
@@ -49,7 +47,7 @@ class WakefulLoop(SparingLoop):
     """Unlike asyncio's own, its clock counts the time for which the machine was suspended."""
 
     def time(self) -> float:
-        return _boot_time_s()
+        return boot_time_s()
 
 
 def day_ahead_s() -> float:

@@ -1,6 +1,7 @@
 """The console names the nodes that are down and no others, during a job and between jobs."""
 
 import re
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -10,10 +11,12 @@ from playwright.sync_api import Page, expect
 from splitledger.config.job import Job
 from splitledger.console.web.metrics import exposition
 from splitledger.console.web.overview import Overview
-from splitledger.protocol.entries import Mark, Pause, Retire
+from splitledger.protocol.entries import Mark, Pause, Retire, Score, Stop
 from splitledger.protocol.messages import Surroundings
+from splitledger.protocol.sightings import Sightings
 from tests.console.made_up import MadeUp
 from tests.console.test_overview import healths
+from tests.repository import ROOT
 
 JOB = Job(studies=(320, 320), epochs=300, trunk_servers=3, lease_s=10)
 ALL_UP = dict.fromkeys(JOB.servers, True)
@@ -92,10 +95,56 @@ def test_a_step_has_its_epoch_its_batch_and_its_first_snapshot(tmp_path: Path, p
     assert "batch 3 of its hospital's epoch 3" in story and "It is in snapshot 23," in story
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It waits for a lease and 5 s more.")
 def test_quick_hospitals_that_have_all_stopped_are_not_called_saving(tmp_path: Path) -> None:
     run = MadeUp(JOB, tmp_path)
     for hospital in JOB.hospitals * 10:
         run.save(hospital)
         run.look(after_s=0.5)
-    assert "saving" not in healths(run.look(after_s=8))
+    assert "saving" not in healths(run.look(after_s=4))
+
+
+def test_no_hospital_is_blamed_while_too_few_servers_work(tmp_path: Path) -> None:
+    run = MadeUp(JOB, tmp_path)
+    run.save("hospital-0")
+    lone = {"trunk-0": run.look().servers[0].vitals}
+    for hospital in JOB.hospitals * 10:
+        run.refuse(hospital, "not-durable")
+        overview = run.look(vitals=lone)
+    [notice] = overview.notices
+    assert notice.is_urgent and notice.words == "trunk-1, trunk-2 are not answering"
+    assert "retire" not in notice.fix and zeros(overview, "hospital_not_saving") == JOB.hospitals
+    assert not run.look().notices
+    assert healths(run.look(after_s=20)) == ["refused", "refused"]
+
+
+def test_servers_that_only_the_console_cannot_reach_are_not_too_few(tmp_path: Path) -> None:
+    run = MadeUp(JOB, tmp_path)
+    lone = {"trunk-0": run.look().servers[0].vitals}
+    run.save("hospital-0")
+    overview = run.look(vitals=lone)
+    assert healths(overview)[0] == "saving" and not any(n.is_urgent for n in overview.notices)
+
+
+def test_a_member_without_a_quorum_is_told_from_one_that_is_down() -> None:
+    sightings = Sightings()
+    for name, at_s in {"ledger-0": 99, "ledger-1": 99, "ledger-2": 80, "trunk-1": 99}.items():
+        sightings.note(name, (0, 4), at_s)
+    seen = sightings.surroundings({"ledger-1": "learner"}, 100)
+    assert seen.members == {"ledger-0": "leaderless", "ledger-1": "learner"}
+
+
+def test_the_page_makes_up_no_figure(tmp_path: Path, page: Page) -> None:
+    run = MadeUp(JOB, tmp_path)
+    for after_s in 2, 2, 30, 2:
+        run.save("hospital-0")
+        run.look(after_s)
+    run.write(*(Score("hospital-0", epoch, 500) for epoch in range(1, 211)), Stop())
+    run.look()
+    page.goto(run.write_page(tmp_path / "page.html"))
+    expect(page.locator("#figures")).to_contain_text("4when it was stopped")
+    assert page.locator("#chart .unwatched").count() == 1
+    assert "from epoch 11 on" in page.inner_text("#whose")
+
+
+def test_the_alerts_pass_their_own_examples() -> None:
+    subprocess.run(["promtool", "test", "rules", ROOT / "deploy/alerts.test.yml"], check=True)

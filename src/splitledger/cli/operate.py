@@ -24,6 +24,7 @@ def status(root: LiveRun, as_json: AsJson = False) -> None:
     from splitledger.console.terminal.status import describe, in_json
     from splitledger.operations.operator import Operator
     from splitledger.operations.orders import is_at_rest
+    from splitledger.protocol.release import QUEUE
 
     async def look(folder: RunFolder) -> list[str]:
         with contextlib.closing(Operator(folder.node(OPERATOR))) as operator:
@@ -34,7 +35,11 @@ def status(root: LiveRun, as_json: AsJson = False) -> None:
                 raise operator.unanswered(folder)
             if as_json:
                 return [in_json(statuses)]
-            return list(describe(folder, statuses, await operator.raft_roles(statuses)))
+            raft_roles = await operator.raft_roles(statuses)
+        if all(each.closed for each in statuses.values() if each):  # which no member calls
+            with contextlib.closing(Operator(folder.node(OPERATOR), QUEUE)) as of_the_queue:
+                raft_roles = await of_the_queue.raft_roles(statuses) or raft_roles
+        return list(describe(folder, statuses, raft_roles))
 
     print(*map(one_line, asyncio.run(look(folder := RunFolder(root)))), sep="\n")
     if not as_json and any(folder.queue.parent.glob("*/job.toml")):

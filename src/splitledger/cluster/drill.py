@@ -11,13 +11,13 @@ import contextlib
 import itertools
 import logging
 import random
-import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
+from splitledger.clock import time_of_day_s
 from splitledger.cluster import disks
 from splitledger.cluster.links import Links
 from splitledger.cluster.logbook import Fired, Logbook
@@ -95,7 +95,7 @@ class Drill:
         firings = []
         for event in events:
             names = holders.get(target := event.target or "") or self._job.targets(target)
-            firings.append(Fired(event, names, time.time(), self._progress.saved))
+            firings.append(Fired(event, names, time_of_day_s(), self._progress.saved))
         self._logbook.fired += firings
         self._logbook.save(self._folder)
         for fired in firings:

@@ -10,14 +10,14 @@ the same job in the same folder goes on from there.
 import asyncio
 import contextlib
 import logging
-import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
+from splitledger.clock import held_steady, time_of_day_s
 from splitledger.cluster.drill import Drill
 from splitledger.cluster.links import Links
-from splitledger.cluster.logbook import EVERY_NODE, Logbook, Stretch
+from splitledger.cluster.logbook import EVERY_NODE, SAVED_EVERY_S, Logbook, Stretch
 from splitledger.cluster.machine import allow_many_sockets, cores_for
 from splitledger.cluster.new_nodes import grown, set_up
 from splitledger.cluster.preparation import prepared, write_node_files
@@ -61,8 +61,9 @@ async def launch(
                 if cluster.folder.node_file(name).exists():
                     await take_back_lost_papers(cluster.folder.node(name))
             check_finished(cluster.job, cluster.folder)
-        async with contextlib.nullcontext() if cluster.is_over else cluster.running():
-            yield cluster
+        with held_steady(not_before_s=cluster.logbook.latest_s):
+            async with contextlib.nullcontext() if cluster.is_over else cluster.running():
+                yield cluster
 
 
 async def recover_run(
@@ -189,7 +190,7 @@ class Cluster:
 
     @contextlib.asynccontextmanager
     async def running(self) -> AsyncIterator[None]:
-        stretch = Stretch(time.time(), time.time())
+        stretch = Stretch(time_of_day_s(), time_of_day_s())
         self.logbook.stretches.append(stretch)
         self.logbook.save(self.folder)
         self._links.start_relays()
@@ -212,7 +213,7 @@ class Cluster:
         except BaseExceptionGroup as errors:
             raise first_cause(errors) from None
         finally:
-            stretch.end = time.time()
+            stretch.end = time_of_day_s()
             self.logbook.save(self.folder)
 
     def awaited(self) -> Iterator[str]:
@@ -336,10 +337,10 @@ class Cluster:
     async def _keep_logbook(self, stretch: Stretch) -> None:
         """Saves as it goes, so that little is forgotten if the launcher is killed."""
         while True:
-            await asyncio.sleep(1)
+            await asyncio.sleep(SAVED_EVERY_S)
             for place, node in enumerate(self.nodes.values()):
                 node.measure(is_thorough=(int(now_s()) + place) % _THOROUGH_EVERY_S == 0)
-            stretch.end = time.time()
+            stretch.end = time_of_day_s()
             try:
                 self.logbook.save(self.folder)
             except OSError as error:

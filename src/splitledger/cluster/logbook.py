@@ -1,12 +1,12 @@
 """What the launcher remembers from one start to the next. No node ever reads it."""
 
 import contextlib
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 
+from splitledger.clock import time_of_day_s
 from splitledger.config.chosen import Chosen
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Event
@@ -17,6 +17,7 @@ from splitledger.errors import BadInputError
 from splitledger.storage.files import write_durably
 
 EVERY_NODE = "*"  # whose outage a pause of the run is
+SAVED_EVERY_S = 1.0
 
 
 class Fired(msgspec.Struct):
@@ -79,15 +80,20 @@ class Logbook(msgspec.Struct):
                 f"{path}: {error}. Restore that file, or name another folder."
             ) from None
 
+    @property
+    def latest_s(self) -> float:
+        """The latest time that an earlier start can have noted, also one that was killed."""
+        return self.stretches[-1].end + SAVED_EVERY_S if self.stretches else 0.0
+
     def save(self, folder: RunFolder) -> None:
         write_durably(logbook_path(folder), msgspec.json.encode(self))
 
     @contextlib.contextmanager
     def outage(self, node: str, restarts: bool) -> Iterator[None]:
-        outage = Outage(node, restarts, time.time())
+        outage = Outage(node, restarts, time_of_day_s())
         self.stretches[-1].outages.append(outage)
         yield
-        outage.end = time.time()
+        outage.end = time_of_day_s()
 
 
 def logbook_path(folder: RunFolder) -> Path:

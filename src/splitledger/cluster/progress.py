@@ -2,9 +2,9 @@
 
 import asyncio
 import random
-import time
 from dataclasses import dataclass
 
+from splitledger.clock import time_of_day_s
 from splitledger.cluster.logbook import Logbook
 from splitledger.cluster.processes import NodeProcess
 from splitledger.concurrency import Signal
@@ -71,5 +71,5 @@ class Progress:
         if status.ready and (self.newest is None or status.position >= self.newest.position):
             self.newest = status
         if status.finished and self._logbook.completed is None:
-            self._logbook.completed = time.time()
+            self._logbook.completed = time_of_day_s()
         self._changed.notify()

@@ -6,7 +6,9 @@ can talk to it, so it must not be retired as absent while it waits for its upgra
 
 from collections.abc import Iterable, Mapping
 
-from splitledger.protocol.messages import Sighting
+from splitledger.config.job import MEMBERS
+from splitledger.config.timing import CORE_REVOCATIONS_EVERY_S, timing
+from splitledger.protocol.messages import RaftRole, Sighting, Surroundings
 
 
 class Sightings:
@@ -26,6 +28,12 @@ class Sightings:
 
     def turned_away_since(self, since_s: float) -> list[str]:
         return sorted(name for name in self._of_other_wires if self._last[name][1] > since_s)
+
+    def surroundings(self, raft_roles: Mapping[str, RaftRole], now_s: float) -> Surroundings:
+        """A member without a quorum may run no etcd, but it still calls every server."""
+        since_s = now_s - 2 * (CORE_REVOCATIONS_EVERY_S + timing().silence_s)
+        running = (name for name in MEMBERS if name in self._last and self._last[name][1] > since_s)
+        return Surroundings({**dict.fromkeys(running, "leaderless"), **raft_roles})
 
     def as_of(self, now_s: float) -> dict[str, Sighting]:
         return {

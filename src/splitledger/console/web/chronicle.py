@@ -4,6 +4,7 @@ It reads the log with the rules of every server. The log has no times, so a fact
 look that found it, and not at all if it happened while nobody was looking.
 """
 
+import math
 from collections.abc import Mapping
 from typing import Literal, NamedTuple
 
@@ -27,6 +28,7 @@ from splitledger.protocol.entries import (
     Zoned,
     decode_entry,
 )
+from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Surroundings, Vitals
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import Reason
@@ -37,6 +39,7 @@ LATEST_REFUSALS = 50
 RECENT_SAMPLES = 10
 RECENT_OUTCOMES = 20  # of each hospital
 LATEST_EPOCHS = 200
+_UNWATCHED_S = 7.0  # between two readings of the log, which is over three looks
 
 Lane = Literal["run", "drill", "ledger", "trunk", "hospital"]
 
@@ -49,6 +52,7 @@ class Look(NamedTuple):
     surroundings: Surroundings | None  # the ledger members, as one server sees them
     serving: Mapping[str, bool] = {}  # whether each server's `serve` answers, if there is a queue
     has_ended: bool = False  # the queue says that the job is over, whatever its log says
+    machines: Machines | None = None  # of the alliance's present servers, between jobs
 
 
 class Decided(NamedTuple):
@@ -96,6 +100,10 @@ class Activity(msgspec.Struct):
     reason: Reason | None = None  # of the last refusal, if no step has been saved since
     lately: list[Reason | None] = []  # its last outcomes, with None for a saved step
 
+    def is_on_time(self, time: float) -> bool:
+        usual_s = max(self.gaps_s, default=math.inf)
+        return self.saved_at is not None and time - self.saved_at <= 1.5 * usual_s
+
     def note_outcome(self, reason: Reason | None) -> None:
         if reason != "fenced":  # which a restart brings, however well the hospital is
             self.lately = [*self.lately, reason][-RECENT_OUTCOMES:]
@@ -115,6 +123,9 @@ class Chronicle(msgspec.Struct):
     sample_s: float = 1.0
     recent: list[Sample] = []
     scores: dict[int, dict[str, float]] = {}  # those that were shared, by epoch
+    unwatched: list[tuple[float, float]] = []
+    excused_at: float = 0.0  # the last look at which nobody's steps could be saved
+    stands_still: bool = False  # every hospital's next step is overdue, by its own pace
 
     def activity(self, hospital: str) -> Activity:
         return self.sites.setdefault(hospital, Activity())
@@ -206,9 +217,19 @@ class Chronicle(msgspec.Struct):
                 activity.quiet_since = look.time
             if activity.seen_at is None or around is None or name in here:
                 activity.seen_at = look.time
+            # The clock may have been put back.
+            activity.quiet_since = min(activity.quiet_since, look.time)
+            activity.seen_at = min(activity.seen_at, look.time)
+        self.excused_at = min(self.excused_at, look.time)
+        self.stands_still = not any(each.is_on_time(look.time) for each in self.sites.values())
         raft_roles = around.members if around else {}
         if leaders := [member for member, raft_role in raft_roles.items() if raft_role == "leader"]:
             self._note_leader(min(leaders), look.time)
+
+    def excuse_hospitals(self, time: float) -> None:
+        self.excused_at = time
+        for activity in self.sites.values():
+            activity.lately = []
 
     def _note_leader(self, member: str, time: float) -> None:
         if self.leader not in (None, member):
@@ -218,6 +239,8 @@ class Chronicle(msgspec.Struct):
 
     def note_all_read(self, time: float) -> None:
         """It has all of the log that is final, so its counts are a sample for the chart."""
+        if self.read_at and time - self.read_at > _UNWATCHED_S and not self.state.finished:
+            self.unwatched = [*self.unwatched, (self.read_at, time)][-MOST_EVENTS:]
         self.read_at = time
         is_over = self.state.finished and self.recent and self.recent[-1].saved == self.state.saved
         if is_over or not self.state.saved:

@@ -15,6 +15,7 @@ from pathlib import Path
 
 import msgspec
 
+from splitledger.concurrency import now_s
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.console.terminal.status import some_of
 from splitledger.console.web.overview import Notice, Overview
@@ -25,6 +26,7 @@ from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import folder_of, lay_out
 from splitledger.protocol.alliance import Alliance
+from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import RaftRole, Surroundings
 from splitledger.protocol.queue import Queued
 
@@ -40,8 +42,10 @@ class Following:
         self.home = self.folder = home  # the one that was named, and that of the job shown
         self._queue: Alliance | None = None  # None unless the servers are known to keep one
         self._is_answered = True
+        self._asked_s = math.inf  # when the question was put that still awaits its answers
         self.serving: dict[str, bool] = {}  # with the next, how the nodes are, also between jobs
         self.surroundings: Surroundings | None = None
+        self.machines: Machines | None = None
 
     async def run(self) -> None:
         credentials = Credentials(Path(self.home.node(OPERATOR).credentials))
@@ -58,6 +62,8 @@ class Following:
     def notices(self, overview: Overview) -> Iterator[Notice]:
         if self._queue:
             yield from queue_notices(self._queue, overview, self._is_answered)
+            if overview.is_over and self._is_answered and now_s() > self._asked_s + _ASK_EVERY_S:
+                yield Notice(False, "A trunk server or the ledger is slow to answer", "")
 
     def has_ended_unfinished(self, run: str) -> bool:
         job = self._queue.by_run.get(run) if self._queue else None
@@ -74,11 +80,14 @@ class Following:
                 self._take(copy)
                 # A server that keeps no queue logs each question about one.
                 if copy.is_in_use or not await asyncio.to_thread(self._is_job_at_work):
+                    self._asked_s = now_s()
                     self._is_answered = bool(answered := await contacts.compare_with_all())
                     self._take(copy)
                     if copy.is_in_use:
                         self.serving = {name: name in answered for name in copy.servers}
+                        self.machines = copy.machines
                         self.surroundings = await _members_seen_by(answered, contacts)
+                    self._asked_s = math.inf
                 await asyncio.sleep(_ASK_EVERY_S if copy.is_in_use else _SEEK_EVERY_S)
 
     def _take(self, copy: Copy) -> None:

@@ -74,6 +74,8 @@ def _servers(overview: Overview, metrics: Metrics) -> None:
             metrics.gauge(
                 "trunk_ready", "1 if the server accepts steps", not server.trouble, server=name
             )
+            words = "1 if the server accepts no steps, and the ledger is not the cause"
+            metrics.gauge("trunk_failing", words, server in overview.failing_servers, server=name)
         if vitals and (disk := vitals.disk):
             metrics.gauge(
                 "trunk_disk_free_bytes",

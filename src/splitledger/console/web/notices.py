@@ -8,9 +8,8 @@ from splitledger.protocol.stragglers import SYMPTOMS
 from splitledger.storage.room import LEAST_FREE_BYTES
 
 _FIXES = {
-    "absent": "The other sites continue. Ask the site whether its process is running, and what it "
-    "waits for.",
-    "stalled": "The other sites continue. Ask the site what its `waiting` file says.",
+    "absent": "Ask the site whether its process is running, and what it waits for.",
+    "stalled": "Ask the site what its `waiting` file says.",
     "refused": "Have the site run `splitledger preflight KIT`. `lease-expired` means that a link "
     "or a server is too slow.",
 }
@@ -26,6 +25,7 @@ def notices(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
     answers = [server.vitals for server in overview.servers if server.vitals]
     if not answers and any(server.answers for server in overview.servers):
         yield Notice(False, "The trunk servers are opening this job", "See `splitledger jobs DIR`.")
+        yield from _silent_servers(overview, has_begun=False)
         yield from _ledger(overview)
         return
     if not answers:
@@ -39,6 +39,7 @@ def notices(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
             f"Nothing can be saved. The servers are waiting for {'; '.join(waits) or 'the ledger'}."
         )
         yield Notice(has_begun, "No trunk server is ready", fix)
+        yield from _silent_servers(overview, has_begun)
         yield from _ledger(overview)
         return
     yield from _hospitals(overview)
@@ -74,14 +75,24 @@ def _hospitals(overview: Overview) -> Iterator[Notice]:
         yield Notice(False, f"{_are(names)} yet to join", fix)
 
 
+def _silent_servers(overview: Overview, has_begun: bool) -> Iterator[Notice]:
+    """If too few are left, the silent ones may have the only copies, and must not be retired."""
+    if names := [each.name for each in overview.servers if each.trouble == "not answering"]:
+        fix = (
+            "The other servers continue. If a server will never return, run `splitledger retire "
+            "DIR SERVER`."
+        )
+        if overview.lacks_servers:
+            fix = "The servers that work are too few to save a step. Start the others again."
+        is_urgent = has_begun and overview.lacks_servers
+        yield Notice(is_urgent, f"{_are(names)} not answering", fix if has_begun else "")
+
+
 def _servers(overview: Overview, has_begun: bool) -> Iterator[Notice]:
-    for trouble in ("not answering", "not ready"):
-        if names := [each.name for each in overview.servers if each.trouble == trouble]:
-            fix = (
-                "The other servers continue. If a server will never return, run `splitledger "
-                "retire DIR SERVER`."
-            )
-            yield Notice(False, f"{_are(names)} {trouble}", fix if has_begun else "")
+    yield from _silent_servers(overview, has_begun)
+    if names := [each.name for each in overview.failing_servers if each.trouble == "not ready"]:
+        fix = "`splitledger status` says what each server waits for."
+        yield Notice(False, f"{_are(names)} not ready", fix if has_begun else "")
     disks = {each.name: each.vitals.disk for each in overview.servers if each.vitals}
     if names := [
         name for name, disk in disks.items() if disk and disk.free_bytes < LEAST_FREE_BYTES
@@ -98,7 +109,10 @@ def _servers(overview: Overview, has_begun: bool) -> Iterator[Notice]:
 
 def _ledger(overview: Overview) -> Iterator[Notice]:
     down = [member for member in overview.members if member.raft_role == "silent"]
-    if names := [member.name for member in overview.failing_members]:
+    if overview.lacks_members and not down:
+        fix = "If this lasts more than a minute, check the members and the links between them."
+        yield Notice(False, "The ledger has no leader", fix)
+    elif names := [member.name for member in overview.failing_members]:
         fix = (
             "The ledger needs three of its four members. Start this member again, or replace its "
             "machine."
@@ -108,7 +122,7 @@ def _ledger(overview: Overview) -> Iterator[Notice]:
                 "The ledger needs three of its four members. If this lasts more than a minute, "
                 "check that they are running."
             )
-        yield Notice(len(down) > 1, f"{_are(names)} not voting", fix)
+        yield Notice(overview.lacks_members, f"{_are(names)} not voting", fix)
 
 
 def _are(names: list[str]) -> str:

@@ -2,7 +2,8 @@
 
 A hospital is healthy only while it saves steps. Every step is decided within about a lease, so one
 that has saved none for a lease and a little more is in trouble, however well it is connected.
-So is one that saves some steps while many of its others are refused.
+So is one that saves some steps while many of its others are refused. Neither is held against it
+while the servers or the ledger could save nobody's steps.
 """
 
 import math
@@ -15,10 +16,12 @@ import msgspec
 from splitledger.config.job import MEMBERS, Job
 from splitledger.config.network import STAND_IN
 from splitledger.console.web.chronicle import Chronicle, Decided, Event, Look, Sample
+from splitledger.ledger.member.rules import QUORUM
 from splitledger.protocol.messages import Cause, RaftRole, Vitals
 from splitledger.protocol.steps import Reason
 
 GRACE_S = 5.0  # for failing over, and for the console's own delay
+_JUST_NOW_S = 3.0
 OFTEN = 5  # refusals among a hospital's recent outcomes: more than one fault usually costs it
 
 Health = Literal[
@@ -28,7 +31,7 @@ Health = Literal[
     "paused",
     "stopped",  # with its job
     "retired",
-    "unknown",  # it has not been watched for long enough
+    "unknown",  # it has not been watched for long enough, or all training stands still
     "awaited",  # it has never joined
     "stalled",  # connected, and saving nothing
     "refused",  # likewise, and its steps are being refused
@@ -142,6 +145,16 @@ class Overview(msgspec.Struct):
     does_queue_need_operator: bool = False
     slow: dict[str, Cause] = {}  # the servers and members that are slow beside their peers
     read_at: float | None = None  # when the console last had the whole log
+    unwatched: list[tuple[float, float]] = []  # times in which it could not read the log
+    lacks_servers: bool = False  # those that work are too few to keep a step
+    lacks_members: bool = False
+    is_stopped: bool = False  # before its last epoch's end, so `total` is what was left by then
+
+    @property
+    def failing_servers(self) -> list[Server]:
+        """Without a ledger no server is ready, so only those that do not answer count then."""
+        excused = (None, "not ready") if self.lacks_members else (None,)
+        return [server for server in self.servers if server.trouble not in excused]
 
     @property
     def failing_members(self) -> list[Member]:
@@ -170,6 +183,20 @@ def _overview(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
         Snapshot(number, each.steps, each.final, each.awaited, each.is_best)
         for number, each in enumerate(state.snapshots)
     ]
+    servers = _servers(chronicle, look)
+    members = [
+        Member(name, around.members.get(name, "silent") if around else "unknown")
+        for name in job.members
+    ]
+    staying = [each.name for each in servers if each.stage in ("serving", "draining")]
+    working = [each.name for each in servers if each.name in staying and not each.trouble]
+    # A step that was just saved shows that it is only the console which cannot reach those nodes.
+    is_idle = all(look.time - (at.saved_at or 0) > _JUST_NOW_S for at in chronicle.sites.values())
+    machines = look.machines or state.roster.machines
+    lacks_servers = is_idle and not machines.survive_a_loss(working, staying)
+    lacks_members = is_idle and sum(not member.trouble for member in members) < QUORUM
+    if lacks_servers or lacks_members:
+        chronicle.excuse_hospitals(look.time)
     overview = Overview(
         run=run,
         time=look.time,
@@ -185,11 +212,8 @@ def _overview(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
         hospitals=[
             _hospital(name, chronicle, look, patience_s, job.batch_size) for name in state.accounts
         ],
-        servers=_servers(chronicle, look),
-        members=[
-            Member(name, around.members.get(name, "silent") if around else "unknown")
-            for name in job.members
-        ],
+        servers=servers,
+        members=members,
         snapshots=snapshots,
         reasons=chronicle.reasons,
         refusals=chronicle.refusals,
@@ -197,6 +221,10 @@ def _overview(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
         learning=_learning(job, chronicle),
         slow={name: cause for each in look.vitals.values() for name, cause in each.slow.items()},
         read_at=chronicle.read_at,
+        unwatched=chronicle.unwatched,
+        lacks_servers=lacks_servers,
+        lacks_members=lacks_members,
+        is_stopped=state.stopped,
     )
     if look.has_ended and not state.finished:
         overview.phase = "ended"
@@ -266,13 +294,10 @@ def _troubles(overview: Overview) -> dict[str, Event]:
     for name in overview.slow:
         role: Literal["ledger", "trunk"] = "ledger" if name in MEMBERS else "trunk"
         found[name] = Event(role, f"{name} slow", saved, now, None)
-    for server in overview.servers:
-        if server.trouble:
-            found[server.name] = Event("trunk", f"{server.name} {server.trouble}", saved, now, None)
-    for member in overview.members:
-        if member.trouble:
-            words = f"{member.name} {member.trouble}"
-            found[member.name] = Event("ledger", words, saved, now, None)
+    for server in overview.failing_servers:
+        found[server.name] = Event("trunk", f"{server.name} {server.trouble}", saved, now, None)
+    for member in overview.failing_members:
+        found[member.name] = Event("ledger", f"{member.name} {member.trouble}", saved, now, None)
     for each in overview.hospitals:
         if each.health in UNHEALTHY:
             words = f"{each.name} saving nothing"
@@ -296,7 +321,7 @@ def _health(name: str, chronicle: Chronicle, look: Look, patience_s: float) -> H
     is_expected = state.accounts[name].incarnation and not (has_filed_all or look.has_ended)
     if is_expected and look.vitals and min(quiet_s, unseen_s) > GRACE_S:
         return "absent"
-    if not state.accounts[name].batches.left:
+    if not (state.accounts[name].batches.left or (state.stopped and look.has_ended)):
         return "done"
     if look.has_ended:
         return "stopped"
@@ -304,17 +329,21 @@ def _health(name: str, chronicle: Chronicle, look: Look, patience_s: float) -> H
         return "paused"
     if not state.accounts[name].incarnation:
         return "awaited"
-    if not any(vitals.ready for vitals in look.vitals.values()):
+    if len(activity.gaps_s) > 1:  # a site on a thin link has longer leases than the usual
+        patience_s = max(patience_s, 3 * min(activity.gaps_s))
+    if (
+        activity.quiet_since <= chronicle.excused_at
+        and look.time < chronicle.excused_at + patience_s
+    ):
         return "unknown"
     # Coming back does not end a trouble: only a saved step does.
     trouble = chronicle.troubles.get(name)
-    if len(activity.gaps_s) > 1:  # a site on a thin link has longer leases than the usual
-        patience_s = max(patience_s, 3 * min(activity.gaps_s))
     if quiet_s > patience_s or (trouble and trouble.start == activity.quiet_since):
         return "refused" if activity.reason else "stalled"
     if sum(map(bool, activity.lately)) >= OFTEN:
         return "struggling"
-    return "saving" if activity.saved_at == activity.quiet_since else "unknown"
+    is_seen_saving = activity.saved_at == activity.quiet_since and not chronicle.stands_still
+    return "saving" if is_seen_saving else "unknown"
 
 
 def _hospital(

@@ -4,6 +4,7 @@
 
 const SHEET_STEPS = 256; // as in store.py
 const REFRESH_MS = 2000;
+const LATE_S = 4; // older news is no reason for green
 const STALE_S = 20;
 const LISTED_SNAPSHOTS = 50;
 const HEALTH = { // the tone, and the word for it
@@ -100,13 +101,13 @@ function showVerdict(tone, headline, notices = []) {
 }
 
 function drawVerdict() {
-  const { notices, phase } = overview;
+  const { notices, phase, is_stopped } = overview, isLate = consoleTime - overview.time > LATE_S;
   if (notices.some((notice) => notice.is_urgent)) showVerdict("bad", "This run needs you", notices);
   else if (phase === "ended") showVerdict("wary", "The job was cancelled or has failed, and has no final snapshot", notices);
-  else if (isOver()) showVerdict(notices.length ? "wary" : "good", "The run is finished, and its final snapshot is complete", notices);
+  else if (isOver()) showVerdict(notices.length ? "wary" : "good", `The run ${is_stopped ? "was stopped early" : "is finished"}, and its final snapshot is complete`, notices);
   else if (phase === "starting") showVerdict("plain", "Waiting for the first step", notices);
   else if (notices.length) showVerdict("wary", "Worth a look", notices);
-  else if (overview.hospitals.some((each) => each.health === "unknown")) showVerdict("plain", "Watching for steps");
+  else if (isLate || overview.hospitals.some((each) => each.health === "unknown")) showVerdict("plain", "Watching for steps");
   else showVerdict("good", "All is well: every hospital with work left is saving steps");
 }
 
@@ -129,7 +130,7 @@ function drawFigures() {
   const [fullest] = servers.filter((each) => each.vitals?.disk).sort((a, b) => a.vitals.disk.free_bytes - b.vitals.disk.free_bytes);
   const hasBad = working.some((each) => HEALTH[each.health][0] === "bad");
   fill("figures", [
-    figure("Saved steps", count(saved), `of ${count(total)}`, "", bar(total ? saved / total : 1)),
+    figure("Saved steps", count(saved), overview.is_stopped ? "when it was stopped" : `of ${count(total)}`, "", bar(total ? saved / total : 1)),
     figure("Epoch", count(epoch), `of ${count(epochs)}${best_epoch ? `; the best is ${best_epoch}` : ""}`),
     saved < total && !isOver() && figure("Time left", rate ? span((total - saved) / rate) : "unknown", rate ? "at this pace" : ""),
     rate !== null && figure("Steps a second", rate.toFixed(1), isOver() ? "on average" : ""),
@@ -241,7 +242,8 @@ function drawLearning() {
   fill("network", network.map(([name, words]) => line(aside(name), cell(words))));
   drawCurve("losses", losses, overview.saved, is_at_hand ? "None yet." : "Losses never leave a hospital. Each site has its own curves.");
   $("metric").textContent = `Held-out ${overview.metric || "score"}`;
-  $("whose").textContent = `mean of the hospitals${is_at_hand ? "" : " that share it"}, by epoch`;
+  $("whose").textContent = `mean of the hospitals${is_at_hand ? "" : " that share it"}, by epoch`
+    + (scores[0]?.[0] > 1 ? `, from epoch ${count(scores[0][0])} on` : "");
   const most = Math.max(...scores.map(([, , hospitals]) => hospitals));
   const none = is_at_hand ? "The first comes when an epoch has ended." : "No hospital has shared a score so far.";
   drawCurve("scores", scores, Math.max(epoch, ...scores.map(([at]) => at)), none, ([at, mean, hospitals, lacking], cx, cy) => [
@@ -287,6 +289,8 @@ function drawChart() {
     ...[0, top / 2, top].flatMap((rate) => [rule(y(rate)), label(y(rate), count(rate))]),
     shape("polygon", { class: "rate", points: `${left},${floor} ${edge} ${x(rates.at(-1)[0])},${floor}` }),
     shape("polyline", { class: "edge", points: edge }),
+    ...(overview.unwatched ?? []).map(([from, to]) => shape("rect",
+      { class: "unwatched", x: x(from), y: 0, width: x(to) - x(from), height: floor + 2 }, shape("title", {}, "The console could not read the log."))),
     ...lanes.flatMap((lane) => [rule(laneY(lane)), label(laneY(lane), lane)]),
     ...events.map((event) => shape("rect", {
       class: toneOf(event), x: x(event.start), y: laneY(event.lane) - 4, rx: 2, height: 8,
@@ -328,6 +332,7 @@ function undecidedLife(name, incarnation, sequence) {
   if (incarnation < hospital.next_step[0] || hospital.health === "retired") {
     return [["idle", "Never saved", "The log does not name it, and its incarnation is fenced, so it never will."]];
   }
+  if (overview.phase === "finished") return [["idle", "Never saved", "The run is finished, and its log does not name it."]];
   return [["idle", "Not decided", "The log does not name it so far. It may be in flight."]];
 }
 
@@ -363,22 +368,29 @@ async function ask(name) {
   const headers = { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem("token"))}` };
   const response = await fetch(name, { headers, signal: AbortSignal.timeout(STALE_S * 500) });
   $("door").hidden = response.status !== 401;
-  if (!response.ok) throw new Error(await response.text());
+  if (!response.ok) throw new Error(await response.text(), { cause: response.status });
   consoleTime = Date.parse(response.headers.get("Date")) / 1000;
   return response.json();
 }
 
-function showStale(headline, words) {
+function showStale(headline, words, is_urgent = true) {
   const fix = overview ? `What follows is as of ${dated(overview.time)}.` : "";
-  showVerdict("bad", headline, [{ is_urgent: true, words, fix }]);
+  showVerdict(is_urgent ? "bad" : "plain", headline, [{ is_urgent, words, fix }]);
   document.querySelector("main").classList.add("stale");
+}
+
+function askForToken() {
+  document.querySelector("main").hidden = $("find").hidden = true;
+  $("wrong").hidden = !sessionStorage.getItem("token");
+  fill("verdict", []);
 }
 
 async function refresh() {
   try {
     overview = await ask("overview");
   } catch (error) {
-    return $("door").hidden ? showStale("No news from the console", error.message) : fill("verdict", []);
+    if (error.cause === 401) return askForToken();
+    return showStale("No news from the console", error.message, error.cause !== 503);
   }
   const main = document.querySelector("main");
   if (main.matches(":active")) return; // or a click that has begun would end on nothing
@@ -388,7 +400,7 @@ async function refresh() {
   $("clock").textContent = `${isFile ? "a record of" : "as of"} ${dated(overview.time)}`
     + (!isOver() && overview.time - (overview.read_at ?? overview.time) > STALE_S ? `; the steps are as of ${dated(overview.read_at)}` : "");
   for (const draw of [drawVerdict, drawFigures, drawLearning, drawChart, drawEvents, drawHospitals, drawCore, drawRefusals]) draw();
-  if (consoleTime - overview.time > STALE_S && !isOver()) {
+  if (consoleTime - overview.time > STALE_S && (!isOver() || overview.servers.some((each) => each.answers !== null))) {
     showStale("This page is out of date", "The console is catching up, or cannot write to its disk.");
   }
 }

@@ -202,6 +202,8 @@ class Watch:
         names = [name for name in names if self._vitals[name].ready] or names
         for turn in range(min(_TRIES, len(names))):
             server = names[(self._looks + turn) % len(names)]
+            if server not in self._vitals:  # it has fallen silent during this look
+                continue
             if surroundings := await self._ask(server, LookAround(), Surroundings):
                 return surroundings
         return None
@@ -250,7 +252,9 @@ class Watch:
     async def _conclude(self, surroundings: Surroundings | None) -> None:
         queue = self._following
         of_the_nodes = dict(self._vitals), queue.surroundings or surroundings, queue.serving
-        look = Look(time.time(), *of_the_nodes, queue.has_ended_unfinished(self._run))
+        has_ended = queue.has_ended_unfinished(self._run)
+        machines = queue.machines if has_ended or self._chronicle.state.finished else None
+        look = Look(time.time(), *of_the_nodes, has_ended, machines)
         overview = survey(self._job, self._run, self._chronicle, look)
         overview.events += self._drill()
         overview.job = self._folder.root.name if self._is_of_a_later_job else ""
