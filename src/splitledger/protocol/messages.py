@@ -188,6 +188,7 @@ class Propose(Tagged, frozen=True):
     entry: Proposal | Order
     # The position and chain hash of the last fact that a hospital has heard. No other log takes it.
     seen: tuple[Number, Digest] | None = None
+    does_without: bool = False  # the hospital has no mirror, and accepts pruning all the same
 
 
 MOST_NEWS = 64  # messages that answer one `Follow`
@@ -402,6 +403,7 @@ class AskHoldings(Tagged, frozen=True):
     """Asks what a server has on its disk. The answer is `Holdings`, as `Content`."""
 
     generation: Number
+    reads: bool = False  # the server first reads all its files
 
 
 class Holdings(msgspec.Struct, frozen=True, array_like=True):
@@ -599,6 +601,7 @@ class Inventory(Tagged, frozen=True):
     """Asks which sums and checkpoints the server holds. The answer is a list, as `Content`."""
 
     with_gradients: bool = False
+    reads: bool = False  # as in `AskHoldings`
 
 
 class Sighting(msgspec.Struct, frozen=True):
@@ -659,6 +662,7 @@ class Status(Tagged, frozen=True, kw_only=True):
     logs: dict[str, Generation] = {}  # of a `serve`: the logs that it can show, by label
     unready: list[str] = []  # the open jobs that have no ready process there
     ends: dict[str, int | None] = {}  # of all logs by its queue. None for one in the ledger.
+    spared: list[int] = []  # as in `State`
 
     def unmirrored(self, number: int) -> list[str]:
         """Returns the hospitals that could not rebuild a lost disk after pruning to a snapshot."""
