@@ -19,7 +19,7 @@ from splitledger.hospital.history_file import HistoryWriter
 from splitledger.hospital.keeping import keep_unfinished, records_of
 from splitledger.hospital.process import links_of
 from splitledger.hospital.state import HospitalState
-from splitledger.installation import duties, steward
+from splitledger.installation import duties, keeping, steward
 from splitledger.installation import site as sites
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
@@ -31,6 +31,7 @@ from splitledger.protocol.notices import Close, LeftOut, Removed, ZonesNamed
 from splitledger.protocol.queue import CANCELLED
 from splitledger.protocol.steps import Step, StepId, private_digest
 from splitledger.storage.files import make_folder, part_path
+from splitledger.storage.records import RecordReader
 from splitledger.trunk.server import TrunkServer
 from splitledger.trunk.share import Share
 from tests.installation.lonely import SERVERS, SITE, alliance, lonely, node, played, ready
@@ -266,3 +267,17 @@ def test_a_hospital_that_starts_over_still_knows_the_later_servers(node):
             raise EOFError
         with links_of(*own) as network:
             assert network.addresses["trunk-9"] == "host-9:1"
+
+
+def test_a_command_that_only_reads_the_records_leaves_the_job_whole(node):
+    @played
+    async def _():
+        async with records_of(node.copy.config, Waits()) as records:
+            await records.write([("checkpoint", 0, b"first")])
+        keeping.note_whole(node.state, "duty")
+        with contextlib.closing(RecordReader(node.state)) as reader:
+            assert reader.read("checkpoint", 0) and keeping.is_whole(node.state, "duty")
+        assert keeping.is_whole(node.state, "duty")
+        async with records_of(node.copy.config, Waits()) as records:
+            await records.write([("checkpoint", 0, b"other")])
+            assert not keeping.is_whole(node.state, "duty")

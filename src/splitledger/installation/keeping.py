@@ -83,11 +83,19 @@ def _things_in(state: Path) -> Iterator[Path]:
     return (path for path in files_in(state, "*") if path.name not in _NOT_ITS_OWN)
 
 
+def _has_content(path: Path) -> bool:
+    """Whoever reads the records makes SQLite's index and an empty journal, and may leave them."""
+    with contextlib.suppress(FileNotFoundError):
+        is_empty_journal = path.name.endswith("-wal") and not path.stat().st_size
+        return path.is_file() and not (is_empty_journal or path.name.endswith("-shm"))
+    return False
+
+
 def _digest(state: Path, stamp: object, from_disk: bool = False) -> bytes:
     """A note is of what the job's process has read, and a check is of what the disk has."""
     whole = blake3(encode(stamp))
     for thing in (path for path in _things_in(state) if path.name not in _PASSING):
-        for path in filter(Path.is_file, [thing, *files_under(thing, "*")]):
+        for path in filter(_has_content, [thing, *files_under(thing, "*")]):
             if from_disk:
                 drop_from_cache(path)
             whole.update(encode((path.relative_to(state).as_posix(), described(path))))
