@@ -19,6 +19,6 @@ We did not let the operator name the checkpoint, because nobody notes a hospital
 has dropped the checkpoint of its time.
 
 A second reader saw that steps which end after a backup's snapshot need such a checkpoint too. So a hospital also keeps one at the first
-`resume` after each snapshot. None of these checkpoints is mirrored, so they do not survive the loss of the hospital's state disk.
+`resume` after each snapshot. These checkpoints were [mirrored only later](starts-are-not-mirrored.md).
 
 **The test.** `tests/simulation/test_starts.py`, and `test_a_rewind_keeps_the_starts_and_asks_the_mirror`.

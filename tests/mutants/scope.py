@@ -87,6 +87,7 @@ SCOPES = {
     "storage/files.py": Scope(BLOBS, only=("write_durably",)),
     "whole_files.py": Scope(BLOBS, only=("sync_folder", "make_folder")),
     "storage/mirror.py": Scope(MIRROR),
+    "hospital/copies.py": Scope(["tests/hospital", *MIRROR]),
     "hospital/egress.py": Scope(["tests/boundary/test_outlet.py"]),
     "hospital/history.py": Scope(HOSPITAL),
     "hospital/mirror.py": Scope(

@@ -1,10 +1,9 @@
 """The record of what has trained the weights, where it is lost or the studies take another form."""
 
-import asyncio
 import shutil
 from contextlib import nullcontext
 from pathlib import Path
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -19,7 +18,6 @@ from splitledger.data import medmnist, sides
 from splitledger.data.opening import open_held, open_own, open_studies
 from splitledger.data.sides import Past
 from splitledger.errors import BadInputError
-from splitledger.hospital import lost_papers
 from splitledger.identity.credentials import Credentials
 from splitledger.installation import folders
 from splitledger.protocol.accounts import Batches
@@ -120,7 +118,7 @@ def test_a_kit_without_any_record_asks_whether_it_is_new(tmp_path, monkeypatch, 
         folders.require_record(tmp_path)
 
 
-def test_lost_records_are_not_blamed_on_the_studies(tmp_path: Path, monkeypatch) -> None:
+def test_lost_records_are_not_blamed_on_the_studies(tmp_path: Path) -> None:
     earlier = open_own(job := small_site(tmp_path), NAME, Past(secret=b"secret")).sides()
     job = replace(job, start=Start(run="a"), scans=replace(job.scans, held_out_share=0.6))
     sides.inherited_path(tmp_path).write_bytes(earlier.encoded())
@@ -128,9 +126,6 @@ def test_lost_records_are_not_blamed_on_the_studies(tmp_path: Path, monkeypatch)
     sides.inherited_path(tmp_path).unlink()
     with pytest.raises(BadInputError, match=r"studies\.sides is missing"):
         open_held(job, NAME, b"secret", kept)
-    monkeypatch.setattr(lost_papers, "keep_model", from_the_mirror := AsyncMock())
-    asyncio.run(lost_papers.take_back_lost_papers(config := Mock(credentials=str(tmp_path))))
-    from_the_mirror.assert_awaited_once_with(config)
 
 
 def npz_job(home: Path, train: range, test: range) -> Job:

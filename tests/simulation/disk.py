@@ -200,6 +200,9 @@ class FakeRecords(_Store):
             raise DamagedError(f"record {key} of {table} fails its checksum")
         return None if value is Harm.MISSING else value
 
+    def listed(self) -> list[tuple[str, int]]:
+        return sorted(key for key, value in self._shelf.visible.items() if value != Harm.MISSING)
+
     async def write(self, rows: Sequence[Row], drop_below: tuple[str, int] | None = None) -> None:
         def change() -> Change:
             written: Change = {(table, key): value for table, key, value in rows}

@@ -18,6 +18,7 @@ import pytest
 
 from splitledger.concurrency import Waits
 from splitledger.errors import LostPartError
+from splitledger.hospital.copies import SealedFiles
 from splitledger.hospital.history import History
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.mirror import Mirror
@@ -498,7 +499,7 @@ def part_written_from_older_weights(patch: Patch) -> None:
 
 @breaks("mirrors", seeds=MIRRORED_SEEDS[:1000])
 def steps_waived_before_the_mirror_has_them(patch: Patch) -> None:
-    without_waiting(patch, Mirror, "_write")
+    without_waiting(patch, SealedFiles, "write")
 
 
 @breaks("durable", seeds=MIRRORED_SEEDS[:1000])
@@ -513,10 +514,10 @@ def hospital_gives_up_while_its_mirror_is_unreachable(patch: Patch) -> None:
 
 @breaks("mirrors", seeds=MIRRORED_SEEDS[:1000])
 def mirror_lacks_the_snapshots(patch: Patch) -> None:
-    @around(patch, Mirror, "_write")
-    async def _(true, self, files, name, data):
+    @around(patch, SealedFiles, "write")
+    async def _(true, self, name, data):
         if name.startswith("checkpoint"):
-            await true(files, name, data)
+            await true(name, data)
 
 
 @breaks("mirrors", "snapshots", seeds=DAMAGED_PART_SEEDS[:100])

@@ -1,7 +1,6 @@
 """A hospital that has rewound a pruned job goes on from a checkpoint that the log has."""
 
 import msgspec
-import pytest
 from msgspec.structs import replace
 
 from splitledger.hospital.state import HospitalState
@@ -55,7 +54,6 @@ def test_it_keeps_the_steps_that_ended_during_a_pause() -> None:
         assert msgspec.msgpack.decode(kept, type=HospitalState).applied == saved
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the state disk has them.")
 def test_a_start_survives_the_loss_of_the_state_disk() -> None:
     with training(BY_ITSELF) as (alliance, hospital):
         restart(hospital)

@@ -16,8 +16,9 @@ from splitledger.concurrency import Signal, Waits
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
 from splitledger.hospital.aftermath import Asked, ask_the_log, mend_history
+from splitledger.hospital.metrics import mend_scores
 from splitledger.hospital.mirror import Mirror
-from splitledger.hospital.papers import PaperFiles, key_records
+from splitledger.hospital.papers import SCORES, PaperFiles, key_records
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.store import TABLES, Store, worth_taking_back
 from splitledger.identity.credentials import Credentials
@@ -63,17 +64,22 @@ async def keep_model(config: NodeConfig) -> bool:
 async def keep_unfinished(config: NodeConfig, asked: Asked | None = None) -> None:
     """Mends the history too. It sends nothing, unless something is to be `asked` of the log."""
     mend_history(config)
+    await mend_with_mirror(config)
+    if asked:
+        await ask_the_log(config, asked)
+
+
+async def mend_with_mirror(config: NodeConfig, writes: bool = True) -> None:
+    """Raises `FatalError` if the mirror cannot be read, or cannot take what it `writes`."""
 
     async def copy(mirror: Mirror) -> None:
-        if not await mirror.mend():
+        if not await mirror.mend(writes):
             raise FatalError(
                 f"This hospital cannot use its mirror {config.mirror}, so it may have only one "
                 "copy of this job's weights. Repair the mirror."
             )
 
     await _mend(config, copy, PaperFiles(Path(config.credentials), _doubts_start=True))
-    if asked:
-        await ask_the_log(config, asked)
 
 
 async def _mend(
@@ -92,7 +98,10 @@ async def _mend(
             store.require_own_state()
             files, state = PartFiles(Path(config.state), waits), store.state
             rest = store, no_server, Signal(), waits
+            scores = Path(config.state), Path(config.credentials, SCORES)
+            mend_scores(*scores)
             await copy(Mirror(name, run, job, mirror_of(config), records, files, *rest, papers))
+            mend_scores(*scores)  # with those that the mirror has given back
             settlements = PartFiles(Path(config.state), waits, settlement_path)
             parts = OwnParts(name, files, settlements, *rest, *[no_server] * 3)
             restored = [await parts.restore(snapshot) for snapshot in state.parts]

@@ -1,17 +1,40 @@
 """Takes lost papers back from the mirror before any study is read.
 
-The records of studies decide which studies are held out, so to read without them is to misread.
+The records of studies decide which studies are held out, and the census decides the labels' noise.
+So to read without them is to misread.
 """
 
+import asyncio
+import functools
+import logging
 from pathlib import Path
 
 from splitledger.config.node import NodeConfig
-from splitledger.data import sides
-from splitledger.hospital.keeping import keep_model
+from splitledger.config.timing import MIRROR_EVERY_S
+from splitledger.hospital.copies import Seals
+from splitledger.hospital.keeping import mirror_of
+from splitledger.hospital.papers import PaperFiles
 from splitledger.identity.credentials import Credentials
+from splitledger.protocol.steps import private_digest
+
+log = logging.getLogger(__name__)
+
+_READING_TURNS = 75  # for one paper, as the starting weights may be large and the share slow
 
 
 async def take_back_lost_papers(config: NodeConfig) -> None:
+    """It gives up on a mirror that does not answer, as a new job must not wait for that."""
+    if not (files := mirror_of(config)):
+        return
     own = Credentials(Path(config.credentials))
-    if config.mirror and own.studies.exists() and not sides.own_path(own.folder).exists():
-        await keep_model(config)
+    seals = Seals(config.run, config.name, functools.partial(private_digest, own.secret()))
+    papers = PaperFiles(own.folder)
+    try:
+        async with asyncio.timeout(MIRROR_EVERY_S):
+            names = await files.names()
+        for name in papers.among(names):
+            async with asyncio.timeout(_READING_TURNS * MIRROR_EVERY_S):
+                if await papers.lacks(name) and (data := await seals.read(files, name)):
+                    await papers.take_back(name, data)
+    except OSError as error:
+        log.warning("starts without its mirror: %s", str(error) or "it does not answer")

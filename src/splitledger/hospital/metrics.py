@@ -5,7 +5,8 @@ A loss that the disk does not take is dropped, with a warning. Each line ends wi
 rest, so that a damaged one is never taken for a score.
 
 The weights at a hospital's own epochs' ends are in no snapshot, so their scores cannot be made
-again. Those lines therefore have a *spare* copy outside the state folder, and each mends the other.
+again. Nor can any score once the studies have changed. The scores therefore have a *spare* copy
+outside the state folder, and each mends the other.
 """
 
 import contextlib
@@ -28,6 +29,7 @@ from splitledger.storage.files import insist
 log = logging.getLogger(__name__)
 
 _BEFORE_DIGEST = b',"digest":"'
+_Lines = dict[tuple[bool, int], bytes]  # by whether each is the final one, and by its epochs
 
 
 class Note(msgspec.Struct):
@@ -66,21 +68,12 @@ class MetricsFiles:
             self._metrics = _open_lines(metrics_path(state))
             files.callback(os.close, self._metrics)
             notes = notes_in(lines := lines_of(state))  # only now, as a torn line may be cut off
-            self._of_epochs = self._mend_epochs(lines, spare) if spare else {}
+            self._of_epochs = _mend(self._metrics, lines, spare) if spare else {}
             self._curves = files.enter_context(contextlib.closing(Curves(state / "tensorboard")))
             self._files = files.pop_all()
         self._noted = {None if each.final else each.epochs for each in notes if each.step is None}
         self.loss: float | None = None
         self.scores: Scores | None = None
-
-    def _mend_epochs(self, lines: list[bytes], spare: Path) -> dict[int, bytes]:
-        spared = _by_epoch(spare.read_bytes().splitlines() if spare.exists() else [])
-        own = _by_epoch(lines)
-        for epochs in sorted(spared.keys() - own.keys()):
-            _append_line(self._metrics, spared[epochs])
-        if (both := spared | own) != spared:
-            _write_spare(spare, both)
-        return both
 
     def has_lost_scores(self, epochs: int | None) -> bool:
         return epochs not in self._noted
@@ -110,8 +103,8 @@ class MetricsFiles:
     async def _keep(self, line: dict[str, object]) -> None:
         async def write() -> None:
             if self._spare and (new := _by_epoch([_line_of(line)])):
-                self._of_epochs |= new
-                _write_spare(self._spare, self._of_epochs)
+                self._of_epochs = _spared(self._spare) | self._of_epochs | new
+                write_private(self._spare, _joined(self._of_epochs))
             _append_line(self._metrics, _line_of(line))
             os.fsync(self._metrics)
 
@@ -148,14 +141,43 @@ def _line_of(fields: dict[str, object]) -> bytes:
     return _with_digest(msgspec.json.encode(fields).removesuffix(b"}"))
 
 
-def _by_epoch(lines: list[bytes]) -> dict[int, bytes]:
-    """Returns the sound lines with scores, but for the final ones."""
+def _by_epoch(lines: list[bytes]) -> _Lines:
+    """Returns the last sound line with scores of each epoch."""
     read = ((note, line) for line in lines if b'"scores"' in line for note in notes_in([line]))
-    return {note.epochs: line for note, line in read if note.scores and not note.final}
+    return {(note.final, note.epochs): line for note, line in read if note.scores}
 
 
-def _write_spare(path: Path, lines: dict[int, bytes]) -> None:
-    write_private(path, b"".join(line + b"\n" for line in lines.values()))
+def _joined(lines: _Lines) -> bytes:
+    return b"".join(line + b"\n" for line in lines.values())
+
+
+def _spared(spare: Path) -> _Lines:
+    return _by_epoch(spare.read_bytes().splitlines() if spare.exists() else [])
+
+
+def merged_spares(*spares: bytes) -> bytes:
+    """Returns the sound lines of all these copies. Of one epoch's, the last copy's stands."""
+    return _joined(_by_epoch([line for spare in spares for line in spare.splitlines()]))
+
+
+def mend_scores(state: Path, spare: Path) -> None:
+    """For a job that is not trained just now."""
+    if spare.exists() or metrics_path(state).exists():
+        descriptor = _open_lines(metrics_path(state))
+        try:
+            _mend(descriptor, lines_of(state), spare)
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+def _mend(descriptor: int, lines: list[bytes], spare: Path) -> _Lines:
+    own, spared = _by_epoch(lines), _spared(spare)
+    for epoch in sorted(spared.keys() - own.keys()):
+        _append_line(descriptor, spared[epoch])
+    if (both := spared | own) != spared:
+        write_private(spare, _joined(both))
+    return both
 
 
 def _append_line(descriptor: int, line: bytes) -> None:

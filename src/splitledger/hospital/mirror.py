@@ -3,7 +3,7 @@
 Every few seconds the last checkpoint, and the one at each snapshot, are copied from the state disk
 to the mirror. A hospital that starts with less on its state disk than its mirror has copies them
 back, and starts again from there. Training never waits for the mirror. The job's papers go both
-ways too, so that it can be restored without the job that it starts from.
+ways too: see `papers.py` and `copies.py`.
 
 Each copy is sealed with the hospital's secret, so one that is damaged or another's is passed over.
 A checkpoint's name says how many facts it has heard, and it is deleted only once a later one is
@@ -30,7 +30,10 @@ from splitledger.concurrency import Signal, Waits, race
 from splitledger.config.job import Job
 from splitledger.config.timing import MIRROR_EVERY_S, NO_NEWS_S
 from splitledger.errors import FatalError, StartAgainError
+from splitledger.hospital.copies import PaperCopies, SealedFiles
+from splitledger.hospital.copies import Seals as Seals
 from splitledger.hospital.home import HomeServer
+from splitledger.hospital.paper_records import RECORD, PaperRecords
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import Store
 from splitledger.protocol.disk_needs import prunes_to_fit
@@ -41,7 +44,6 @@ log = logging.getLogger(__name__)
 
 _CHECKPOINT = re.compile(r"checkpoint-([0-9]{1,18})(\.draft)?")
 _SNAPSHOT = re.compile(r"snapshot-([0-9]{1,18})")
-_SEAL_BYTES = 16
 _WAIVING_TURNS = 4  # between waivers of steps, if the servers have half of their disks to spare
 _LAST_COPY_TURNS = 8  # for so many turns a share may be silent, before a hospital ends without it
 
@@ -68,14 +70,16 @@ class Mirror:
     def __post_init__(self) -> None:
         self._consented_as: int | None = None  # the incarnation in which it last waived anything
         self.has_joined = False  # from then on, only a process that is fenced can be behind
+        self.is_confirmed = False  # once a server has found the hospital's state in the log
         # The snapshots whose parts cannot be made again, once it has checked all of them.
         self.lost_parts: list[int] | None = None
         self._mirrored = self._waived = _Progress(0, 0)
-        self._unreadable = ""  # the file of which a read has last failed
-        self._answers = 0  # that the share has given
         self._written: set[str] = set()  # by this process, and so known to be durable
-        self._stamps: dict[str, int] = {}  # of the papers, when they were written
-        self._seals = Seals(self._run, self._hospital, self._store.digest)
+        seals = Seals(self._run, self._hospital, self._store.digest)
+        self._sealed = SealedFiles(self._files, seals) if self._files else None
+        self._kept = PaperRecords(self._records)
+        self._record_copies = PaperCopies(self._kept)
+        self._copies = [*map(PaperCopies, filter(None, [self._papers])), self._record_copies]
         self._turns = itertools.count()
         self._copying = asyncio.Lock()
         self._is_failing = False
@@ -143,11 +147,11 @@ class Mirror:
     async def checkpoint_before(self, snapshot: int) -> HospitalState | None:
         """The mirror's last. Unless the mirror has that snapshot, no later step is waived."""
         with self._waiting("to make its part of a snapshot again"):
-            while files := self._files:
+            while files := self._sealed:
                 with contextlib.suppress(OSError):
                     async with self._copying:
-                        for _, name in _numbered(_CHECKPOINT, await files.names()):
-                            data = await self._read(files, name)
+                        for _, name in _numbered(_CHECKPOINT, await files.plain.names()):
+                            data = await files.read(name)
                             if data and snapshot not in (state := _decode(data)).parts:
                                 return state
                     return None
@@ -158,8 +162,9 @@ class Mirror:
         """An error in reading may pass, so only a person can give the file up."""
 
         def words() -> str:
-            way_out = f". If it can never be read again, delete the file {self._unreadable} there"
-            return f"its mirror, {why}{way_out if self._unreadable else ''}"
+            unreadable = ", ".join(sorted(self._sealed.unreadable)) if self._sealed else ""
+            way_out = f". If it can never be read again, delete the file {unreadable} there"
+            return f"its mirror, {why}{way_out if unreadable else ''}"
 
         return self._waits.on(words)
 
@@ -174,29 +179,28 @@ class Mirror:
                     "hospital again, unless it runs `serve`, which tries again by itself"
                 )
 
-    async def mend(self) -> bool:
+    async def mend(self, writes: bool = True) -> bool:
         """Gives the state disk and the mirror what the other has. Returns whether that worked."""
-        return not self._files or await race(self._synchronise(), self._until_silent())
+        files = self._sealed
+        return not files or await race(self._synchronise(writes), _until_silent(files))
 
-    async def _until_silent(self) -> bool:
-        """A share that is only slow gets all the time that it needs."""
-        answers = None
-        while answers != self._answers:
-            answers = self._answers
-            await asyncio.sleep(_LAST_COPY_TURNS * MIRROR_EVERY_S)
-        return False
-
-    async def _synchronise(self) -> bool:
+    async def _synchronise(self, writes: bool = True) -> bool:
         """Returns whether the mirror could be reached."""
-        if not (files := self._files):
+        if not (files := self._sealed):
             return False
         async with self._copying:
             own, errors = self._records.read("checkpoint", 0), list[OSError]()
-            self._unreadable = ""
+            files.unreadable.clear()
             try:
-                names = await files.names()
+                names = await files.plain.names()
+                self._require_not_of_lost_time(names, own)
+                for name in await self._kept.dropped(names):
+                    await files.plain.remove(name)
+                    names.remove(name)
+                for copies in self._copies:
+                    errors += await copies.take_back(files, names)
                 lacking = [] if self.has_joined else await self._lacking(files, names, own, errors)
-                if own and not lacking:
+                if writes and not lacking:
                     await self._copy(files, names, own)
                 if errors and not lacking:
                     raise errors[0]
@@ -213,8 +217,19 @@ class Mirror:
                 )
         return True
 
+    def _require_not_of_lost_time(self, names: list[str], own: bytes | None) -> None:
+        """A backup from before `rewind` may be ahead of the mirror, but on a log that is gone."""
+        if self.is_confirmed or not (own and (marks := self._kept.missed_rewinds(names))):
+            return
+        if _decode(own).heard > max(dict(_numbered(_CHECKPOINT, names)), default=0):
+            raise OSError(
+                "its state folder seems to be from before `splitledger rewind`. If so, delete that "
+                "folder and the history that came with it, and the hospital goes on from its "
+                f"mirror. If not, delete the file {marks[0]} in the mirror"
+            )
+
     async def _lacking(
-        self, files: MirrorFiles, names: list[str], own: bytes | None, errors: list[OSError]
+        self, files: SealedFiles, names: list[str], own: bytes | None, errors: list[OSError]
     ) -> list[Row]:
         """The records that the mirror has and the state disk has not. Parts go back at once."""
         rows: list[Row] = []
@@ -222,18 +237,11 @@ class Mirror:
         async def read(name: str) -> bytes | None:
             """A file that cannot be read holds up no other."""
             try:
-                return await self._read(files, name)
+                return await files.read(name)
             except OSError as error:
                 errors.append(error)
                 return None
 
-        if papers := self._papers:
-            for name in papers.wanted():
-                if name in names and (data := await read(name)):
-                    try:
-                        papers.take_back(name, data)
-                    except OSError as error:
-                        errors.append(error)
         state = _decode(own) if own else None
         for heard, name in _numbered(_CHECKPOINT, names):
             if heard > (state.heard if state else 0) and (data := await read(name)):
@@ -243,8 +251,10 @@ class Mirror:
                 state = _decode(data)
         for snapshot, digest in state.parts.items() if state else ():
             name = f"snapshot-{snapshot}"
-            is_lacking = name in names and not self._store.checkpoint_at(snapshot)
-            if is_lacking and (data := await read(name)):
+            kept = self._store.checkpoint_at(snapshot)
+            is_lacking = name in names and not (kept and kept.parts.get(snapshot) == digest)
+            data = await read(name) if is_lacking else None
+            if data and _decode(data).parts.get(snapshot) == digest:
                 rows.append(("snapshots", snapshot, data))
             name = f"part-{snapshot}"
             is_lacking = name in names and not await self._whole_part(snapshot, digest)
@@ -256,8 +266,11 @@ class Mirror:
             rows.append(("checkpoint", 0, encode(state)))
         return rows
 
-    async def _copy(self, files: MirrorFiles, names: list[str], own: bytes) -> None:
-        """Snapshots go first, since a checkpoint that is past one cannot make its part again."""
+    async def _copy(self, files: SealedFiles, names: list[str], own: bytes | None) -> None:
+        """The checkpoint goes last, as nothing that lies before it can be made again from it."""
+        if not own:  # as after `rewind`, when only its records can take it past pruned history
+            await self._record_copies.copy(files)
+            return
         state = _decode(own)
         if not state.incarnation and any(n > state.heard for n, _ in _numbered(_CHECKPOINT, names)):
             return  # the log has yet to show that its secret is the one that sealed those
@@ -265,24 +278,28 @@ class Mirror:
         has_checked, lost = self.lost_parts is not None, self.lost_parts or []
         written, self._written = self._written & set(names), set()  # after an error, all again
         for name in newest, *self._in_turn(state):
-            if name in written and not await self._read(files, name):
+            if name in written and not await files.read(name):
                 written.clear()  # what harmed one may have harmed others
-        await self._copy_papers(files, names, written)
+                for copies in self._copies:
+                    copies.doubt()
+                    await copies.take_back(files, names)
+        for copies in self._copies:
+            await copies.copy(files)
         unreadable = set[int]()
         for snapshot, digest in state.parts.items():
             name, instead = f"snapshot-{snapshot}", f"part-{snapshot}"
             if name in written or instead in written:
                 continue
             if checkpoint := self._store.checkpoint_at(snapshot):
-                await self._write(files, name, encode(checkpoint))
+                await files.write(name, encode(checkpoint))
                 written.add(name)
             elif part := await self._whole_part(snapshot, digest):  # that one is damaged
-                await self._write(files, instead, part)
+                await files.write(instead, part)
                 written.add(instead)
             elif snapshot not in lost:
                 unreadable.add(snapshot)
         if newest not in written:
-            await self._write(files, newest, own)
+            await files.write(newest, own)
         self._written = written | {newest}
         if unreadable and has_checked:
             raise StartAgainError(f"its part of snapshot {min(unreadable)} is damaged")
@@ -291,65 +308,31 @@ class Mirror:
         self._mirrored = _Progress(state.applied, max(state.parts, default=-1) + 1)
         for heard, name in _numbered(_CHECKPOINT, names):
             if heard < state.heard:
-                await files.remove(name)
-
-    async def _copy_papers(self, files: MirrorFiles, names: list[str], written: set[str]) -> None:
-        """One that the hospital would take back never replaces the mirror's."""
-        if papers := self._papers:
-            for name, stamp in papers.stamps().items():
-                is_due = name not in written or self._stamps[name] != stamp
-                if is_due and (data := papers.read(name)):
-                    is_wanted = name in names and name in papers.wanted()
-                    theirs = await self._read(files, name) if is_wanted else None
-                    await self._write(files, name, theirs or data)  # so it is surely durable
-                    self._stamps[name] = stamp
-                    written.add(name)
+                await files.plain.remove(name)
 
     async def _whole_part(self, snapshot: int, digest: bytes) -> bytes | None:
         part = await self._parts.read(snapshot)
         return part if part and self._store.digest(part) == digest else None
 
     def _in_turn(self, state: HospitalState) -> list[str]:
-        """One snapshot and one paper are read back with each copy, as they may rot."""
-        snapshots, papers, turn = sorted(state.parts), sorted(self._stamps), next(self._turns)
-        due = snapshots[turn % max(1, len(snapshots)) :][:1]
-        names = [f"{kind}-{snapshot}" for snapshot in due for kind in ("snapshot", "part")]
-        return names + papers[turn % max(1, len(papers)) :][:1]
-
-    async def _write(self, files: MirrorFiles, name: str, data: bytes) -> None:
-        await files.write(name, self._seals.on(name, data) + data)
-        self._answers += 1
-
-    async def _read(self, files: MirrorFiles, name: str) -> bytes | None:
-        try:
-            data = await self._seals.read(files, name)
-        except OSError:
-            self._unreadable = name
-            raise
-        self._answers += 1
-        return data
+        """One snapshot is read back with each copy, as it may rot."""
+        snapshots = sorted(state.parts)
+        due = snapshots[next(self._turns) % max(1, len(snapshots)) :][:1]
+        return [f"{kind}-{snapshot}" for snapshot in due for kind in ("snapshot", "part")]
 
 
-@dataclass
-class Seals:
-    """Tell one hospital's copies in one run from all else that a mirror may hold."""
+async def _until_silent(files: SealedFiles) -> bool:
+    """A share that is only slow gets all the time that it needs."""
+    answers = None
+    while answers != files.answers:
+        answers = files.answers
+        await asyncio.sleep(_LAST_COPY_TURNS * MIRROR_EVERY_S)
+    return False
 
-    _run: str
-    _hospital: str
-    _digest: Callable[[bytes], bytes]  # keyed by its secret
 
-    def on(self, name: str, data: bytes) -> bytes:
-        return self._digest(encode(("mirror", self._run, self._hospital, name, data)))
-
-    def opened(self, name: str, sealed: bytes) -> bytes | None:
-        seal, data = sealed[:_SEAL_BYTES], sealed[_SEAL_BYTES:]
-        return data if seal == self.on(name, data) else None
-
-    async def read(self, files: MirrorFiles, name: str) -> bytes | None:
-        if (data := self.opened(name, await files.read(name))) is not None:
-            return data
-        log.warning("skips %s in its mirror: that file is damaged, or is not this hospital's", name)
-        return None
+def is_of_the_state(name: str) -> bool:
+    """Whether a mirror's file is a copy of something in the state folder."""
+    return name.startswith(("checkpoint-", "snapshot-", "part-")) or bool(RECORD.fullmatch(name))
 
 
 async def has_finished_job(files: MirrorFiles, seals: Seals, papers: Papers | None = None) -> bool:
@@ -365,8 +348,8 @@ async def has_finished_job(files: MirrorFiles, seals: Seals, papers: Papers | No
         return None
 
     if papers:
-        for name in {*papers.stamps(), *papers.wanted()}:
-            if await read(name) != papers.read(name):
+        for name in {*papers.stamps(), *papers.among(names)}:
+            if await read(name) != (await papers.read(name) or None):
                 return False
     for _, name in _numbered(_CHECKPOINT, names):
         state = _decode(data) if (data := await read(name)) else None

@@ -1,25 +1,36 @@
-"""A job's *papers*: what a hospital needs for it besides its state, its secret and its studies.
+"""A job's *papers*: all that a hospital keeps of it beside its weights, and could not make again.
 
-They are its starting weights and its records of studies, which lie with the job's credentials. Only
-an earlier job, or studies that have changed since, could make them again. So its mirror has them.
-It has the scores of the hospital's own epochs too, which nothing could make again.
+Some are files among the job's credentials: the starting weights, the records and the census of the
+studies, the scores, and the evaluation that was shared. The others are records on the state disk:
+see `paper_records.py`. Both kinds are found by listing, and the mirror has them all.
+
+The fingerprint is no paper, as a checkpoint can stand in for it, and a stale one must stay deleted.
 """
 
+import asyncio
 import contextlib
+import fnmatch
 import logging
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from splitledger.config.folder import STARTING_WEIGHTS
 from splitledger.data import sides
 from splitledger.errors import BadInputError
+from splitledger.hospital.metrics import merged_spares
 from splitledger.identity.credentials import Credentials, write_private
+from splitledger.protocol.steps import digest
+from splitledger.storage.files import files_in, read_from_disk, read_line, with_checksum
 
 log = logging.getLogger(__name__)
 
 RECORDS = sides.inherited_path(Path()).name, sides.own_path(Path()).name
-SCORES = "scores.jsonl"
-NAMES = SCORES, *RECORDS, STARTING_WEIGHTS  # which are refused without their record, so come last
+SCORES, _CENSUS, _START_DIGEST = "scores.jsonl", "studies-census", "start-digest"
+SHARED_EVALUATION = "shared-evaluation"  # begins the names of those that `serve` keeps, to repeat
+# The starting weights are refused without their record, so they come last.
+OF_THE_STUDIES = _CENSUS, *RECORDS, _START_DIGEST, STARTING_WEIGHTS
+OF_THE_MODEL = SCORES, f"{SHARED_EVALUATION}-*[0-9]"
 _EMPTY = sides.Sides().encoded()
 
 
@@ -37,33 +48,61 @@ def key_records(credentials: Credentials) -> None:
             log.warning("cannot key the digests in %s for now: %s", path, error)
 
 
-@dataclass(frozen=True)
+def note_start(credentials: Credentials) -> None:
+    """Before the first step. The starting weights have no checksum of their own."""
+    if weights := credentials.starting_weights():
+        noted = with_checksum(digest(weights).hex().encode())
+        write_private(credentials.folder / _START_DIGEST, noted)
+
+
+def matching(patterns: Sequence[str], names: Sequence[str]) -> list[str]:
+    return [name for pattern in patterns for name in fnmatch.filter(names, pattern)]
+
+
+@dataclass
 class PaperFiles:
     """Implements `Papers`."""
 
     _credentials: Path
-    _doubts_start: bool = False  # as starting weights have no checksum: only `serve` can check them
+    _doubts_start: bool = False  # as an earlier release noted no digest of the starting weights
 
     def stamps(self) -> dict[str, int]:
         found = {}
-        for name in NAMES:
+        for name in self.among([path.name for path in files_in(self._credentials, "*")]):
             with contextlib.suppress(OSError):
                 found[name] = (self._credentials / name).stat().st_ctime_ns
         return found
 
-    def wanted(self) -> list[str]:
-        """An empty record may have been made for want of the one that the mirror has."""
-        doubted = STARTING_WEIGHTS if self._doubts_start else ""
-        return [name for name in NAMES if name == doubted or self.read(name) in (None, b"", _EMPTY)]
+    def among(self, names: Sequence[str]) -> list[str]:
+        return matching([*OF_THE_MODEL, *OF_THE_STUDIES], names)
 
-    def read(self, name: str) -> bytes | None:
+    async def lacks(self, name: str) -> bool:
+        """An empty record may have been made for want of the one that the mirror has."""
+        is_doubted = self._doubts_start and name == STARTING_WEIGHTS
+        return is_doubted or await self.read(name) in (None, b"", _EMPTY)
+
+    async def read(self, name: str) -> bytes | None:
+        return await asyncio.to_thread(self._whole, name)
+
+    def _whole(self, name: str) -> bytes | None:
         with contextlib.suppress(OSError, BadInputError):
-            data = (path := self._credentials / name).read_bytes()
+            data = read_from_disk(path := self._credentials / name)
             if name in RECORDS:
                 sides.require_whole(path, data)
-            return data
+                return data
+            if name == SCORES:
+                return data if data == merged_spares(data) else None
+            if name == STARTING_WEIGHTS:
+                noted = read_line(self._credentials / _START_DIGEST)
+                return data if noted in (None, digest(data).hex().encode()) else None
+            return data if data == with_checksum(data.partition(b"\n")[0]) else None
         return None
 
-    def take_back(self, name: str, data: bytes) -> None:
-        if name in self.wanted() and self.read(name) != data:
-            write_private(self._credentials / name, data)
+    async def take_back(self, name: str, data: bytes) -> None:
+        path = self._credentials / name
+        if name == SCORES:  # without a wait, as the hospital may add a line at any time
+            own = path.read_bytes() if path.exists() else b""
+            if (both := merged_spares(data, own)) != own:
+                write_private(path, both)
+        elif await self.lacks(name) and await self.read(name) != data:
+            write_private(path, data)

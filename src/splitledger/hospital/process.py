@@ -40,7 +40,7 @@ from splitledger.hospital.label_consent import note_asked, require_whole_protect
 from splitledger.hospital.lost_papers import take_back_lost_papers
 from splitledger.hospital.metrics import MetricsFiles
 from splitledger.hospital.node import Hospital, HospitalPorts
-from splitledger.hospital.papers import SCORES, PaperFiles, key_records
+from splitledger.hospital.papers import SCORES, PaperFiles, key_records, note_start
 from splitledger.hospital.refusals import UntrainableError
 from splitledger.hospital.store import OtherStudiesError
 from splitledger.identity.credentials import Credentials
@@ -157,6 +157,8 @@ async def _take_part(
         if fingerprint:
             fingerprint.accept(saved)
         note_sides()
+        if not saved.saved:
+            note_start(credentials)
         key_records(credentials)  # if this is its first join, or its mirror has given one back
 
     def note_sides() -> None:
@@ -196,11 +198,10 @@ async def _take_part(
         # New at each start: a thread in which oneDNN once lacked memory never makes a kernel again.
         passes = ThreadWorkers(config.threads, "passes", niceness)
         updates = ThreadWorkers(1, "updates")
-        spare_scores = None if job.training.keeps_best else credentials.folder / SCORES
         with (
             links_of(config, credentials, servers) as network,
             closing(HistoryWriter(config.history_path, waits)) as history,
-            closing(MetricsFiles(state, waits, spare_scores)) as metrics,
+            closing(MetricsFiles(state, waits, credentials.folder / SCORES)) as metrics,
             closing(EgressFile(config.egress_path, secret, waits)) as record,
         ):
             egress = gate.guarding(record, waits, follow_policy)

@@ -10,18 +10,21 @@ Nothing here vouches for the new log. If it lacks that snapshot, the hospital st
 """
 
 import contextlib
+import secrets
 from pathlib import Path
 
 import msgspec
 
 from splitledger.concurrency import Waits
 from splitledger.config.node import NodeConfig
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, FatalError
+from splitledger.hospital.aftermath import mend_history
 from splitledger.hospital.history_file import progress_path
-from splitledger.hospital.keeping import keep_unfinished, mirror_of, records_of
-from splitledger.hospital.papers import SCORES
+from splitledger.hospital.keeping import mend_with_mirror, mirror_of, records_of
+from splitledger.hospital.mirror import is_of_the_state
+from splitledger.hospital.papers import OF_THE_MODEL, matching
 from splitledger.hospital.state import HospitalState
-from splitledger.hospital.store import RESUMES, REWOUND, STARTS
+from splitledger.hospital.store import RESUMES, REWINDS, REWOUND, STARTS
 from splitledger.protocol.ports import DamagedError, Row
 from splitledger.storage.files import (
     exclusive,
@@ -35,33 +38,35 @@ from splitledger.storage.ownership import written_in
 from splitledger.storage.records import RecordReader
 
 _ASIDE = "rewound"
-SHARED_EVALUATION = "shared-evaluation"  # begins the names of those that `serve` keeps, to repeat
 
 
 async def rewind(config: NodeConfig, snapshot: int | None) -> list[Path]:
     """Returns the folders with what was set aside. If it is cut short, it can be called again."""
     state, history = Path(config.state), config.history_path
     if config.mirror:  # which may have snapshots that the state disk has lost
-        await keep_unfinished(config)
+        mend_history(config)
+        await mend_with_mirror(config, writes=False)
     with exclusive(state):
         async with records_of(config, Waits()):  # closing them folds their journal into one file
             pass
         rows, parts = _kept_as_of(state, snapshot) if snapshot is not None else ([], {})
-        rows += _starts_in(state)
+        rows += [*_starts_in(state), (REWINDS, secrets.randbits(48), b"rewound")]
         # The mirror goes first, or it would give the later checkpoint back.
         folders = await _set_mirror_aside(config)
         if told := [path for path in (history, progress_path(history)) if path.exists()]:
             folders.append(move_aside(told, history.parent, _ASIDE))
-        if shared := files_in(own := Path(config.credentials), f"{SHARED_EVALUATION}-*"):
-            folders.append(move_aside(shared, own, _ASIDE))  # as they are of the lost model
-        if (scores := Path(config.credentials) / SCORES).exists():
-            folders.append(move_aside([scores], scores.parent, _ASIDE))
+        own = Path(config.credentials)
+        if lost := [path for pattern in OF_THE_MODEL for path in files_in(own, pattern)]:
+            folders.append(move_aside(lost, own, _ASIDE))
         folders.append(move_aside(written_in(state), state, _ASIDE))
         async with records_of(config, Waits()) as records:
             for number, part in parts.items():
                 make_folder((path := part_path(state, number)).parent)
                 write_durably(path, part)
-            await records.write(rows)  # of which the hospital starts from the latest
+            await records.write(rows)
+    if config.mirror:
+        with contextlib.suppress(FatalError):  # if the mirror is full, the hospital keeps trying
+            await mend_with_mirror(config)
     return folders
 
 
@@ -70,7 +75,9 @@ async def _set_mirror_aside(config: NodeConfig) -> list[Path]:
     if (mirror := mirror_of(config)) is None:
         return []
     try:
-        folder = await mirror.set_aside(("checkpoint-", "snapshot-", "part-", SCORES), _ASIDE)
+        names = await mirror.names()
+        lost = [*filter(is_of_the_state, names), *matching(OF_THE_MODEL, names)]
+        folder = await mirror.set_aside(lost, _ASIDE)
     except OSError as error:
         raise BadInputError(
             f"The mirror {config.mirror} cannot be used: {error}. It would give the hospital its "
@@ -88,7 +95,8 @@ def _starts_in(state: Path) -> list[Row]:
     starts = set[bytes]()
     for folder in _with_earlier(state):
         with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(folder)) as records:
-            starts.update(row[2] for table in (STARTS, RESUMES) for row in records.rows(table))
+            for table in STARTS, RESUMES, REWOUND:  # the folders of the last may have been lost
+                starts.update(row[2] for row in records.rows(table))
     heard = {stored: msgspec.msgpack.decode(stored, type=HospitalState).heard for stored in starts}
     return [(REWOUND, *each) for each in enumerate(sorted(starts, key=lambda it: -heard[it]))]
 
@@ -99,6 +107,7 @@ def _kept_as_of(state: Path, snapshot: int) -> tuple[list[Row], dict[int, bytes]
         with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(folder)) as records:
             if records.read("snapshots", snapshot):
                 rows = [row for row in records.rows("snapshots") if row[1] <= snapshot]
+                rows.append(("checkpoint", 0, rows[-1][2]))
                 paths = {number: part_path(folder, number) for number in range(snapshot + 1)}
                 return rows, {n: path.read_bytes() for n, path in paths.items() if path.exists()}
     raise BadInputError(

@@ -33,8 +33,13 @@ async def keep_start(job: Job, state: HospitalState, records: Records) -> None:
     is_wanted = keeps_starts(job) and state.applied and not state.scored
     if is_wanted and not records.read(STARTS, state.incarnation):
         stored = encode(state)
-        oldest = state.incarnation + 1 - max(FEWEST_KEPT, _KEPT_BYTES // len(stored))
+        oldest = oldest_kept(state.incarnation, stored)
         await records.write([(STARTS, state.incarnation, stored)], drop_below=(STARTS, oldest))
+
+
+def oldest_kept(incarnation: int, stored: bytes) -> int:
+    """Returns the first incarnation whose start is kept beside this one."""
+    return incarnation + 1 - max(FEWEST_KEPT, _KEPT_BYTES // len(stored))
 
 
 async def keep_end_of_pause(job: Job, state: HospitalState, records: Records) -> None:

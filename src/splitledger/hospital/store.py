@@ -25,7 +25,8 @@ from splitledger.protocol.steps import StepId, first_chain_hash, private_digest
 
 CHECKPOINT_FACTS = 32
 STARTS, RESUMES, REWOUND = "starts", "resumes", "rewound"  # see `starts.py`
-TABLES = ("checkpoint", "gradients", "snapshots", "scores", STARTS, RESUMES, REWOUND)
+REWINDS = "rewinds"  # has a mark of the last `rewind`, under a random key
+TABLES = ("checkpoint", "gradients", "snapshots", "scores", STARTS, RESUMES, REWOUND, REWINDS)
 
 
 class OtherStudiesError(FatalError):
@@ -60,6 +61,10 @@ class Store:
     def most_heard(self) -> int:
         """No checkpoint of this hospital, on its disk or on the way there, has heard more facts."""
         return max(self.state.heard, self._rewound_from)
+
+    @property
+    def is_rewound(self) -> bool:
+        return self._is_rewound
 
     def require_own_key(self, logged: bytes) -> None:
         """The log would ignore everything that this hospital signs with a different key."""
@@ -136,7 +141,8 @@ class Store:
         self._checkpointed = other.heard
 
     def _before(self, snapshot: int) -> HospitalState:
-        earlier = filter(None, map(self.checkpoint_at, reversed(range(snapshot))))
+        kept = [key for table, key in self._records.listed() if table == "snapshots"]
+        earlier = filter(None, (self.checkpoint_at(key) for key in kept[::-1] if key < snapshot))
         return next(earlier, None) or self._seed()
 
     def _read(self, table: str, key: int) -> bytes | None:

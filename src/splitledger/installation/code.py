@@ -20,7 +20,7 @@ from splitledger.learning.network.user_code import code_digest, digest_of, packa
 from splitledger.protocol.messages import Content
 from splitledger.protocol.notices import CodeFile, Plan
 from splitledger.protocol.ports import Channel, LinkError
-from splitledger.storage.files import make_folder, move_aside, sync_folder
+from splitledger.storage.files import drop_from_cache, make_folder, move_aside, sync_folder
 from splitledger.whole_files import files_under
 
 log = logging.getLogger(__name__)
@@ -36,7 +36,9 @@ class FalseDigestError(BadInputError):
 def listed(folder: Path) -> dict[str, CodeFile]:
     """Every file but what Python has compiled from them."""
     files = filter(Path.is_file, files_under(folder, "*"))
-    own = (path for path in files if path.parent.name != "__pycache__")
+    own = [path for path in files if path.parent.name != "__pycache__"]
+    for path in own:
+        drop_from_cache(path)
     return {path.relative_to(folder).as_posix(): described(path) for path in own}
 
 

@@ -29,7 +29,7 @@ from splitledger.protocol.notices import Inheritance
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.steps import private_digest
-from splitledger.storage.files import files_in, part_path
+from splitledger.storage.files import files_in, part_path, read_from_disk
 from splitledger.storage.records import RecordImage
 
 _MODEL = re.compile(r"model-[0-9]{1,18}")
@@ -235,7 +235,7 @@ def _parts_in(state: Path) -> list[tuple[int, bytes]]:
 
 
 def _read(path: Path) -> bytes:
-    return path.read_bytes() if path.exists() else b""
+    return read_from_disk(path) if path.exists() else b""
 
 
 def _keep(path: Path, content: bytes) -> None:

@@ -180,6 +180,9 @@ class Records(Protocol):
 
     def read(self, table: str, key: int) -> bytes | None: ...
 
+    def listed(self) -> list[tuple[str, int]]:
+        """Returns the table and the key of every record, in order. It reads no value."""
+
     async def write(self, rows: Sequence[Row], drop_below: tuple[str, int] | None = None) -> None:
         """Durable on return, and all or nothing. It waits out a full or failing disk."""
 
@@ -246,19 +249,22 @@ class MirrorFiles(Protocol):
 
 
 class Papers(Protocol):
-    """A hospital's starting weights and records of studies, for its mirror to copy."""
+    """What a hospital keeps beside its weights and could not make again, for its mirror to copy."""
 
     def stamps(self) -> dict[str, int]:
         """Of each that is there, by name. Its stamp changes whenever it is written."""
 
-    def wanted(self) -> list[str]:
-        """Those for which the mirror's copy is the better one."""
+    def among(self, names: Sequence[str]) -> list[str]:
+        """Returns the names that are those of such papers, in the order to take them back in."""
 
-    def read(self, name: str) -> bytes | None:
+    async def lacks(self, name: str) -> bool:
+        """Whether the hospital has no copy that it can trust."""
+
+    async def read(self, name: str) -> bytes | None:
         """None if it is missing or damaged."""
 
-    def take_back(self, name: str, data: bytes) -> None:
-        """Durable on return. It does nothing if that one is no longer wanted."""
+    async def take_back(self, name: str, data: bytes) -> None:
+        """Takes whatever is better in the mirror's copy. That is durable on return."""
 
 
 class Workers(Protocol):

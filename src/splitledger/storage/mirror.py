@@ -22,6 +22,7 @@ import msgspec
 
 from splitledger.storage.files import (
     move_aside,
+    read_from_disk,
     read_line,
     sync_folder,
     with_checksum,
@@ -127,7 +128,7 @@ class MirrorFolder:
         return await _apart(listed)
 
     async def read(self, name: str) -> bytes:
-        return await _apart((self._folder / name).read_bytes)
+        return await _apart(lambda: read_from_disk(self._folder / name))
 
     async def write(self, name: str, data: bytes) -> None:
         def written() -> None:
@@ -140,9 +141,9 @@ class MirrorFolder:
     async def remove(self, name: str) -> None:
         await _apart(lambda: (self._folder / name).unlink(missing_ok=True))
 
-    async def set_aside(self, prefixes: tuple[str, ...], why: str) -> Path | None:
-        """Moves the files whose names begin so into a new folder, and returns that, if any."""
-        paths = [self._folder / name for name in await self.names() if name.startswith(prefixes)]
+    async def set_aside(self, names: list[str], why: str) -> Path | None:
+        """Moves those files into a new folder, and returns that, if any."""
+        paths = [self._folder / name for name in names]
         return await _apart(lambda: move_aside(paths, self._folder, why)) if paths else None
 
     def _require_mounted(self, to_read: bool = False) -> None:

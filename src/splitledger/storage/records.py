@@ -104,6 +104,13 @@ class RecordReader:
                 row = self._reader.execute(query, (table, key)).fetchone()
                 return row and self._checked(table, key, *row)
 
+    def listed(self) -> list[tuple[str, int]]:
+        """The index has no checksum, so only a read shows that a record is really there."""
+        is_sound = "typeof(kind) = 'text' AND typeof(key) = 'integer' AND kind NOT GLOB '*#*'"
+        with _classified(self._path):
+            query = f"SELECT kind, key FROM records WHERE {is_sound} ORDER BY kind, key"
+            return self._reader.execute(query).fetchall()
+
     def rows(self, table: str | None = None) -> Iterator[Row]:
         """Every record of a table, or of all tables, in order of key and as of one moment."""
         where = f"WHERE {_WITH_PIECES}" if table else ""  # which come last, and so hold the moment

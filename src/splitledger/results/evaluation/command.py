@@ -27,7 +27,7 @@ from splitledger.data.spreadsheets import write_rows
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital import metrics
 from splitledger.hospital.gate import has_declined
-from splitledger.hospital.rewinding import SHARED_EVALUATION
+from splitledger.hospital.papers import SHARED_EVALUATION
 from splitledger.identity.credentials import write_private
 from splitledger.learning.network.building import network_of
 from splitledger.protocol.entries import MOST_FINDINGS, Evaluation
@@ -36,7 +36,7 @@ from splitledger.results import places
 from splitledger.results.evaluation import alliance, page, site, tables
 from splitledger.results.model import open_model
 from splitledger.results.trunks import OverTheWire, choose_in
-from splitledger.storage.files import write_durably
+from splitledger.storage.files import read_line, with_checksum, write_durably
 from splitledger.whole_files import make_folder
 
 
@@ -143,8 +143,9 @@ def _first(own: Evaluation, credentials: Path, fewest_patients: int) -> Evaluati
     """
     path = credentials / f"{SHARED_EVALUATION}-{fewest_patients}"
     with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
-        return msgspec.json.decode(path.read_bytes(), type=Evaluation)
-    write_private(path, msgspec.json.encode(own))
+        stored = read_line(path) or path.read_bytes()  # release 0.3.0 wrote no checksum
+        return msgspec.json.decode(stored, type=Evaluation)
+    write_private(path, with_checksum(msgspec.json.encode(own)))
     return own
 
 
