@@ -45,7 +45,7 @@ def in_mirror(disk: Disk, run: str, hospital: str) -> Holding:
         seal = private_digest(
             secret_of(hospital), encode(("mirror", run, hospital, name, sealed[16:]))
         )
-        if sealed[:16] == seal:
+        if sealed[:16] == seal and not name.startswith("record-"):
             kind, _, number = name.partition("-")
             is_checkpoint = kind == "checkpoint"
             holding |= (
