@@ -32,7 +32,8 @@ A signature shows that a generation was once begun, but not that it is the prese
 
 A node that misses that summons follows once it sees the ledger commit in the new generation. At least two members were then summoned.
 
-## Counting without reading
+## Counting and reading
 
-A count must answer within seconds, and a server may hold many gigabytes. It therefore goes by each file's stamp. That shows
-all that another program can do to a file, but not a bit that decays on the medium. Only the scrub finds that.
+The servers' own counts go by each file's stamp. That shows all that another program can do to a file, but not a bit that decays on the medium.
+So a count for an operator [causes a reading](bugs/whole-rested-on-an-old-reading.md). We did not shorten the hourly scrub instead. That would keep every
+disk busy all the time, and would still leave a gap just before the one moment that matters.

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from splitledger.audit.log import decide, read_facts
+from splitledger.audit.replay import command as replaying
 from splitledger.audit.sources import servers as wire
 from splitledger.audit.verify.command import verify
 from splitledger.cluster.from_snapshot import inherited_files
@@ -137,6 +138,8 @@ def test_the_operator_finds_that_a_saved_steps_gradient_is_lost(folder, monkeypa
     _, findings = verify(folder)
     assert ("the trunk gradient of step" in str(findings.problems)) != has_gradients
     assert not findings.unchecked and bool(findings.problems) != has_gradients
+    monkeypatch.setattr(replaying, "_recompute", lambda *_: (0, {}, True))
+    assert bool(replaying.replay(folder, 1, print).differences) != has_gradients
 
 
 @pytest.mark.parametrize("is_closed", [False, True])

@@ -15,10 +15,12 @@ from splitledger.concurrency import Waits, race
 from splitledger.protocol.alliance import Alliance, Record
 from splitledger.protocol.entries import TRUNK, Mark, Part
 from splitledger.protocol.steps import Blob, digest
+from splitledger.storage import blobs, stamps
 from splitledger.storage.queue_log import QueueLog
+from splitledger.storage.readings import Readings
 from splitledger.storage.records import RecordReader
 from splitledger.trunk.keeper import Keeper
-from tests.trunk.lone import JOB, encoded
+from tests.trunk.lone import JOB, alone, encoded, started
 from tests.trunk.test_server_process import LOG, live_in_a_later_job
 
 
@@ -36,9 +38,18 @@ FILES = 6
 
 
 @pytest.mark.parametrize("number", range(FILES))
-@pytest.mark.parametrize("harm", HARMS)
-def test_a_server_does_not_count_a_harmed_file(tmp_path: Path, harm: str, number: int) -> None:
+@pytest.mark.parametrize("harm", [*HARMS, "decayed"])
+def test_a_server_does_not_count_a_harmed_file(tmp_path, monkeypatch, harm: str, number: int):
     answers = []
+
+    def decay(path: Path) -> None:
+        """As on the medium, where no stamp shows it. SQLite may have the log in either file."""
+        for each in path.parent.glob("records.sqlite*") if "sqlite" in path.name else [path]:
+            each.write_bytes(each.read_bytes().replace(b"data", b"dada").replace(b"Mark", b"Murk"))
+
+    if harm == "decayed":
+        for module in stamps, blobs:
+            monkeypatch.setattr(module, "stamp_in", lambda _: (1, 1, 1, 1))
 
     async def harm_and_count(server: Keeper) -> None:
         for kind in "sum", "state", "statistics":
@@ -52,8 +63,14 @@ def test_a_server_does_not_count_a_harmed_file(tmp_path: Path, harm: str, number
         answers.append(await server._census._own_holdings())
         files = sorted(p for p in state.rglob("*") if p.is_file() and p.name not in SCRAPS)
         assert len(files) == FILES
-        HARMS[harm](files[number])
-        answers.append(await server._census._own_holdings())
+        HARMS.get(harm, decay)(files[number])
+        reading = keep_reading(server._repair.readings)
+        answers.append(await race(server._census._own_holdings(harm == "decayed"), reading))
+
+    async def keep_reading(readings: Readings) -> None:
+        while True:
+            await readings.until_wanted()
+            await readings.read()
 
     async def until(holds) -> None:
         while not holds():
@@ -86,3 +103,22 @@ def test_a_harmed_file_of_the_queue_is_written_again(tmp_path: Path, harm: str) 
             assert files() == sound
 
     asyncio.run(play())
+
+
+@pytest.mark.parametrize("takes_s", [0.1, 2, 4, 50, 2000])
+@alone
+async def test_an_answer_rests_on_a_reading_however_long_that_takes(_, takes_s: float) -> None:
+    readings, ended = Readings(lambda: asyncio.sleep(takes_s)), []
+
+    async def keep_reading() -> None:
+        while True:
+            await readings.until_wanted()
+            ended.append(await readings.read())
+
+    reading = await started(keep_reading())
+    for count in 1, 2:
+        while not await readings.is_fresh():
+            await asyncio.sleep(60)
+        assert len(ended) == count
+        await asyncio.sleep(1 if takes_s <= 2 else 601)
+    reading.cancel()

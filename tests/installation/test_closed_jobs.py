@@ -1,18 +1,24 @@
 """Closed jobs are opened and repaired in order, and none holds up another."""
 
 import asyncio
+import contextlib
 import math
 from unittest import mock
 
 import msgspec
 import pytest
 
+from splitledger.concurrency import Waits, race
 from splitledger.config.timing import PLACE_S, REFILL_TURN_S
+from splitledger.errors import FatalError
 from splitledger.installation import duties, steward, wishes
 from splitledger.protocol.generations import Generation
 from splitledger.protocol.ports import LinkError
+from splitledger.protocol.steps import Blob, digest
 from splitledger.results import trunks
+from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import make_folder
+from splitledger.storage.records import SqliteRecords
 from splitledger.trunk import process
 from splitledger.trunk.share import Share, checked_path
 from tests.installation.lonely import alliance, lonely, played
@@ -105,6 +111,39 @@ def test_two_different_logs_do_not_free_the_ledger(lonely, monkeypatch):
             monkeypatch.setattr(steward.Operator, "survey", survey)
             is_kept = await steward.is_kept(node.copy, node.copy.queue.first, Generation())
             assert is_kept == (hashes == "aa")
+
+
+@pytest.mark.parametrize("answer", [mock.sentinel.status, None, FatalError("forked")])
+def test_nor_do_two_of_different_lengths_unless_one_has_the_other(lonely, monkeypatch, answer):
+    told = {
+        f"trunk-{number}": mock.Mock(generation=Generation(), durable=999 + number, chain_hash=of)
+        for number, of in enumerate("ab")
+    }
+    monkeypatch.setattr(steward.Operator, "survey", mock.AsyncMock(return_value=told))
+    monkeypatch.setattr(steward.Operator, "inspect", mock.AsyncMock(side_effect=[answer]))
+
+    @played
+    async def _():
+        await (node := lonely("trunk-0")).hears_that_first_has_finished()
+        is_kept = await steward.is_kept(node.copy, node.copy.queue.first, Generation())
+        assert is_kept == (answer is mock.sentinel.status)
+
+
+@pytest.mark.parametrize("decayed", ["", "records.sqlite", "blobs/*"])
+def test_a_server_reads_its_closed_jobs_before_it_lists_no_repair(lonely, decayed: str):
+    @played
+    async def _():
+        server = server_of(node := lonely("trunk-0"))
+        await node.hears_that_first_has_finished()
+        with contextlib.closing(SqliteRecords(node.state, Waits())) as records:
+            await records.write([("log", 1, b"numbers")])
+        with contextlib.closing(BlobFiles(node.state)) as files:
+            await BlobStore(files).write(Blob("sum", "1", digest(b"numbers")), b"numbers")
+        await server._note_whole(duty := server._keeping(node.copy.queue.first))
+        for path in node.state.glob(decayed) if decayed else ():
+            path.write_bytes(path.read_bytes().replace(b"numbers", b"nunbers"))
+        await race(server._read_if_asked(), server._readings.is_fresh(is_patient=True))
+        assert server._is_whole(duty) == (not decayed)
 
 
 @pytest.mark.parametrize("is_needed", [False, True])

@@ -1,8 +1,6 @@
 """Faults of the ledger and of the servers' disks that are known, and have no fix yet."""
 
 import asyncio
-import contextlib
-from pathlib import Path
 from unittest import mock
 
 import pytest
@@ -13,23 +11,9 @@ from splitledger.errors import FatalError
 from splitledger.ledger.member import process, slow_leader
 from splitledger.protocol.disk_needs import reserve_bytes
 from splitledger.protocol.generations import AWAITED_LOG
-from splitledger.protocol.steps import Blob, digest
-from splitledger.storage import blobs
 from tests.trunk.lone import JOB, alone, started
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
-
-
-def test_a_count_notices_a_bit_that_has_decayed_on_the_medium(tmp_path: Path) -> None:
-    async def is_counted(store: blobs.BlobStore) -> bool:
-        await store.write(blob := Blob("sum", "1", digest(b"sum")), b"sum")
-        blobs.blob_path(tmp_path, blob).write_bytes(b"sul")
-        await store.look_again()
-        return store.holds(blob)
-
-    unchanged = mock.patch.object(blobs, "stamp_of", lambda _: (1, 3, 0, 0))
-    with unchanged, contextlib.closing(blobs.BlobFiles(tmp_path)) as files:
-        assert not asyncio.run(is_counted(blobs.BlobStore(files)))
 
 
 @alone

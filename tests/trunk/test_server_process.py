@@ -35,12 +35,14 @@ def test_a_server_reads_its_records_from_the_disk_again_and_again(tmp_path: Path
     def make(ports: ServerPorts) -> Keeper:
         return Keeper(T0, "run", JOB, None, ports)
 
-    async def until_read_twice(_: Keeper) -> None:
+    async def until_read_twice(server: Keeper) -> None:
+        scrubbing = asyncio.create_task(server._repair._keep_scrubbing())
         while reread.await_count < 2:
             await asyncio.sleep(0.01)
+        scrubbing.cancel()
 
     with (
-        mock.patch("splitledger.storage.records.SCRUB_S", 0.01),
+        mock.patch("splitledger.trunk.replicas.repair.SCRUB_S", 0.01),
         mock.patch.object(SqliteRecords, "reread") as reread,
         mock.patch.object(process, "EtcdLedger", return_value=mock.AsyncMock()),
     ):

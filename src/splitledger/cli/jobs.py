@@ -73,6 +73,8 @@ def jobs(
     else:
         lines = shown.in_full(copy, chosen[0], saved) if name else shown.listed(copy, saved)
         print(*map(one_line, lines), sep="\n", flush=True)
+        closed = asyncio.run(commands.closed_repair(copy))
+        waiting |= {server: words for server, words in closed.items() if not waiting.get(server)}
         for line in describe_waiting(waiting | asyncio.run(commands.running_repair(copy))):
             print(one_line(line))
 

@@ -8,7 +8,7 @@ import tempfile
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
-from splitledger.concurrency import now_s
+from splitledger.concurrency import every, now_s
 from splitledger.config.folder import node_file_in
 from splitledger.config.node import role_of
 from splitledger.config.scans import Scans
@@ -29,7 +29,7 @@ from splitledger.installation.folders import fetch_trunk, folder_of, lay_out, po
 from splitledger.monitoring.escaping import one_line
 from splitledger.operations.operator import Operator
 from splitledger.protocol.alliance import MOST_OFFERS
-from splitledger.protocol.messages import Revoked
+from splitledger.protocol.messages import Inspect, Revoked, Status
 from splitledger.protocol.notices import (
     Cancelled,
     LeftOut,
@@ -211,6 +211,17 @@ async def running_repair(copy: Copy) -> dict[str, str]:
         why = ZONES_NOT_IN_FORCE if copy.has_later_zones else overruled
         return {"the earlier jobs": why and f"zones, as {why}"}
     return {f"job {job.name}": await _shortfall_of(copy, job) for job in copy.queue.open}
+
+
+async def closed_repair(copy: Copy) -> dict[str, str]:
+    """Has each server read its files of the closed jobs, and returns the repairs that are due."""
+    if role_of(copy.config.name) != "operator" or not copy.queue.closed:
+        return {}
+    with contextlib.closing(Operator(copy.config, QUEUE)) as operator:
+        operator.network.learn(copy.servers)
+        asking = (operator.ask(server, Inspect(counts=True), Status) for server in copy.staying)
+        said = zip(copy.staying, await every(asking), strict=True)
+    return {server: status.shortfall for server, status in said if status and status.shortfall}
 
 
 async def _shortfall_of(copy: Copy, job: Queued) -> str:

@@ -7,7 +7,7 @@ import itertools
 import logging
 import os
 import tempfile
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -61,6 +61,8 @@ class Desk:
         self.paused: dict[str, bool] = {}  # as this server's process of each open job says, by run
         self.waits = waits  # of `serve`, which `splitledger jobs` shows
         self.awaited: dict[str, str] = {}  # by this server's process of each open job, by run
+        # Has the closed jobs read from the disk, and returns the repairs that are then due.
+        self.read_the_disk: Callable[[], Awaitable[str]] = lambda: asyncio.sleep(0, "")
         self._copy, self._scribe, self._has_log = copy, scribe, has_log
         self.withdrawals = Withdrawals(copy, scribe)
         self._members: dict[str, tuple[CheckIn, float]] = {}  # what each has last said, and when
@@ -202,6 +204,7 @@ class Desk:
         """Tells `recover` of the queue, as a job's process tells it of that job's log."""
         copy, scribe, name = self._copy, self._scribe, self._copy.config.name
         is_ready = scribe.is_in_touch and (not request.reads_on or await scribe.write())
+        shortfall = await self.read_the_disk() if request.counts else ""
         waiting = self._members_waits()
         own = "; ".join(dict.fromkeys(filter(None, [scribe.describe(), *self.awaited.values()])))
         waiting[name] = own[:MAX_WAITING_CHARACTERS]
@@ -219,6 +222,7 @@ class Desk:
             durable=scribe.stored_to,
             chain_hash=copy.queue.chain_of_notices,
             once_stored=scribe.once_stored,
+            shortfall=shortfall[:MAX_WAITING_CHARACTERS],
             waiting={node: words for node, words in waiting.items() if words},
             logs={job.label: self.generation_of(job) for job in here},
             unready=[job.label for job in copy.queue.open if job.run not in self.saved],

@@ -220,6 +220,7 @@ async def _until_repaired(copy: Copy, contacts: Contacts, awaited: dict[str, str
                 awaited[name] = "you to start or retire it, as it does not answer"
             elif contacts.waiting[name]:
                 awaited[name] = contacts.waiting[name]
+        awaited.update({} if awaited else await commands.closed_repair(copy))
         if not awaited:
             return
         told.update(answered)

@@ -53,6 +53,7 @@ from splitledger.protocol.ports import LedgerUnavailableError
 from splitledger.protocol.queue import Queued
 from splitledger.storage.log_end import LogEnd
 from splitledger.storage.queue_log import BookmarkFile
+from splitledger.storage.readings import Readings, has_decayed
 from splitledger.transport.door import Door
 from splitledger.trunk.share import Closing, Share, checked_path, starting_path
 
@@ -68,6 +69,8 @@ class Server(Node):
             self._name, copy, bookmarks, contacts.hear, copy.sign, self._waits, self._learn
         )
         self._desk, self._wishes = Desk(copy, self._scribe, self._waits, self._has_log), Wishes()
+        self._readings = Readings(self._look_for_decay)
+        self._desk.read_the_disk = self._after_reading
         self._ends: dict[str, LogEnd] = {}  # of this server's log of each closed job
         self._was_whole: dict[str, bool] = {}  # as each closed job's last process was told
         self._running: dict[Duty, float] = {}  # when their processes were started
@@ -125,7 +128,7 @@ class Server(Node):
         steward = Steward(self._copy, self._scribe, self._desk, self._contacts, self.is_for_one_job)
         own = self._found, self._enrol, self._pass_on_revocations, self._free_the_ledger
         desks = self._desk.try_the_disk, self._desk.withdrawals.hand_in
-        return [*super()._chores(), steward.keep_jobs_going, *desks, *own]
+        return [*super()._chores(), steward.keep_jobs_going, *desks, *own, self._read_if_asked]
 
     async def _found(self) -> None:
         """Begins the queue, with whatever release 0.2.0 has left."""
@@ -233,6 +236,23 @@ class Server(Node):
         """It first finds out which servers are absent, or every job would be checked twice."""
         if not self._scribe.unheard:
             await super()._scrub()
+
+    async def _read_if_asked(self) -> None:
+        while True:
+            await self._readings.until_wanted()
+            await self._readings.read()
+
+    async def _look_for_decay(self) -> None:
+        for job in self._kept():
+            if self._is_whole(self._keeping(job)) and await has_decayed(self._state_of(job)):
+                self._lacking.setdefault(job.run, REFILL_TURN_S)
+                checked_path(self._copy.kit.queue, job.run).unlink(missing_ok=True)
+
+    async def _after_reading(self) -> str:
+        """Returns the repairs that are due, by a fresh reading of the closed jobs."""
+        is_fresh = await self._readings.is_fresh()
+        unread = "" if is_fresh else "its files of the earlier jobs to be checked"
+        return self._describe_repairs() or unread
 
     async def _check(self, duty: Duty) -> None:
         await self._check_code(self._job(duty))

@@ -33,7 +33,7 @@ from splitledger.config.timing import (
     STOPPING_S,
     STUCK_S,
 )
-from splitledger.errors import ClosedError
+from splitledger.errors import ClosedError, FatalError
 from splitledger.installation import code
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
@@ -216,10 +216,18 @@ async def is_kept(copy: Copy, job: Queued, generation: Generation) -> bool:
     end = job.end
     with _asking(lay_out(copy, job)) as operator:
         statuses = (await operator.survey()).items()
-    alike = {name: of for name, of in statuses if of and of.generation == generation}
-    whole = {name: (of.durable, of.chain_hash) for name, of in alike.items() if of.durable >= end}
-    is_one_log = len(dict(whole.values())) == len({*whole.values()})  # or the ledger must decide
-    return is_one_log and copy.survive_a_loss(whole)
+        alike = {name: of for name, of in statuses if of and of.generation == generation}
+        ends = {
+            name: (of.durable, of.chain_hash) for name, of in alike.items() if of.durable >= end
+        }
+        longest = max(ends, key=ends.__getitem__, default="")
+        for seen in {each for each in ends.values() if each != ends[longest]}:
+            try:  # if the logs differ, the ledger must decide
+                if seen[0] == ends[longest][0] or not await operator.inspect(longest, seen):
+                    return False
+            except FatalError:
+                return False
+    return copy.survive_a_loss(ends)
 
 
 async def gone_from(copy: Copy, job: Queued) -> list[str]:

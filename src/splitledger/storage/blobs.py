@@ -16,6 +16,7 @@ import fcntl
 import logging
 import mmap
 import os
+import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from io import FileIO
@@ -39,6 +40,7 @@ from splitledger.threads import Threads
 log = logging.getLogger(__name__)
 
 _THREADS = 8
+_NEW_S = 5.0  # for so long a gradient is on a step's path, and is read through the page cache
 _CHUNKS_KEPT = 32  # any more are freed after use
 
 
@@ -290,10 +292,11 @@ class BlobFiles:
         self, blob: Blob, part: slice, allocate: Allocate, so_far: blake3
     ) -> tuple[Buffer, int]:
         path = self._folder / _name_of(blob)
-        if blob.kind != "gradient" and not part.start:  # a gradient is new, and on a step's path
-            drop_from_cache(path)
         with path.open("rb") as file:
             size_bytes = (status := os.fstat(file.fileno())).st_size
+            is_new = blob.kind == "gradient" and abs(time.time() - status.st_mtime) < _NEW_S
+            if not (part.start or is_new):
+                drop_from_cache(path)
             data = allocate(len(range(size_bytes)[part]))
             file.seek(part.start)
             if file.readinto(data) < len(data):

@@ -23,7 +23,6 @@ import psutil
 from blake3 import blake3
 
 from splitledger.concurrency import Waits
-from splitledger.config.timing import SCRUB_S
 from splitledger.errors import StartAgainError
 from splitledger.protocol.ports import DamagedError, Row
 from splitledger.storage import sqlite_image
@@ -316,11 +315,6 @@ class SqliteRecords(RecordReader):
         else:
             if pages == copied >= 0:
                 self._journal_bytes = 0
-
-    async def keep_rereading(self) -> None:
-        while True:
-            await asyncio.sleep(SCRUB_S)
-            await self.reread()
 
     async def reread(self) -> None:
         """Replaces what is cached of the records with what the disk has, for a scrub to find."""

@@ -82,6 +82,7 @@ class ServerPorts:
     # These two notice what another program has done to its files: see `storage/stamps.py`.
     stamp_of_part: Callable[[int], object] = lambda _: None
     are_records_as_written: Callable[[], Awaitable[bool]] | None = None
+    reread_records: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)  # past all caches
     zoned_s: int = 0  # as in `Share`
     # By these two it tells `serve` that it holds all of a closed job, whenever `serve` doubts that.
     is_doubted: Callable[[], bool] = lambda: False
@@ -116,7 +117,9 @@ class Keeper:
             archive, reader, replicas, self._compute_state, ports.parts, ports.stamp_of_part
         )
         self._repair = Repair(
-            archive, peers, replicas, blobs, ports.parts, waits, self._snapshots.scrub
+            *(archive, peers, replicas, blobs, ports.parts, waits),
+            self._snapshots.scrub,
+            ports.reread_records,
         )
         self._census = Census(
             *(archive, reader, peers, replicas, blobs, network, waits),
@@ -124,6 +127,7 @@ class Keeper:
             lambda: self._snapshots.held,
             job.lease_s or LONGEST_LEASE_S,
             self._look_again,
+            self._repair.readings.is_fresh,
         )
         self._budget = Budget(limit_bytes=0, site_share=1.0, in_flight=job.in_flight)
 
@@ -283,6 +287,9 @@ class Keeper:
 
     async def _converse(self, channel: Channel, opening: Message) -> None:
         match opening:
+            case messages.Inventory(reads=True):
+                await self._repair.readings.is_fresh(is_patient=True)
+                await self._replicas.answer(channel, opening)
             case messages.Store() | messages.Fetch() | messages.Inventory():
                 await self._replicas.answer(channel, opening)
             case messages.AskHoldings():

@@ -20,6 +20,7 @@ from splitledger.audit.replay.fetching import Fetcher
 from splitledger.audit.replay.progress import Progress, keep_progress, read_progress
 from splitledger.audit.replay.workers import forked, run_tasks
 from splitledger.audit.sources.source import Source, open_source
+from splitledger.audit.verify.blobs import check_gradients
 from splitledger.concurrency import race
 from splitledger.config.folder import RunFolder
 from splitledger.errors import BadInputError, FatalError, FencedError
@@ -52,6 +53,9 @@ def replay(folder: RunFolder, workers: int, on_step: OnStep) -> Replayed:
         log, notes = source.log, source.findings.notes
         held = {node: list(claims.on_disk(source, node)) for node in source.nodes}
         held |= {node: own for node in log.extras if (own := [*claims.on_disk(source, node)])}
+        if servers := source.servers:  # no sum has the last steps yet
+            held_by, is_any_silent = servers.holders, servers.is_any_keeper_silent
+            check_gradients(log, held_by, lambda: servers.applied, source.findings, is_any_silent)
         steps, digests, is_from_seed = _recompute(source, workers, on_step)
 
     digests |= claims.counted(log) | claims.filed_settlements(log)

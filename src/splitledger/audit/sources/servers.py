@@ -34,8 +34,10 @@ _CATCHING_UP_S = 10.0  # for servers that have just started, and know that they 
 
 
 class TrunkServers(contextlib.ExitStack):
-    def __init__(self, config: NodeConfig) -> None:
+    def __init__(self, config: NodeConfig, reads: bool = False) -> None:
+        """With `reads`, each server reads its files before it lists them."""
         super().__init__()
+        self._inventory = Inventory(with_gradients=True, reads=reads)
         self._job, self._run = config.own_job(), config.run
         credentials = Credentials(Path(config.credentials))
         self._loop = self.enter_context(asyncio.Runner())
@@ -174,7 +176,7 @@ class TrunkServers(contextlib.ExitStack):
 
     async def _take_stock(self, server: str) -> None:
         try:
-            _, listed = await self._ask(server, Inventory(with_gradients=True), Content)
+            _, listed = await self._ask(server, self._inventory, Content)
             blobs = msgspec.msgpack.decode(listed, type=list[Blob])
             status, _ = await self._ask(server, Inspect(), Status)
         except (LinkError, msgspec.DecodeError, UnicodeDecodeError, RecursionError):

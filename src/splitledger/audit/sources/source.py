@@ -53,7 +53,7 @@ def open_source(folder: RunFolder) -> Iterator[Source]:
         held = {name: early.get(name, HospitalDisk()) for name in log.job.hospitals}
         yield Source(folder, log, findings, held, [*log.remaining([*held]), *log.keepers])
     elif role_of(owner.name) == "operator":
-        with TrunkServers(owner) as servers:
+        with TrunkServers(owner, reads=True) as servers:
             log = servers.read_log(findings := Findings())
             yield Source(folder, log, findings, {}, [], servers=servers)
     elif role_of(owner.name) == "hospital":

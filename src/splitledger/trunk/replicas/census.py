@@ -15,7 +15,7 @@ import contextlib
 import functools
 import logging
 import math
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Container, Iterable, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -62,6 +62,8 @@ class Census:
     _longest_lease_s: float
     # Reads the parts that have changed on the disk, and says whether the log's files have not.
     _look_again: Callable[[], Awaitable[bool]] | None = None
+    # Has all files read, and says whether that has ended in time: see `storage/readings.py`.
+    _has_just_read: Callable[[], Awaitable[bool]] = lambda: asyncio.sleep(0, True)
 
     def __post_init__(self) -> None:
         self._state = self._archive.state
@@ -72,7 +74,7 @@ class Census:
     async def answer(self, channel: Channel, request: AskHoldings) -> None:
         if request.generation != self._archive.generation.number:
             raise DeclinedError("not-ready")
-        await channel.send(Content(), encode(await self._own_holdings()))
+        await channel.send(Content(), encode(await self._own_holdings(request.reads)))
 
     async def shortfall(self, zoned_s: int = 0) -> str:
         """Says why the job is not whole, or nothing if it is. It is counted afresh each time.
@@ -160,14 +162,14 @@ class Census:
     # Counting.
 
     async def _count(self, only_checked: bool) -> tuple[_Short, Answers] | None:
-        """A server's word for a file that it has not read since it started may be mistaken."""
+        """A server's word for a file that it has not just read may be mistaken."""
 
         def trusted(answers: Answers) -> Answers:
             staying = self._peers.staying
             there = (name for name in staying if name in answers)
             return {n: answers[n] for n in there if answers[n].is_checked or not only_checked}
 
-        if (answers := await self._look()) is None:
+        if (answers := await self._look(only_checked)) is None:
             return None
         filed = [number for number, each in enumerate(self._state.snapshots) if each.trunk_blob]
         parts, position = max(filed, default=-1) + 1, self._reader.needed_position
@@ -175,8 +177,8 @@ class Census:
         if not any(short):
             return short, answers
         await asyncio.sleep(LOOK_S)
-        seen = {*answers}
-        if (answers := await self._look()) is None:
+        seen, read = {*answers}, {name for name, each in answers.items() if each.is_checked}
+        if (answers := await self._look(only_checked, but=read)) is None:
             return None
         # A server that the first look missed may long have had the only replica of an open step.
         late = (answers[name] for name in answers.keys() - seen)
@@ -185,12 +187,13 @@ class Census:
         still = (blob for blob in needed if blob in short.blobs or blob in unseen)
         return await self._short(still, parts, position, trusted(answers)), answers
 
-    async def _look(self) -> Answers | None:
+    async def _look(self, reads: bool, but: Container[str] = ()) -> Answers | None:
         """None unless this server has read all that made the others keep or delete a blob."""
         if not (self._reader.ready and self._state.terms):
             return None
         asked = list(filter(self._peers.is_live, self._peers.holders))
-        said = zip(asked, await every(map(self._holdings_of, asked)), strict=True)
+        asking = (self._holdings_of(each, reads and each not in but) for each in asked)
+        said = zip(asked, await every(asking), strict=True)
         # A server that has yet to read of the zones may still place replicas by the old ones.
         zoned_s = self._peers.machines.zones.named_s
         answers = {server: held for server, held in said if held and held.zoned_s >= zoned_s}
@@ -204,17 +207,18 @@ class Census:
                 del answers[server]
         return answers if is_current else None
 
-    async def _holdings_of(self, server: str) -> Holdings | None:
+    async def _holdings_of(self, server: str, reads: bool) -> Holdings | None:
         if server == self._peers.name:
-            return await self._own_holdings()
+            return await self._own_holdings(reads)
         with contextlib.suppress(LinkError, msgspec.DecodeError):
             async with self._network.dial(server) as channel:
-                await channel.send(AskHoldings(self._archive.generation.number))
+                await channel.send(AskHoldings(self._archive.generation.number, reads))
                 await channel.receive(Content)
                 return msgspec.msgpack.decode(await channel.receive_payload(), type=Holdings)
         return None
 
-    async def _own_holdings(self) -> Holdings:
+    async def _own_holdings(self, reads: bool = False) -> Holdings:
+        has_read = not reads or await self._has_just_read()
         await self._archive.until_durable(self._state.position, FLUSH_S)
         await self._blobs.look_again()
         is_as_written = not self._look_again or await self._look_again()
@@ -223,7 +227,7 @@ class Census:
             placing=self._replicas.placing,
             parts=self._parts_held(),
             durable=self._archive.durable,
-            is_checked=is_as_written and self._is_checked(),
+            is_checked=has_read and is_as_written and self._is_checked(),
             zoned_s=self._peers.machines.zones.named_s,
             chain_hash=self._archive.chain_hash_at(self._archive.durable),
         )

@@ -22,6 +22,7 @@ from splitledger.protocol.entries import Round, Save
 from splitledger.protocol.ports import Blobs, Parts
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob, digest
+from splitledger.storage.readings import Readings
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.placement import REPLICAS, Replicas
@@ -55,6 +56,7 @@ class Repair:
     _parts: Parts
     _waits: Waits
     _scrub_parts: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+    _reread_records: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
 
     def __post_init__(self) -> None:
         self._state = self._archive.state
@@ -63,6 +65,7 @@ class Repair:
         self._duties: dict[Blob, None] = {}  # sums and checkpoints that belong on this disk
         self._logged: set[Blob] = set()  # every sum and checkpoint, wherever it belongs
         self.is_scrubbed = False
+        self.readings = Readings(self.scrub)
 
     async def run(self) -> None:
         await race(
@@ -235,10 +238,11 @@ class Repair:
 
     async def _keep_scrubbing(self) -> None:
         while True:
-            await self.scrub()
-            await asyncio.sleep(SCRUB_S)
+            await self.readings.read()
+            await self.readings.until_wanted(SCRUB_S)
 
     async def scrub(self) -> None:
+        await self._reread_records()
         await self._archive.scrub()
         for blob in self._blobs.held():
             await self._blobs.scan(blob)  # if that fails it is in doubt, and so lacking

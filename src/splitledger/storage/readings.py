@@ -1,0 +1,84 @@
+"""Has a server read its files before it tells an operator that they are whole.
+
+A bit that decays on the medium changes neither a file's size nor its time, and an operator may
+wipe the only other copy on the server's word. So each such question causes a *reading*.
+
+A large disk takes longer to read than a command should wait. The question is then answered with
+"not yet", and the reading counts for the questions of the next few minutes.
+"""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+
+from blake3 import blake3
+
+from splitledger.concurrency import Signal, now_s
+from splitledger.config.timing import READING_COUNTS_S, READING_PATIENCE_S
+from splitledger.protocol.ports import DamagedError
+from splitledger.protocol.steps import DIGEST_BYTES
+from splitledger.storage.blobs import blob_at, blob_folder
+from splitledger.storage.files import drop_from_cache, files_in
+from splitledger.storage.records import is_malformed, record_files, records_to_check
+
+_COUNTS_PER_SECOND_S = 20  # of reading, so that a script's questions keep no large disk busy
+
+
+class Readings:
+    def __init__(self, read: Callable[[], Awaitable[None]]) -> None:
+        self._read, self._changed = read, Signal()
+        self._begun = self._ended = self._wanted = 0  # readings
+        self._counts_until_s = -math.inf
+
+    async def read(self) -> None:
+        """Only one task may call this."""
+        self._begun, began_s = self._begun + 1, now_s()
+        await self._read()
+        if (took_s := now_s() - began_s) > READING_PATIENCE_S / 2:  # a question may await two
+            self._counts_until_s = now_s() + min(_COUNTS_PER_SECOND_S * took_s, READING_COUNTS_S)
+            self._wanted = self._begun
+        self._ended = self._begun
+        self._changed.notify()
+
+    async def until_wanted(self, timeout_s: float | None = None) -> None:
+        await self._changed.until(lambda: self._wanted > self._ended, timeout_s)
+
+    async def is_fresh(self, is_patient: bool = False) -> bool:
+        """Asks for a reading, and returns whether that has ended in time."""
+        if now_s() < self._counts_until_s:
+            return True
+        self._wanted = due = self._begun + 1
+        self._changed.notify()
+        return await self._changed.until(
+            lambda: self._ended >= due or now_s() < self._counts_until_s,
+            None if is_patient else READING_PATIENCE_S,
+        )
+
+
+async def has_decayed(state: Path) -> bool:
+    """Reads a closed job's log and replicas from the disk, whether or not its process runs."""
+    try:
+        await asyncio.to_thread(_read_all, state)
+    except (DamagedError, OSError):  # the job's own process can tell the two apart
+        return True
+    return False
+
+
+def _read_all(state: Path) -> None:
+    for path in (paths := record_files(state)):
+        drop_from_cache(path)
+    if paths[1:]:  # a journal, so the job's process may be writing
+        with records_to_check(state) as records:
+            records.check()
+    elif is_malformed(state):  # which, unlike SQLite, leaves no journal in the folder
+        raise DamagedError(f"the records in {state} are damaged")
+    for path in files_in(blob_folder(state), "*.safetensors"):
+        drop_from_cache(path)
+        so_far = blake3()
+        with contextlib.suppress(FileNotFoundError), path.open("rb") as file:  # if it is pruned
+            while chunk := file.read(1 << 20):
+                so_far.update(chunk)
+            if (blob := blob_at(path)) and blob.digest != so_far.digest(DIGEST_BYTES):
+                raise DamagedError(f"{path} does not have the digest in its name")
