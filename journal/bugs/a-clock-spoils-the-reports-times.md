@@ -1,11 +1,14 @@
-# Open: a clock that is set during `run` spoils the report's times
+# A clock that was set during `run` spoilt the report's times
 
 **Who found it.** An independent test of the core, on release 0.3.0.
 
-**What happened.** The time of day jumped an hour ahead. A run of 68 s reported 3,640 s, and a gap of an hour.
+**What happened.** The time of day jumped an hour ahead. A run of 68 s reported 3,640 s, and a gap of an hour. By the code, a clock that was
+put back also kept the console from missing a hospital for as long.
 
 **The cause.** The report subtracts the times of day in the histories and in the launcher's logbook.
 
-**The fix.** None has been tried yet. The launcher could note each jump against its monotonic clock.
+**The fix.** The launcher reads the time of day once. It and its nodes then count on from the machine's boot time. A resumed run begins no
+earlier than it was left. We did not note each jump instead, as a time before a jump back cannot be told from the same time after it. The
+console takes no time of its own records to lie in the future.
 
-**The test.** `tests/console/test_clock_jumps.py` is expected to fail.
+**The test.** `tests/console/test_clock_jumps.py`.

@@ -27,6 +27,10 @@ class BadInputError(Exception):
     """The user must correct something first. The message names the file, the key and the fix."""
 
 
+class ExpiredError(BadInputError):
+    """The node's certificate has expired, or its clock is wrong, which may mend itself."""
+
+
 class FatalError(Exception):
     """The run cannot go on safely, and starting it again will not help. The message says why."""
 

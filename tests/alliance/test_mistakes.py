@@ -116,3 +116,11 @@ def test_each_is_named_with_its_fix_and_loses_nothing(tmp_path: Path) -> None:
         root = kits.gather().root
     assert "every promise holds: 20 steps saved" in splitledger("verify", root).stdout
     splitledger("replay", root)
+
+
+def test_a_service_manager_is_not_told_to_give_up_on_a_wrong_clock(tmp_path, monkeypatch) -> None:
+    with Kits(tmp_path, "studies = [32]", "trunk_servers = 2") as kits:
+        kits.provision("--trial")
+    Authorities(kits.root / "authorities").issue(SERVER, kits.credentials(SERVER).folder, days=-1)
+    monkeypatch.setenv("SPLITLEDGER_GIVE_UP_STATUS", "78")
+    assert "expired on" in splitledger("serve", kits.kit(SERVER), status=2).stderr

@@ -18,7 +18,13 @@ from typing import NoReturn
 from splitledger import extras
 from splitledger.cli.shortages import shortages_outlasted
 from splitledger.collector import few_full_collections
-from splitledger.errors import UNCHECKED_STATUS, BadInputError, FatalError, UncheckedError
+from splitledger.errors import (
+    UNCHECKED_STATUS,
+    BadInputError,
+    ExpiredError,
+    FatalError,
+    UncheckedError,
+)
 from splitledger.monitoring import escaping, logs
 from splitledger.outcomes import outcome_of, tell_parent
 
@@ -40,6 +46,8 @@ def main() -> None:
                 _run_command()
         else:
             _run_command()
+    except ExpiredError as error:
+        _fail(2, str(error))
     except BadInputError as error:
         _give_up(2, str(error))
     except UncheckedError as error:

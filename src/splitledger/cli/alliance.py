@@ -41,7 +41,9 @@ def provision(
     trial: Annotated[
         bool,
         typer.Option(
-            "--trial", help="For a trial: also create the hospitals' keys and secrets here."
+            "--trial",
+            help="For a trial without patient data: create the hospitals' keys and secrets here, "
+            "copy their studies, accept unprotected labels, and allow any machines and zones.",
         ),
     ] = False,
 ) -> None:

@@ -26,7 +26,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from splitledger.config.folder import STARTING_WEIGHTS
 from splitledger.config.node import role_of
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, ExpiredError
 from splitledger.identity.certificates import PEM, Certificate, subject
 from splitledger.protocol.entries import Voucher
 from splitledger.protocol.signatures import Signer
@@ -214,7 +214,7 @@ class Credentials:
                 "CERTIFICATE.pem`."
             )
         if (own := Certificate.read(self.certificate)).has_expired:
-            raise BadInputError(
+            raise ExpiredError(
                 f"{self.certificate} expired on {own.expiry}, if this machine's clock is right. "
                 f"{RENEW}. Nothing is lost meanwhile."
             )
