@@ -142,11 +142,11 @@ class Kits(contextlib.ExitStack):
             policy = replace(config.policy or Policy(), allow_unprotected_labels=True)
             write_toml(path, replace(config, policy=policy))
 
-    def start(self, *names: str, command: str = "start") -> None:
+    def start(self, *names: str, command: str = "start", options: tuple[str, ...] = ()) -> None:
         for name in names:
             with (self.home / f"{name}.log").open("ab") as log:
                 self.processes[name] = process = subprocess.Popen(
-                    [*SPLITLEDGER, command, self.kit(name)],
+                    [*SPLITLEDGER, command, self.kit(name), *options],
                     stderr=log,
                     start_new_session=True,
                     preexec_fn=dying_with_us(),
@@ -155,8 +155,9 @@ class Kits(contextlib.ExitStack):
 
     def start_bare(self, *names: str) -> None:
         """Starts each node's process for the job directly, for a test that strikes that process."""
+        options = {"hospital": ("--served", "0"), "trunk": ("--share", "null"), "ledger": ()}
         for name in names:
-            self.start(name, command=role_of(name))
+            self.start(name, command=role_of(name), options=options[role_of(name)])
 
     def said_by(self, name: str) -> str:
         return (self.home / f"{name}.log").read_text()

@@ -60,7 +60,8 @@ def test_code_that_the_site_has_not_allowed_is_never_imported(tmp_path: Path) ->
         name="hospital-0", run="run", job="job.toml", credentials="keys", state=".", servers={}
     )
     write_toml(tmp_path / "node.toml", node)
-    assert "policy.model_code" in splitledger("hospital", tmp_path / "node.toml", status=2).stderr
+    said = splitledger("hospital", tmp_path / "node.toml", "--served", 0, status=2)
+    assert "policy.model_code" in said.stderr
     assert not (tmp_path / "ran").exists()
 
 

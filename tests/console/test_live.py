@@ -61,7 +61,7 @@ def test_an_operator_watches_nodes_fail(page: Page, tmp_path: Path) -> None:
         kits.provision("--trial")
         kits.start(*kits.job.members, *kits.job.servers, "hospital-0")
         site_file, said = tmp_path / "site.prom", tmp_path / "said.jsonl"
-        options = ["--log-format", "json", "--metrics-file", site_file]
+        options = ["--served", "0", "--log-format", "json", "--metrics-file", site_file]
         strikes = Strikes(tmp_path, signal.SIGSTOP)
         with said.open("w") as out:
             command = [*strikes.program("hospital-1"), "hospital", kits.kit("hospital-1"), *options]

@@ -65,7 +65,9 @@ def test_a_server_runs_only_code_with_the_offers_digest(alliance: RunFolder, tmp
     server = Site(alliance, tmp_path, "trunk-0")
     job = offered(server, running_a_command(tmp_path / "ran"))
     lay_out(server.copy, job)
-    splitledger("trunk", folder_of(server.copy, job).node_file("trunk-0"), status=2)
+    splitledger(
+        "trunk", folder_of(server.copy, job).node_file("trunk-0"), "--share", "null", status=2
+    )
     assert not (tmp_path / "ran").exists()
 
 

@@ -125,7 +125,8 @@ def test_kits(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
         assert kits.processes["hospital-0"].wait(100) == 1
         assert f"{private}.png has changed" in kits.said_by("hospital-0")
         assert (
-            f"{private}.png: has another picture" in splitledger("hospital", kit, status=2).stderr
+            f"{private}.png: has another picture"
+            in splitledger("hospital", kit, "--served", 0, status=2).stderr
         )
     sent = b"".join(path.read_bytes() for path in (tmp_path / "wire").iterdir())
     assert b"AskSnapshots" in sent and b"Vote" in sent

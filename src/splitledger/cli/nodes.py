@@ -82,6 +82,9 @@ def hospital(
     checks_log: Annotated[bool, typer.Option("--checks-log", hidden=True)] = False,
 ) -> None:
     """Run a hospital, until it has trained on all its studies and stored its final snapshot."""
+    if not (ended or unfinished or served is not None or _is_under_run("hospital", kit)):
+        start(kit, form, metrics_file)
+        return
     with _started("hospital", kit, form) as config:
         numerics.pin()
         keep_heap_small()
@@ -107,6 +110,9 @@ def trunk(
     share: Annotated[str | None, typer.Option(hidden=True)] = None,  # from `serve`, as JSON
 ) -> None:
     """Run a trunk server."""
+    if not (share or _is_under_run("trunk", kit)):
+        start(kit, form)
+        return
     with _started("trunk", kit, form) as config:
         numerics.pin()
         keep_heap_small()
@@ -171,6 +177,21 @@ def _require_within_total(kit: Path, config: NodeConfig) -> None:
         consent.require_within_total(copy, copy.queue.first, policy)
 
 
+def _is_under_run(role: str, kit: Path) -> bool:
+    """Any other node must follow the queue, so its command means `start`."""
+    return RunFolder(Path(_node_file_of(role, kit).job).parent).is_on_one_machine
+
+
+def _node_file_of(role: str, kit: Path) -> NodeConfig:
+    config = load_kit(kit)
+    if role_of(config.name) != role:
+        raise BadInputError(
+            f"{kit}: `name` is {config.name}, which is not a {role} node. Use `splitledger start "
+            f"{kit}`."
+        )
+    return config
+
+
 def _role_in(kit: Path, metrics_file: Path | None) -> str:
     role = role_of(load_kit(kit).name)
     if role not in ("hospital", "trunk", "ledger"):
@@ -199,12 +220,7 @@ def _lasting_objects() -> Iterator[None]:
 @contextlib.contextmanager
 def _started(role: str, kit: Path, form: LogFormat) -> Iterator[NodeConfig]:
     """Checks the kit and starts the node's log. A log in JSON also gets the error that ends it."""
-    config = load_kit(kit)
-    if role_of(config.name) != role:
-        raise BadInputError(
-            f"{kit}: `name` is {config.name}, which is not a {role} node. Use `splitledger start "
-            f"{kit}`."
-        )
+    config = _node_file_of(role, kit)
     extras.require(role)
     from splitledger.identity.credentials import Credentials
 
