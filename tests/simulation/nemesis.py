@@ -9,11 +9,14 @@ import asyncio
 import collections
 import typing
 from collections.abc import Callable, Sequence
+from unittest import mock
 
 from splitledger.config.job import MEMBERS
 from splitledger.protocol.entries import GroupCommit, Seal, decode_entry
 from splitledger.protocol.points import Point
+from splitledger.protocol.sightings import Roll
 from splitledger.protocol.steps import Blob, StepId
+from splitledger.trunk.coordination.attendance import Attendance
 from tests.simulation.disk import Contents, Disk, Harm
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.members import Files, Member, copy_of
@@ -327,6 +330,10 @@ class Nemesis:
         if not machine.is_server:
             if (self._alliance.shape.job.retire_after_s or float("inf")) > 60:
                 self._later(lambda: self._operator.retire(machine.name))
+            else:  # as `run` tells its servers, which retire no majority that has only gone silent
+                stopped = tuple(each.name for each in self._alliance.hospitals if each.is_gone)
+                told = mock.patch.object(Attendance, "roll", Roll(stopped=stopped))
+                self._alliance._patches.enter_context(told)
         elif (
             self._zones_of(self._staying()) == 1 or self._has_drained or self._chance.random() < 0.5
         ):

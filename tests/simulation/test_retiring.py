@@ -10,7 +10,8 @@ from splitledger.config.job import Job
 from splitledger.config.versions import FIRST, NEWEST
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.protocol.entries import Mark, encode
-from splitledger.protocol.sightings import Sightings
+from splitledger.protocol.sightings import Roll, Sightings
+from splitledger.trunk.coordination.attendance import Attendance
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.members import Member
 from tests.simulation.outsiders import Operator
@@ -63,12 +64,13 @@ def test_nobody_is_retired_while_no_hospital_can_reach_the_servers(hospitals: in
         assert saves_within(alliance, 15)
 
 
+@pytest.mark.parametrize("versions", [FIRST, NEWEST])
 @pytest.mark.parametrize("is_trained_meanwhile", [False, True])
 def test_nobody_is_retired_on_the_word_of_a_hospital_beside_the_servers(
-    is_trained_meanwhile: bool,
+    is_trained_meanwhile: bool, versions
 ) -> None:
-    """Their uplink is down. In a run of 0.2.0, that hospital may even store its final part."""
-    studies, versions = (3200, FIRST) if is_trained_meanwhile else (3_200_000, NEWEST)
+    """Their uplink is down. That hospital may even store its final part."""
+    studies = 3200 if is_trained_meanwhile else 3_200_000
     with running(studies, 32, 32, versions=versions) as alliance:
         (beside, *far), replay = alliance.hospitals, alliance.oracle.replay
         beside.slowness = 10
@@ -79,13 +81,39 @@ def test_nobody_is_retired_on_the_word_of_a_hospital_beside_the_servers(
             assert "`splitledger retire DIR hospital-1`" in coordinator_of(alliance).says()
 
 
-def test_absent_hospitals_are_retired_though_they_are_the_majority() -> None:
+def test_absent_hospitals_are_retired_though_they_are_the_majority(monkeypatch) -> None:
+    """Their programs were seen to end, so it is not the servers that are cut off."""
     with running(640, 3_200_000, 3_200_000) as alliance:
         for absent in alliance.hospitals[1:]:
             absent.is_gone = True
-            absent.go_down(power=True)
+            absent.go_down(power=False)
+        monkeypatch.setattr(Attendance, "roll", Roll(stopped=("hospital-1", "hospital-2")))
+        run_for(alliance, 3)
+        monkeypatch.setattr(Attendance, "roll", Roll())
         run_for(alliance, 2.5 * RETIRE_AFTER_S)
         assert len(alliance.oracle.replay.retired) == 2
+
+
+def test_a_hospital_whose_program_runs_is_not_retired_though_it_asks_for_nothing(monkeypatch):
+    monkeypatch.setattr(Attendance, "roll", Roll(present=("hospital-1",)))
+    with running(32, 32, absent=1) as alliance:
+        run_for(alliance, 3 * RETIRE_AFTER_S)
+        assert not alliance.oracle.replay.retired
+        monkeypatch.setattr(Attendance, "roll", Roll())
+        run_for(alliance, 1.5 * RETIRE_AFTER_S)
+        assert list(alliance.oracle.replay.retired) == ["hospital-1"]
+
+
+def test_a_finished_hospital_that_has_fallen_silent_too_is_no_witness(monkeypatch) -> None:
+    monkeypatch.setattr(Attendance, "roll", Roll(present=("hospital-0", "hospital-1")))
+    with running(640, 32) as alliance:
+        finished, late = alliance.hospitals
+        alliance.world.run(lambda: not alliance.oracle.replay.sites[late.name].untrained)
+        with cut(alliance, [late], alliance.servers):
+            alliance.world.run(lambda: finished.has_finished)
+            monkeypatch.setattr(Attendance, "roll", Roll())
+            run_for(alliance, 3 * RETIRE_AFTER_S)
+            assert not alliance.oracle.replay.retired
 
 
 def test_by_default_a_run_waits_for_an_absent_hospital_and_says_so() -> None:

@@ -37,8 +37,10 @@ from splitledger.process import waiting_for
 from splitledger.protocol.generations import AWAITED_RECOVERY
 from splitledger.protocol.messages import Status
 from splitledger.protocol.rounds import checkpoint_of
+from splitledger.protocol.sightings import Roll
 from splitledger.storage import room
 from splitledger.storage.blobs import blob_at, blob_folder
+from splitledger.storage.roll import write_roll
 from splitledger.whole_files import files_in
 
 log = logging.getLogger(__name__)
@@ -334,6 +336,11 @@ class Cluster:
             with self.logbook.outage(EVERY_NODE, restarts=False):
                 await self.changed.until(lambda: not is_paused())
 
+    def _roll(self) -> Roll:
+        sites = [node for name, node in self.nodes.items() if name in self.job.hospitals]
+        present = tuple(site.name for site in sites if site.pid and not site.is_paused)
+        return Roll(present, tuple(site.name for site in sites if site.name not in present))
+
     async def _keep_logbook(self, stretch: Stretch) -> None:
         """Saves as it goes, so that little is forgotten if the launcher is killed."""
         while True:
@@ -343,5 +350,7 @@ class Cluster:
             stretch.end = time_of_day_s()
             try:
                 self.logbook.save(self.folder)
+                if self.job.retire_after_s:
+                    write_roll(self.folder.launcher, self._roll())
             except OSError as error:
                 log.warning("cannot write to %s: %s", self.folder.launcher, error.strerror)

@@ -54,6 +54,7 @@ from splitledger.protocol.queue import Queued
 from splitledger.storage.log_end import LogEnd
 from splitledger.storage.queue_log import BookmarkFile
 from splitledger.storage.readings import Readings, has_decayed
+from splitledger.storage.roll import write_roll
 from splitledger.transport.door import Door
 from splitledger.trunk.share import Closing, Share, checked_path, starting_path
 
@@ -127,8 +128,13 @@ class Server(Node):
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         steward = Steward(self._copy, self._scribe, self._desk, self._contacts, self.is_for_one_job)
         own = self._found, self._enrol, self._pass_on_revocations, self._free_the_ledger
-        desks = self._desk.try_the_disk, self._desk.withdrawals.hand_in
+        desks = self._desk.try_the_disk, self._desk.withdrawals.hand_in, self._call_the_roll
         return [*super()._chores(), steward.keep_jobs_going, *desks, *own, self._read_if_asked]
+
+    async def _call_the_roll(self) -> None:
+        """Only a job that retires its absent hospitals needs to know whose `serve` runs."""
+        if any(job.job.retire_after_s for job in self._copy.queue.open):
+            await asyncio.to_thread(write_roll, self._copy.kit.queue, self._door.roll())
 
     async def _found(self) -> None:
         """Begins the queue, with whatever release 0.2.0 has left."""

@@ -2,13 +2,24 @@
 
 `status` shows the releases. And a hospital that calls on another wire is there, although no server
 can talk to it, so it must not be retired as absent while it waits for its upgrade.
+
+Nor must a hospital be retired that runs but asks for no news, as when it reads its scans or its
+egress record has no room. The `serve` or `run` of this server keeps a *roll* of those.
 """
 
 from collections.abc import Iterable, Mapping
+from typing import NamedTuple
 
 from splitledger.config.job import MEMBERS
 from splitledger.config.timing import CORE_REVOCATIONS_EVERY_S, timing
 from splitledger.protocol.messages import RaftRole, Sighting, Surroundings
+
+
+class Roll(NamedTuple):
+    """A hospital that is in neither list has fallen silent, or is at another server."""
+
+    present: tuple[str, ...] = ()  # the hospitals whose programs run
+    stopped: tuple[str, ...] = ()  # those whose programs were just seen to end
 
 
 class Sightings:
@@ -17,6 +28,7 @@ class Sightings:
     def __init__(self) -> None:
         self._last: dict[str, tuple[str, float]] = {}  # each caller's release, and when it called
         self._of_other_wires: set[str] = set()
+        self.roll = Roll()
 
     def note(self, caller: str, numbers: Iterable[int], now_s: float) -> None:
         self._last[caller] = named(numbers), now_s

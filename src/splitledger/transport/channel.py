@@ -14,6 +14,7 @@ Keys are changed by changing connections, since Python's `ssl` cannot send a Key
 
 import asyncio
 import contextlib
+import select
 import struct
 import time
 from collections.abc import Iterator
@@ -149,6 +150,12 @@ class TlsChannel:
 
     def hang_up(self) -> None:
         self._socket.hang_up()
+
+    def has_hung_up(self) -> bool:
+        """Says whether the peer's machine has ended the connection, which no cut link can do."""
+        watched = select.poll()
+        watched.register(self._socket.fileno(), select.POLLRDHUP)
+        return bool(watched.poll(0))
 
     def silent_s(self) -> float:
         with contextlib.suppress(LinkError, OSError):

@@ -15,12 +15,15 @@ import socket
 import struct
 from collections.abc import Callable
 
-from splitledger.concurrency import race
-from splitledger.config.timing import RETRY_AT_ONCE_S, RETRY_SOON_S
+from splitledger.concurrency import now_s, race
+from splitledger.config.node import role_of
+from splitledger.config.timing import HERE_S, RETRY_AT_ONCE_S, RETRY_SOON_S
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.messages import OtherJob
 from splitledger.protocol.ports import Handler
 from splitledger.protocol.release import QUEUE, job_in
+from splitledger.protocol.sightings import Roll
+from splitledger.transport.channel import TlsChannel
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.routes import until_readable
 
@@ -84,6 +87,26 @@ class Door(TlsNetwork):
         self, credentials: Credentials, servers: dict[str, str], listen: str | None
     ) -> None:
         super().__init__(credentials, servers, listen, job=QUEUE, takes_orders=True)
+        self._of_hospitals: set[TlsChannel] = set()
+        self._hung_up_s: dict[str, float] = {}  # when each hospital last did
+
+    def roll(self) -> Roll:
+        """A hospital's `serve` keeps dialling the servers, even while it may send no message."""
+        present = {each.peer for each in self._of_hospitals if not each.has_hung_up()}
+        lately = (name for name, at_s in self._hung_up_s.items() if now_s() < at_s + 2 * HERE_S)
+        stopped = {*lately, *(each.peer for each in self._of_hospitals)} - present
+        return Roll(tuple(sorted(present)), tuple(sorted(stopped)))
+
+    async def _answer(self, channel: TlsChannel, handler: Handler) -> None:
+        if role_of(channel.peer) != "hospital":
+            return await super()._answer(channel, handler)
+        self._of_hospitals.add(channel)
+        try:
+            return await super()._answer(channel, handler)
+        finally:
+            self._of_hospitals.remove(channel)
+            if channel.has_hung_up():
+                self._hung_up_s[channel.peer] = now_s()
 
     async def serve_jobs(
         self,

@@ -26,6 +26,7 @@ from splitledger.protocol.budget import holds_a_pass, left_by_rounds
 from splitledger.protocol.generations import Generation
 from splitledger.protocol.machines import FEWEST_ZONES, Machines
 from splitledger.protocol.models import ModelError, TrunkSizes
+from splitledger.protocol.sightings import Sightings
 from splitledger.protocol.turns import FIRST_TURN
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles, files_in, move_aside, part_path
@@ -33,6 +34,7 @@ from splitledger.storage.log_end import LogEnd
 from splitledger.storage.ownership import own_records, server_of
 from splitledger.storage.queue_log import BookmarkFile
 from splitledger.storage.records import record_files
+from splitledger.storage.roll import read_roll
 from splitledger.storage.room import Gauge
 from splitledger.storage.stamps import WatchedRecords, stamp_of
 from splitledger.storage.stored_note import StoredNote
@@ -187,6 +189,13 @@ async def _keep_sharing(server: TrunkServer, model: ForkedTrunk, share: Share) -
         await asyncio.sleep(LOOK_S)
 
 
+async def _keep_reading_the_roll(folder: Path, sightings: Sightings) -> None:
+    while True:
+        with contextlib.suppress(OSError, RuntimeError):  # the latter for want of a thread
+            sightings.roll = await asyncio.to_thread(read_roll, folder)
+        await asyncio.sleep(LOOK_S)
+
+
 def _window(
     config: NodeConfig, job: Job, label: str, ledger: EtcdLedger, share: Share | None
 ) -> Window:
@@ -300,6 +309,9 @@ async def _live(
                 if share
                 else [until_replaced(generation.rank, revocations, credentials, members)]
             )
+            parents = Path(share.queue) if share else RunFolder(Path(config.job).parent).launcher
+            if is_open and job.retire_after_s:
+                later.append(_keep_reading_the_roll(parents, network.sightings))
             await race(
                 run(server),
                 keep_up(network, waits) if is_open else watch(network, waits),

@@ -237,6 +237,8 @@ class Attachment:
             entries=entries,
             hospitals=self._attendance.lately_here(),
             absences=self._attendance.absences,
+            present=[*self._attendance.roll.present],
+            stopped=[*self._attendance.roll.stopped],
             memory=self._memory(),
             turned_away=turned_away,
             delays=self._delays() if are_delays_due else None,

@@ -5,8 +5,9 @@ calls with a release that has another wire. Servers report that, and the coordin
 only absent hospitals could advance the run, or if most hospitals are absent.
 
 Retiring is final, so absence retires a hospital only if the job sets `retire_after_s`. Only time in
-which a hospital that has trained all its steps is kept waiting counts. That hospital also shows
-that the servers can be reached.
+which a hospital that has trained all its steps is kept waiting counts, and no time in which a
+server's roll has the absent hospital as running. If most hospitals fall silent, the servers' own
+link may be cut. Time then counts only against those whose programs were seen to end.
 
 The counts go out with each heartbeat, so that they outlast an election. A server may have missed
 later heartbeats, and so a hospital's return. So a coordinator goes by the least count of all.
@@ -23,7 +24,7 @@ from splitledger.config.timing import AWAY_S, HERE_S, LOOK_S
 from splitledger.config.versions import FIRST
 from splitledger.protocol.messages import Absence, Absences
 from splitledger.protocol.ports import Channel
-from splitledger.protocol.sightings import Sightings
+from splitledger.protocol.sightings import Roll, Sightings
 from splitledger.protocol.state import State
 
 log = logging.getLogger(__name__)
@@ -34,8 +35,14 @@ class Attendance:
         self.absences: Absences | None = None  # None until it has heard or made a count
         self._state, self._sightings = state, sightings or Sightings()
         self._seen: set[str] = set()  # by any server, since the coordinator last looked
+        self._present: set[str] = set()  # on any server's roll, likewise
+        self._has_stopped: dict[str, bool] = {}  # as the last roll with each hospital had it
         self._here_s: dict[str, float] = {}  # when each hospital was last seen by this one
         self._recomputing: list[Channel] = []
+
+    @property
+    def roll(self) -> Roll:
+        return self._sightings.roll
 
     def came(self, hospital: str) -> None:
         self._here_s[hospital] = now_s()
@@ -73,6 +80,12 @@ class Attendance:
         self._seen.update(hospitals)
         self._end_absences(hospitals)
 
+    def hear_roll(self, present: list[str], stopped: list[str]) -> None:
+        known = self._state.accounts.keys()
+        self._has_stopped |= {name: name not in present for name in known & {*present, *stopped}}
+        self._present |= known & present
+        self._end_absences(present)
+
     def compare(self, theirs: Absences | None) -> None:
         """Lowers the counts to those of a server that has just come to this coordinator."""
         if theirs is not None:
@@ -96,13 +109,15 @@ class Attendance:
                 await asyncio.sleep(2 * LOOK_S)
                 took_s, seen, self._seen = now_s() - before_s, self._seen, set()
                 could_see = took_s <= 2 * LOOK_S + HERE_S and is_watching()
-                counts = could_see and not self._state.paused and self._are_witnessed(seen)
+                running, self._present = seen | self._present, set()
+                blamed = self._surely_absent(running)
+                counts = could_see and not self._state.paused and blamed is not None
                 watched_s = watched_s + took_s if counts else 0.0
                 absent = [name for name in self._state.awaited_hospitals() if name not in seen]
                 if counts and retire_after_s is not None:
                     self.absences = {
                         name: Absence(self._absent_s(name) + took_s, self._progress(name))
-                        for name in absent
+                        for name in blamed or ()
                     }
                 missed = self._missed(absent)
                 missed_s = missed_s + took_s if missed and could_see else 0.0
@@ -126,15 +141,21 @@ class Attendance:
         if before := self.absences:
             self.absences = {name: of for name, of in before.items() if name not in hospitals}
 
-    def _are_witnessed(self, seen: set[str]) -> bool:
-        """Returns whether a hospital with no steps left is here, or has filed its final part."""
+    def _surely_absent(self, running: set[str]) -> list[str] | None:
+        """Returns the hospitals against which the time counts, or None if nothing can be told."""
         state, hospitals = self._state, self._state.batches_by_hospital()
         filed = state.snapshots[-1].parts if state.is_trained else {}
-        witnesses = [name for name in hospitals if name in seen or name in filed]
+        # One that has filed its final part may have gone home, unless it has fallen silent too.
+        gone_home = {name for name in filed if self._has_stopped.get(name, True)}
+        witnesses = hospitals.keys() & (running | gone_home)
+        if all(hospitals[name].left for name in witnesses):
+            return None
+        absent = [name for name in state.awaited_hospitals() if name not in running]
+        if 2 * len(witnesses) >= len(hospitals):
+            return absent
         # Release 0.2.0 set the key without being asked, and promised to retire no majority.
-        if state.rules == FIRST.rules and 2 * len(witnesses) < len(hospitals):
-            return False
-        return any(not hospitals[name].left for name in witnesses)
+        stopped = [] if state.rules == FIRST.rules else [*filter(self._has_stopped.get, absent)]
+        return stopped or None
 
     def _missed(self, absent: list[str]) -> list[str]:
         """Returns the absent hospitals of which the operator should be told."""

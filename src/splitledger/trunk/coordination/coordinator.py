@@ -153,6 +153,7 @@ class Coordinator:
         self._scheduler.note(server, report, now_s())
         self._lags.note(report, now_s())
         self._attendance.seen(report.hospitals)
+        self._attendance.hear_roll(report.present, report.stopped)
         if report.entries:
             self._commits.add(
                 each for each in report.entries if isinstance(each, Seal) or each.server == server
