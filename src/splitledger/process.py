@@ -17,10 +17,17 @@ from splitledger.config.chosen import USABLE_SHARE
 from splitledger.config.timing import LOOK_S
 from splitledger.errors import StartAgainError, is_passing
 from splitledger.protocol.ports import Args, DamagedError, R
-from splitledger.storage import room
+from splitledger.storage import memory, room
+from splitledger.storage.bad_sectors import BadSectors
 from splitledger.storage.blobs import blob_folder
 from splitledger.storage.files import exclusive, identity_of, lock_path, part_path
-from splitledger.storage.records import MalformedError, is_malformed, records_path, set_aside
+from splitledger.storage.records import (
+    MalformedError,
+    is_malformed,
+    records_path,
+    set_aside,
+    set_aside_if_unreadable,
+)
 from splitledger.threads import Threads
 
 log = logging.getLogger(__name__)
@@ -114,8 +121,13 @@ async def _outlive_damage(
     state: Path, node: Callable[[Waits], Coroutine[Any, Any, None]], waits: Waits
 ) -> None:
     damage: DamagedError | None = None
+    bad_sectors, has_failed = BadSectors(), False
     while True:
         try:
+            if has_failed and (aside := set_aside_if_unreadable(state, bad_sectors)):
+                log.warning("a part of its records never reads, so they were moved to %s", aside)
+                damage = None
+            has_failed = False
             if damage and (not isinstance(damage, MalformedError) or is_malformed(state)):
                 aside = set_aside(state)
                 log.warning("%s: the damaged records have been moved to %s", damage, aside)
@@ -128,6 +140,7 @@ async def _outlive_damage(
             elif isinstance(cause, StartAgainError):
                 log.info("restarts, because %s", cause)
             elif isinstance(cause, OSError) or is_passing(cause):
+                has_failed = True
                 log.warning("cannot use the disk or memory, and will restart: %r", cause)
                 with waits.on(f"its disk or memory ({cause})"):
                     await asyncio.sleep(2 * Waits.NOTICE_S)
@@ -170,10 +183,8 @@ def say_waiting(path: Path, words: str) -> bool:
 
 def usable_memory_bytes() -> int:
     """Returns how much of this machine's memory nodes may take, or of a container's if less."""
-    memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    with contextlib.suppress(OSError, ValueError):  # there is no limit
-        memory_bytes = min(memory_bytes, int(Path("/sys/fs/cgroup/memory.max").read_text()))
-    return int(USABLE_SHARE * memory_bytes)
+    installed_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    return int(USABLE_SHARE * memory.total_bytes(installed_bytes))
 
 
 @contextlib.contextmanager

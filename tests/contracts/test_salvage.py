@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import errno
+import itertools
+import os
 import random
 import shutil
 import sqlite3
@@ -23,6 +25,7 @@ from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import NO_OP, encode
 from splitledger.protocol.generations import FIRST_GENERATION, Generation
 from splitledger.protocol.ports import DamagedError, Row
+from splitledger.storage import bad_sectors, memory
 from splitledger.storage.files import PartFiles, identity_of, make_folder
 from splitledger.storage.ownership import own_records
 from splitledger.storage.records import (
@@ -108,9 +111,9 @@ def test_nothing_is_concluded_from_large_records_whose_reads_fail_now_and_then(t
 
     write(write(tmp_path, ROWS) / "damaged-1", ROWS)
     with mock.patch("sqlite3.connect", flaky):
-        for look in (lambda: is_malformed(tmp_path)), (lambda: list(salvage(tmp_path, ["log"]))):
-            with pytest.raises(OSError, match="differently"):
-                look()
+        with pytest.raises(OSError, match="differently"):
+            is_malformed(tmp_path)
+        assert list(salvage(tmp_path, ["log"])) == [ROWS]
     assert not is_malformed(tmp_path) and list(salvage(tmp_path, ["log"])) == [ROWS]
 
 
@@ -150,7 +153,15 @@ def test_a_second_look_finds_all_damage_that_sqlite_finds(tmp_path: Path) -> Non
 
 @pytest.mark.parametrize(
     ("is_of_0_2", "page", "most_lost"),
-    [(False, 0, 0), (False, 2, 0), (False, 8, 20), (True, 0, 0), (True, 8, 20)],
+    [
+        (False, 0, 0),
+        (False, 2, 0),
+        (False, 8, 20),
+        (True, 0, 0),
+        (True, 8, 20),
+        (False, 1, 0),
+        (True, 1, 12),
+    ],
 )
 def test_a_damaged_page_costs_only_its_own_records(tmp_path, is_of_0_2, page, most_lost) -> None:
     if is_of_0_2:
@@ -164,6 +175,64 @@ def test_a_damaged_page_costs_only_its_own_records(tmp_path, is_of_0_2, page, mo
     set_aside(tmp_path)
     (rows,) = salvage(tmp_path, ["log"])
     assert set(rows) <= set(ROWS) and len(rows) >= len(ROWS) - most_lost
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_rows_of_every_size_outlive_the_pages_above_them(tmp_path: Path, seed: int) -> None:
+    chance = random.Random(seed)
+    sizes = [*range(4030, 4070), *(chance.randrange(20_000) for _ in range(600))]
+    rows = [("log", key**5, chance.randbytes(size)) for key, size in enumerate(sizes)]
+    with contextlib.closing(SqliteRecords(write(tmp_path, rows[:-9]), Waits())) as records:
+        asyncio.run(records.write(rows[-9:]))  # which stay in the journal
+        aside = shutil.copytree(tmp_path, tmp_path / "damaged-1")
+    with records_path(aside).open("r+b") as file:
+        for at, kind in enumerate(file.read()[::PAGE_BYTES]):
+            if kind in (5, ord("S")):  # the inner pages, and the header
+                file.seek(at * PAGE_BYTES), file.write(chance.randbytes(PAGE_BYTES))
+    assert list(salvage(tmp_path, ["log"])) == [rows]
+
+
+@pytest.mark.parametrize("fails", ["one page", "any page", "every page"])
+def test_only_a_page_that_never_reads_has_the_records_set_aside(tmp_path, monkeypatch, fails):
+    looks, pread = itertools.count(), os.pread
+
+    def read(descriptor: int, size: int, offset: int) -> bytes:
+        if fails == "every page" or offset == PAGE_BYTES * bad:
+            raise OSError(errno.EIO, "I/O")
+        return pread(descriptor, size, offset)
+
+    async def node(_: Waits) -> None:
+        nonlocal bad
+        bad = 8 + (look := next(looks)) * (fails == "any page")
+        if records_path(tmp_path).exists() and look < 9:
+            raise OSError(errno.EIO, "I/O")
+
+    bad = 8
+    write(tmp_path, ROWS)
+    monkeypatch.setattr(os, "pread", read)
+    monkeypatch.setattr(Waits, "NOTICE_S", 0)
+    monkeypatch.setattr(bad_sectors, "now_s", itertools.count(0, 20).__next__)
+    asyncio.run(live_in(tmp_path, node))
+    taken_back = [len(rows) > 180 for rows in salvage(tmp_path, ["log"])]
+    assert taken_back == [True] * (fails == "one page")
+
+
+@pytest.mark.parametrize(
+    ("group", "files", "prefix"),
+    [
+        ("0::/unit/own", ["unit/memory.max", "unit/memory.current"], ""),
+        ("4:memory:/gone", [f"memory/memory.{of}_in_bytes" for of in ("limit", "usage")], "total_"),
+    ],
+)
+def test_a_containers_limit_counts_as_the_memory(tmp_path, monkeypatch, group, files, prefix):
+    limit, usage = (tmp_path / name for name in files)
+    make_folder(limit.parent), limit.write_text("900000"), usage.write_text("800000")
+    limit.with_name("memory.stat").write_text(f"{prefix}active_file 1\n{prefix}inactive_file 99999")
+    (tmp_path / "groups").write_text(group)
+    monkeypatch.setattr(memory, "_OWN_GROUPS", tmp_path / "groups")
+    monkeypatch.setattr(memory, "_GROUPS", tmp_path)
+    write(tmp_path / "damaged-1", ROWS)
+    assert memory.available_bytes() == 200_000 and not list(salvaged_logs(tmp_path))
 
 
 def stored(entries: list[bytes], generation: Generation = FIRST_GENERATION) -> list[Row]:

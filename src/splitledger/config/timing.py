@@ -87,6 +87,7 @@ ABSENT_S = 60.0  # after this long, a failed server's replicas are made again el
 REPAIR_S = 0.5
 CENSUS_S = 30.0  # the coordinator counts the copies of everything at least this often
 SCRUB_S = 3600.0
+BAD_SECTOR_S = 60.0  # a page that fails so long, while the others read well, is damaged
 READING_PATIENCE_S = 5.0  # a count waits so long for a server to read all its files
 READING_COUNTS_S = 600.0  # and a reading that takes longer answers for at most so long afterwards
 

@@ -17,15 +17,14 @@ import os
 import sqlite3
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import TypeVar
 
-import psutil
 from blake3 import blake3
 
 from splitledger.concurrency import Waits
 from splitledger.errors import StartAgainError
 from splitledger.protocol.ports import DamagedError, Row
-from splitledger.storage import sqlite_image
+from splitledger.storage import sqlite_image, sqlite_pages
+from splitledger.storage.bad_sectors import BadSectors, read_or_blank
 from splitledger.storage.files import (
     drop_from_cache,
     files_in,
@@ -35,12 +34,12 @@ from splitledger.storage.files import (
     move_aside,
     sync_folder,
     write_again,
+    write_durably,
 )
+from splitledger.storage.memory import available_bytes
 from splitledger.threads import Threads
 
 log = logging.getLogger(__name__)
-
-T = TypeVar("T")
 
 # The keys have an index of their own. In a table `WITHOUT ROWID`, as those of release 0.2.0 are,
 # a search reads the whole value of each key that it passes, and a checkpoint may have many MB.
@@ -63,13 +62,11 @@ _DAMAGE = (
 _PIECE_BYTES = 256 << 20
 _PIECES_OF = "kind > :table || '#' AND kind < :table || '$'"
 _WITH_PIECES = "kind >= :table AND kind < :table || '$'"
-_PAGE_BYTES = 4096
+_HAS_BAD_SECTORS = "bad-sectors"  # a mark in a folder of damaged records
 _JOURNAL_BYTES = 2 << 20  # as estimated, at which it is emptied. It may have twice as many.
 _INDEX_HEADER_BYTES = 48
 _IMAGE_MEMORY_PER_BYTE = 4  # twice what it takes
 _LOOKS = 3  # at records that are too large for an image
-_KINDS_WITHOUT_ROWID = (b"\x02", b"\x0a")  # the first byte of a page of such a table
-_PAGE_COUNT = slice(28, 32)  # in the file's header. If it is 0, the file's length counts.
 _WRITE_VERSION_AT = 18  # in the file's header. Any but these makes it read-only for good.
 _WRITE_VERSIONS = (b"", b"\0", b"\1", b"\2")
 
@@ -156,10 +153,10 @@ class RecordReader:
 class RecordImage(RecordReader):
     """Records that nobody writes, read once and without an error. So their damage is real.
 
-    Records that are too large for that stay on the disk: see `_believed`.
+    Records that are too large for that stay on the disk: see `_damage_in`.
     """
 
-    def __init__(self, state: Path, mends_header: bool = False) -> None:
+    def __init__(self, state: Path) -> None:
         self._path, self.progress = records_path(state), 0
         self.is_on_disk = (
             not self._path.exists()
@@ -172,11 +169,6 @@ class RecordImage(RecordReader):
             self._reader.set_progress_handler(self._note_progress, 100)  # of SQLite's instructions
             return
         image = sqlite_image.read_image(self._path)
-        if mends_header:
-            first_page = _first_page(
-                image[_PAGE_BYTES : _PAGE_BYTES + 1] not in _KINDS_WITHOUT_ROWID
-            )
-            image[: len(first_page)] = first_page
         with _classified(self._path):
             self._reader = sqlite3.connect(":memory:")
             if image:
@@ -193,45 +185,26 @@ class RecordImage(RecordReader):
             return str(error)
         return ""
 
-    def whole_rows(self, table: str) -> list[Row]:
-        """A damaged page ends a reading, so it reads from both ends, and without the index."""
-        query, whole = "SELECT key, checksum, value FROM records WHERE", {}
-        for way in "kind = ? ORDER BY key", "kind = ? ORDER BY key DESC", "+kind = ?":
-            with contextlib.suppress(DamagedError), _classified(self._path):
-                for key, checksum, stored in self._reader.execute(f"{query} {way}", [table]):
-                    if (value := self._whole(table, key, checksum, stored)) is not None:
-                        whole[key] = value
-        return [(table, key, whole[key]) for key in sorted(whole)]
-
 
 def _size_bytes(state: Path) -> int:
     return sum(path.stat().st_size for path in record_files(state))
 
 
 def fits_in_memory(state: Path, memory_per_byte: int) -> bool:
-    return _size_bytes(state) * memory_per_byte <= psutil.virtual_memory().available
+    return _size_bytes(state) * memory_per_byte <= available_bytes()
 
 
-def _believed(state: Path, look: Callable[[RecordImage], T], mends_header: bool = False) -> T:
+def _damage_in(state: Path) -> str:
     """Damage ends every reading at the same place, and errors that come and go do not."""
     first = None
     for _ in range(_LOOKS):
-        with contextlib.closing(RecordImage(state, mends_header)) as records:
-            found = look(records)
+        with contextlib.closing(RecordImage(state)) as records:
+            found = records.damage()
         if not records.is_on_disk:
             break
         if (first := first or (found, records.progress)) != (found, records.progress):
             raise OSError(errno.EIO, "it reads differently each time", str(records_path(state)))
     return found
-
-
-def _first_page(has_rowid: bool) -> bytearray:
-    """Returns the header and the schema, which do not depend on what the records hold."""
-    with contextlib.closing(sqlite3.connect(":memory:")) as empty:
-        empty.execute(_TABLE if has_rowid else f"{_TABLE} WITHOUT ROWID")
-        page = bytearray(empty.serialize()[: empty.execute("PRAGMA page_size").fetchone()[0]])
-    page[_PAGE_COUNT] = bytes(4)
-    return page
 
 
 def _read_through(state: Path) -> None:
@@ -295,7 +268,9 @@ class SqliteRecords(RecordReader):
                 writer.execute(f"DELETE FROM records WHERE {_PIECES_OF} AND key < :key", below)
         self._require_in_place()
         pages = 3 + len({table for table, _, _ in rows})  # about so many change besides the values
-        self._journal_bytes += pages * _PAGE_BYTES + sum(len(value) for _, _, value in rows)
+        self._journal_bytes += pages * sqlite_pages.PAGE_BYTES + sum(
+            len(value) for _, _, value in rows
+        )
         if self._journal_bytes >= _JOURNAL_BYTES:
             self._empty_the_journal()
 
@@ -367,10 +342,18 @@ def set_aside(state: Path) -> Path:
     return move_aside(record_files(state), state, "damaged")
 
 
+def set_aside_if_unreadable(state: Path, bad_sectors: BadSectors) -> Path | None:
+    """For a node that keeps failing, once it has closed its records."""
+    if not bad_sectors.have_lasted(record_files(state)):
+        return None
+    write_durably(mark := state / _HAS_BAD_SECTORS, b"")
+    return move_aside([mark, *record_files(state)], state, "damaged")
+
+
 def is_malformed(state: Path) -> bool:
     """A second look, once the records are closed. It raises `OSError` while they cannot be read."""
     try:
-        return bool(_believed(state, RecordImage.damage))
+        return bool(_damage_in(state))
     except DamagedError:
         return True
 
@@ -398,17 +381,36 @@ def salvage(
     first: Sequence[Path] = (),
 ) -> Iterator[list[Row]]:
     """What is whole of these tables, in each folder of records that were set aside."""
-
-    def whole_rows(old: RecordImage) -> list[Row]:
-        return [row for table in tables for row in old.whole_rows(table)]
-
     for aside in dict.fromkeys([*first, *files_in(state, "damaged-*")]):
-        with contextlib.suppress(DamagedError, NotADirectoryError):
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError):
             if fits_in_memory(aside, memory_per_byte):
-                yield _believed(aside, whole_rows, mends_header=True)
+                yield _whole_rows(aside, tables)
             else:
                 log.warning("has too little memory to take anything back from %s", aside)
                 leave_out(aside)
+
+
+def _whole_rows(aside: Path, tables: Sequence[str]) -> list[Row]:
+    """A read that fails raises `OSError`, unless these records were set aside for that reason."""
+    read = read_or_blank if (aside / _HAS_BAD_SECTORS).exists() else sqlite_pages.read_page
+    whole: dict[tuple[str, int], bytes] = {}
+    in_pieces: list[tuple[str, int, int | bytes, int]] = []
+
+    def keep(table: str, key: int, checksum: object, value: bytes) -> None:
+        if checksum == _checksum(table, key, value):
+            whole.setdefault((table, key), value)
+
+    for kind, key, checksum, stored in sqlite_pages.rows_in(records_path(aside), read):
+        table = kind.decode(errors="replace") if isinstance(kind, bytes) else ""
+        if table.partition("#")[0] in tables and isinstance(key, int):
+            if isinstance(stored, int):
+                in_pieces.append((table, key, checksum, stored))
+            else:
+                keep(table, key, checksum, stored)
+    for table, key, checksum, count in in_pieces:
+        pieces = (whole.get((_piece_of(table, number), key), b"") for number in range(count))
+        keep(table, key, checksum, b"".join(itertools.takewhile(bool, pieces)))
+    return [(*of, whole[of]) for table in tables for of in sorted(whole) if of[0] == table]
 
 
 def _checksum(table: str, key: int, value: bytes | memoryview) -> bytes:

@@ -29,7 +29,7 @@ def read_image(path: Path) -> bytearray:
         while piece := file.read(1 << 20):
             image += piece
     with contextlib.suppress(FileNotFoundError):
-        for pages, size_bytes in _commits(Path(f"{path}-wal").read_bytes()):
+        for pages, size_bytes in commits_in(Path(f"{path}-wal").read_bytes()):
             image += bytes(max(0, size_bytes - len(image)))
             for offset, page in pages:
                 image[offset : offset + len(page)] = page
@@ -39,7 +39,7 @@ def read_image(path: Path) -> bytearray:
     return image
 
 
-def _commits(journal: bytes) -> Iterator[tuple[list[tuple[int, bytes]], int]]:
+def commits_in(journal: bytes) -> Iterator[tuple[list[tuple[int, bytes]], int]]:
     """The pages of each with their offsets, and the database's size after it."""
     if len(journal) < _JOURNAL.size:
         return
