@@ -301,12 +301,21 @@ class Reading:
         self._waived[hospital] = max(self._waived[hospital], steps)
         self._needs[hospital] = {checkpoint: until for checkpoint, until in needs if until > steps}
 
+    def _of_unfiled_snapshots(self) -> list[int]:
+        unfiled = {each.steps for each in self.snapshots if "trunk" not in each.parts}
+        ends = [0, *(closing.steps for closing in self.rounds)]
+        return [made for made, steps in enumerate(ends) if steps in unfiled]
+
+    def _prunearound(self, version: int) -> None:
+        """What it spares for a hospital is not read here, so that goes unchecked."""
+        if self.pruned < version <= min([len(self.rounds), *self._of_unfiled_snapshots()]):
+            self.pruned = version
+            self._count("prune", version)
+
     def _prune(self, number: int | None, version: int) -> None:
         if number is None:
             needed = [v for name, of in self._needs.items() if name not in self.retired for v in of]
-            unfiled = {each.steps for each in self.snapshots if "trunk" not in each.parts}
-            ends = [0, *(closing.steps for closing in self.rounds)]
-            needed += [made for made, steps in enumerate(ends) if steps in unfiled]
+            needed += self._of_unfiled_snapshots()
             if self.pruned < version <= min([len(self.rounds), *needed]):
                 self.pruned, active = version, self.cursors.keys() - self.retired
                 self.waived_by[version] = {name: self._waived[name] for name in active}

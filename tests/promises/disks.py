@@ -126,6 +126,8 @@ def _plain(entry, run):
             return [_plain(["Part", *fields], run)[0] | {"settlement": settlement.hex()}]
         case ["Zoned", zones]:
             return [{"kind": "Zoned", "of": zones.get("of", {})}]
+        case ["PruneAround", version]:
+            return [{"kind": "Prune", "snapshot": None, "version": version}] if version else []
         case ["Prune", snapshot, version]:
             return [{"kind": "Prune", "snapshot": snapshot, "version": version}]
         case [("Mark" | "Retire" | "Drain" | "Leave" | "Pause" | "Resume") as kind, about, *_]:

@@ -4,7 +4,17 @@ import pytest
 
 from splitledger.protocol import rounds
 from splitledger.protocol.accounts import Account, Batches
-from splitledger.protocol.entries import TRUNK, Join, Mark, Part, Prune, Refused, Retire, Waive
+from splitledger.protocol.entries import (
+    TRUNK,
+    Join,
+    Mark,
+    Part,
+    Prune,
+    PruneAround,
+    Refused,
+    Retire,
+    Waive,
+)
 from splitledger.protocol.screening import could_count
 from splitledger.protocol.state import State
 from tests.protocol.scripts import DIGEST, A, B, close, kinds, land, save, step
@@ -117,3 +127,17 @@ def test_a_waiver_that_lands_after_the_next_join_counts_for_nothing(state: State
     land(state, Waive(B, 3), Join(A, 2, DIGEST, (), has_mirror=True), late := Waive(A, 3, 1))
     assert kinds(state, Prune(None, 1), Prune(0)) == []
     assert not could_count(state, A, honest(late))
+
+
+@pytest.mark.parametrize(("is_stored", "spared"), [(False, [1, 2]), (True, [1, 2, 3, 4])])
+def test_only_what_a_hospital_may_need_is_spared(state: State, is_stored: bool, spared) -> None:
+    state.newest_read = None if is_stored else state.newest_read
+    for number in range(3):
+        saved = save(step(number, hospital=B), number, version=3 + number)
+        land(state, saved, close(4 + number, 4 + number))
+    land(state, Waive(A, 2), Waive(B, 3))
+    assert kinds(state, PruneAround(7), PruneAround(5), PruneAround(5)) == ["Rearranged"]
+    land(state, Join(A, 2, DIGEST, (), has_mirror=True), PruneAround(5), PruneAround(4))
+    assert [each for each in range(5) if not state.is_pruned(each)] == state.spared == spared
+    land(state, Waive(A, 4, 0, incarnation=2), PruneAround(5))
+    assert (state.pruned, state.spared) == (5, [])

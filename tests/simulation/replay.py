@@ -28,6 +28,7 @@ from splitledger.protocol.entries import (
     Pause,
     Preside,
     Prune,
+    PruneAround,
     Refuse,
     Resume,
     Retire,
@@ -205,6 +206,8 @@ class Replay:
                 if entry.snapshots is not None:
                     site.mirrored = max(site.mirrored or 0, entry.snapshots)
                 site.needs = {each: last for each, last in site.needs.items() if last > entry.steps}
+            case PruneAround():
+                self._prune_around(entry.version)
             case Prune(snapshot=None):
                 self._prune_what_is_waived(entry.version)
             case Prune():
@@ -325,9 +328,7 @@ class Replay:
 
     def _prune_what_is_waived(self, version: int) -> None:
         sites = {name: site for name, site in self.sites.items() if name not in self.retired}
-        versions = {steps: number for number, (steps, _) in enumerate(self.versions)}
-        unfiled = (each.steps for each in self.markers if TRUNK not in each.parts)
-        needed = [versions[steps] for steps in unfiled if steps in versions]
+        needed = self._of_unfiled_snapshots()
         if version > min([*needed, *(v for s in sites.values() for v in s.needs)], default=version):
             self._world.seen["Prune that was overtaken"] += 1
             return
@@ -339,11 +340,29 @@ class Replay:
             )
         self._give_up(version, "history pruned by the coordinator")
 
-    def _give_up(self, oldest: int, words: str) -> None:
+    def _of_unfiled_snapshots(self) -> list[int]:
+        versions = {steps: number for number, (steps, _) in enumerate(self.versions)}
+        unfiled = (each.steps for each in self.markers if TRUNK not in each.parts)
+        return [versions[steps] for steps in unfiled if steps in versions]
+
+    def _prune_around(self, version: int) -> None:
+        if version != self.pruned and not (
+            self.pruned < version <= min(self._of_unfiled_snapshots(), default=version)
+        ):
+            return
+        spared = set()
+        for name, site in self.sites.items():
+            read = [each.save.version for each in self.steps if each.save.step.id.hospital == name]
+            if name not in self.retired and read and (needs := [*site.needs, *read[site.waived :]]):
+                spared |= {*map(checkpoint_of, range(min(needs), max(read) + 1))}
+        self._give_up(version, "history pruned around a hospital", spared)
+
+    def _give_up(self, oldest: int, words: str, spared=()) -> None:
         self.pruned = max(self.pruned, oldest)
         first = checkpoint_of(self.pruned)
         kept = {"sum": first + 1, "state": first}
         freed = {b for b in self.needed if b.kind in kept and int(b.label) < kept[b.kind]}
+        freed = {b for b in freed if checkpoint_of(int(b.label) - (b.kind == "sum")) not in spared}
         self._world.seen[words] += bool(freed)
         self.needed -= freed
         self.freed |= freed

@@ -14,6 +14,7 @@ from splitledger.config.job import Disks, Job
 from splitledger.config.training import Training
 from splitledger.config.versions import FIRST, SECOND
 from splitledger.protocol.disk_needs import DiskNeeds
+from splitledger.trunk.aggregation import pruning
 from splitledger.trunk.membership import room
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.test_mirror_losses import restart
@@ -162,3 +163,34 @@ def test_a_disk_that_fills_later_takes_nothing_from_a_hospital_without_a_mirror(
         train(alliance, 400)
         replay = alliance.oracle.replay
         assert not replay.pruned and len(replay.sites[BOTH[1]].states) > 100
+
+
+@pytest.mark.parametrize(
+    "job", [replace(JOB, disks=Disks(history_mib=1)), pytest.param(OF_0_3, marks=pytest.mark.drill)]
+)
+def test_an_absent_hospital_fills_no_disk_and_keeps_its_model(job: Job, monkeypatch) -> None:
+    """The disks hold some 540 rounds. It returns with only a mirror, which lacks its last steps."""
+    monkeypatch.setattr(pruning, "_LEAST_PATIENCE_S", 2)
+    with alliance_of(job, BOTH, DISK_BYTES) as alliance:
+        (present, absent), replay = alliance.hospitals, alliance.oracle.replay
+        present.start(), absent.start()
+        train(alliance, 60)
+        absent.mirror.failing += 1
+        train(alliance, 90)
+        absent.go_down(power=False)
+        absent.mirror.failing -= 1
+        train(alliance, 700)
+        restart(alliance.servers[1], is_wiped=True)
+        train(alliance, 1000)
+        assert min(int(each.label) for each in sums_of(alliance.servers[1])) < 90
+
+        saved = len(replay.sites[absent.name].states)
+        absent.disk.restore([{} for _ in absent.disk.shelves])
+        absent.come_up()
+        train(alliance, 1700)
+        assert len(replay.sites[absent.name].states) > saved + 100
+        assert all(int(b.label) > 700 for each in alliance.servers for b in sums_of(each))
+
+
+def sums_of(server: Machine) -> list:
+    return [blob for blob in server.disk.blobs.visible if blob.kind == "sum"]

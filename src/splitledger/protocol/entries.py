@@ -412,6 +412,15 @@ class Prune(Tagged, frozen=True):
     version: Number = 0
 
 
+class PruneAround(Tagged, frozen=True):
+    """As the coordinator's `Prune`, but it spares the old versions that any hospital may need.
+
+    So a hospital that is absent keeps only the stretch of history that its own steps have read.
+    """
+
+    version: Number
+
+
 # What only an operator may propose.
 Order = Mark | Retire | Admit | Add | Drain | Pause | Resume | Stop | StopWaiting | Prune
 # What a hospital may propose, of itself.
@@ -435,6 +444,7 @@ Entry = (
     | Zoned
     | Elect
     | Preside
+    | PruneAround
     | Order
 )
 

@@ -2,9 +2,12 @@
 
 import bisect
 import math
+from collections.abc import Iterator
+from typing import NamedTuple
 
-from splitledger.protocol.entries import Saved
+from splitledger.protocol.entries import Round, Saved
 from splitledger.protocol.models import RoundFacts
+from splitledger.protocol.steps import Blob
 
 CHECKPOINT_ROUNDS = 16  # any version can be remade from a checkpoint and fewer sums than this
 
@@ -16,6 +19,26 @@ _NORM_LEEWAY = 8
 def checkpoint_of(version: int) -> int:
     """The version from whose checkpoint this one is remade."""
     return version - version % CHECKPOINT_ROUNDS
+
+
+class KeptHistory(NamedTuple):
+    """What pruning has left. A checkpoint is kept together with the sums up to the next one."""
+
+    pruned: int = 0  # all versions from this one on are kept
+    spared: frozenset[int] = frozenset()  # and so are these earlier checkpoints
+
+    def has(self, blob: Blob) -> bool:
+        """For a round's sum or checkpoint."""
+        checkpoint = checkpoint_of(int(blob.label) - (blob.kind == "sum"))
+        return checkpoint >= checkpoint_of(self.pruned) or checkpoint in self.spared
+
+    def blobs_of(self, entry: Round) -> Iterator[Blob]:
+        return (blob for blob in (entry.sum_blob, entry.state_blob) if blob and self.has(blob))
+
+    def spared_rounds(self) -> list[int]:
+        """Returns the rounds that made the spared blobs."""
+        spans = (range(max(1, each), each + CHECKPOINT_ROUNDS + 1) for each in self.spared)
+        return sorted({version for span in spans for version in span})
 
 
 def history_bytes(rounds: int, weights_bytes: int, state_bytes: int) -> int:

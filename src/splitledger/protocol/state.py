@@ -22,6 +22,7 @@ in the same way: it names what it expects to find, so one that lands twice or la
 
 import functools
 import math
+from collections.abc import Container
 from typing import NamedTuple, assert_never
 
 import msgspec
@@ -57,6 +58,7 @@ from splitledger.protocol.entries import (
     Paused,
     Preside,
     Prune,
+    PruneAround,
     Rearranged,
     Refuse,
     Refused,
@@ -79,7 +81,13 @@ from splitledger.protocol.entries import (
 from splitledger.protocol.epochs import all_withhold, judge, to_be_told
 from splitledger.protocol.models import RoundFacts
 from splitledger.protocol.roster import Place, Roster
-from splitledger.protocol.rounds import round_facts, step_weight, weigh_by_norm
+from splitledger.protocol.rounds import (
+    KeptHistory,
+    checkpoint_of,
+    round_facts,
+    step_weight,
+    weigh_by_norm,
+)
 from splitledger.protocol.signatures import Signed, is_signed_by, vouches_for
 from splitledger.protocol.snapshots import MOST_MARKS, Snapshot
 from splitledger.protocol.steps import Step, StepId, first_chain_hash, next_chain_hash
@@ -128,6 +136,10 @@ class State(msgspec.Struct, dict=True):
     rules: int = FIRST.rules  # their version, which the run keeps to its end
     presiding: Preside | None = None  # the last of the present coordinator, or of an earlier one
     presided_at: int = 0  # its position
+    spared: list[int] = []  # checkpoints before `pruned` whose versions a hospital may need
+    # By hospital, a version beyond which none of its saved steps has read. Stored checkpoints lack
+    # that, so under earlier rules it is None until the first `PruneAround`.
+    newest_read: dict[str, int] | None = None
 
     def read(self, data: bytes) -> list[Fact]:
         """Takes the log's next entry, and returns what it decided."""
@@ -195,6 +207,8 @@ class State(msgspec.Struct, dict=True):
                 return []
             case Prune():
                 return self._prune(entry)
+            case PruneAround():
+                return self._prune_around(entry.version)
             case Begin():
                 return []
             case _:
@@ -225,6 +239,8 @@ class State(msgspec.Struct, dict=True):
         account.move_on()
         account.batches.add(save.step.batch)
         account.note_need(save.version)
+        if (read := self.newest_read) is not None:
+            read[seal.step.hospital] = max(read.get(seal.step.hospital, 0), save.version)
         progress = self.saved / (self.saved + self.steps_left)
         saved = Saved(save, self.saved, self._weigh(save, account), progress, unfinished)
         if account.batches.saved == 1 or not account.batches.left:
@@ -480,9 +496,42 @@ class State(msgspec.Struct, dict=True):
     @property
     def prunable(self) -> int:
         """No version before this is needed by a hospital, or for the trunk's part of a snapshot."""
+        return self.prunable_around(())
+
+    def prunable_around(self, hospitals: Container[str]) -> int:
+        """As `prunable`, if what these hospitals need is spared."""
         unfiled = (each.version for each in self.snapshots if not each.trunk_blob)
         versions = (version for version in unfiled if version is not None)
-        return min([self.version, *versions, *self.oldest_needed().values()])
+        needs = (its for name, its in self.oldest_needed().items() if name not in hospitals)
+        return min([self.version, *versions, *needs])
+
+    def to_spare(self, oldest: int) -> list[int]:
+        """Returns the checkpoints before that version that are kept, and that a hospital needs."""
+        read = self._newest_reads()
+        needs = self.oldest_needed().items()
+        spans = [range(first, read.get(name, -1) + 1) for name, first in needs if first < oldest]
+        kept = {*self.spared, *map(checkpoint_of, range(self.pruned, oldest))}
+        return sorted(each for each in kept if any(each in span for span in spans))
+
+    def _newest_reads(self) -> dict[str, int]:
+        known = self.newest_read
+        return dict.fromkeys(self.accounts, self.version) if known is None else known
+
+    @property
+    def kept(self) -> KeptHistory:
+        return KeptHistory(checkpoint_of(self.pruned), frozenset(self.spared))
+
+    def is_pruned(self, version: int) -> bool:
+        return version < self.pruned and checkpoint_of(version) not in self.spared
+
+    def _prune_around(self, oldest: int) -> list[Fact]:
+        if not self.pruned <= oldest <= max(self.pruned, self.prunable_around(self.accounts)):
+            return []
+        self.newest_read = self._newest_reads()
+        if (oldest, spared := self.to_spare(oldest)) == (self.pruned, self.spared):
+            return []
+        self.pruned, self.spared = oldest, spared
+        return [Rearranged(Prune(None, oldest))]
 
     def _prune(self, prune: Prune) -> list[Fact]:
         """A party may need old versions to make its part of a snapshot, until that is mirrored."""
@@ -496,7 +545,7 @@ class State(msgspec.Struct, dict=True):
             oldest = through[-1].oldest_read if is_safe else 0
         if oldest <= self.pruned:
             return []
-        self.pruned = oldest
+        self.pruned, self.spared = oldest, []
         return [Rearranged(prune)]
 
     # The run, and who is in it.
@@ -514,6 +563,7 @@ class State(msgspec.Struct, dict=True):
         state = cls(0, first_chain_hash(run), *limits, accounts, *sizes, roster)
         state.keeps_best, state.patience = job.training.keeps_best, job.training.patience
         state.origin, state.rules = state.chain_hash, job.versions.rules
+        state.newest_read = {} if state.rules >= 3 else None
         return state
 
     def grown(self, job: Job) -> Job:

@@ -44,6 +44,7 @@ from splitledger.protocol.ports import (
     Workers,
 )
 from splitledger.protocol.rights import may_open
+from splitledger.protocol.rounds import KeptHistory
 from splitledger.protocol.sightings import Sightings
 from splitledger.trunk.aggregation.snapshots import Snapshots
 from splitledger.trunk.log.archive import Archive
@@ -120,6 +121,7 @@ class Keeper:
             *(archive, peers, replicas, blobs, ports.parts, waits),
             self._snapshots.scrub,
             ports.reread_records,
+            self._status_of,
         )
         self._census = Census(
             *(archive, reader, peers, replicas, blobs, network, waits),
@@ -214,8 +216,14 @@ class Keeper:
                 if self.archive.disk_stall_s > CLOSED_WRITE_S:
                     others = [s for s in self._peers.keepers(0) if s not in (self._name, *absent)]
                     if (machines := self._peers.machines).count_zones(others) >= 2:
-                        told = zip(others, await every(map(self._pruned_on, others)), strict=True)
-                        await self._repair.drop_sums(machines.copied_through(dict(told), 2))
+                        told = dict(
+                            zip(others, await every(map(self._kept_on, others)), strict=True)
+                        )
+                        pruned = machines.copied_through(
+                            {s: of.pruned for s, of in told.items()}, 2
+                        )
+                        spared = frozenset(each for of in told.values() for each in of.spared)
+                        await self._repair.drop_sums(KeptHistory(pruned, spared))
 
         await race(
             count_on_all(),
@@ -242,15 +250,21 @@ class Keeper:
         asks_peers = not closing.is_whole
         await self._reader.run_closed(closing.end, closing.reached, asks_peers, closing.saved)
 
-    async def _pruned_on(self, server: str) -> int:
+    async def _kept_on(self, server: str) -> KeptHistory:
         """By the log on that server's disk."""
+        if (status := await self._status_of(server)) and status.durable == status.position:
+            return KeptHistory(status.pruned, frozenset(status.spared))
+        return KeptHistory()
+
+    async def _status_of(self, server: str) -> messages.Status | None:
+        """None unless that server answers, and has a log of the same generation."""
         with contextlib.suppress(LinkError):
             async with self._network.dial(server) as channel:
                 await channel.send(messages.Inspect())
                 status = await channel.receive(messages.Status)
-            if status.durable == status.position and status.generation == self.archive.generation:
-                return status.pruned
-        return 0
+            if status.generation == self.archive.generation:
+                return status
+        return None
 
     async def _answer(self, channel: Channel, opening: Message) -> None:
         is_retired = self._state.roster.stage_of(channel.peer) == "retired"

@@ -107,6 +107,7 @@ class Inspection:
             cancelled=state.cancelled,
             coordinator=state.coordinator,
             pruned=state.pruned,
+            spared=state.spared,
             may_mark=state.may_mark,
             mirrored_by_hospital=state.mirrored_by_hospital(),
             doing_without=[name for name, each in state.accounts.items() if each.does_without],

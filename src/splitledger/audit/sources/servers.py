@@ -7,7 +7,6 @@ import dataclasses
 from pathlib import Path
 
 import msgspec
-import psutil
 
 from splitledger.audit.findings import BrokenError, Findings
 from splitledger.audit.log import Log, decide
@@ -23,9 +22,10 @@ from splitledger.protocol.chunks import receive_chunks
 from splitledger.protocol.messages import Content, Fetch, FetchLog, Inspect, Inventory, Status
 from splitledger.protocol.ports import LinkError, M
 from splitledger.protocol.retries import doubt_about_survey
-from splitledger.protocol.rounds import checkpoint_of
+from splitledger.protocol.rounds import KeptHistory, checkpoint_of
 from splitledger.protocol.snapshots import Standing
 from splitledger.protocol.steps import Blob, digest, first_chain_hash, next_chain_hash
+from splitledger.storage.memory import available_bytes
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.log.archive import Logged
 
@@ -48,6 +48,8 @@ class TrunkServers(contextlib.ExitStack):
         self.holders: dict[Blob, list[str]] = collections.defaultdict(list)
         self.silent: list[str] = []  # the other servers that are in the run
         self.pruned = 0  # the oldest version, as of after they listed what they hold
+        self.kept = KeptHistory()  # likewise, by the furthest log
+        self._kept_at = 0  # that log's position
         self.applied = 0  # the steps that are in a round, likewise
         self._lack = ""  # why the servers know that the log is short
         self._differing: list[str] = []  # the servers whose logs are not the one that was read
@@ -162,7 +164,7 @@ class TrunkServers(contextlib.ExitStack):
 
     async def _copy_log(self, server: str, rows: list[Logged], length: int) -> None:
         """Nothing bounds a true log, so one without an end is stopped by the memory it takes."""
-        room_bytes = psutil.virtual_memory().available // 2
+        room_bytes = available_bytes() // 2
         while len(rows) < length:
             page, _ = await self._ask(server, FetchLog(len(rows)), messages.Log)
             if not page.entries:
@@ -185,6 +187,9 @@ class TrunkServers(contextlib.ExitStack):
         for blob in dict.fromkeys(blobs):
             self.holders[blob].append(server)
         self.pruned = max(self.pruned, status.pruned)
+        if status.position > self._kept_at:
+            self.kept = KeptHistory(status.pruned, frozenset(status.spared))
+            self._kept_at = status.position
         self.applied = max(self.applied, status.applied)
 
     async def _ask(

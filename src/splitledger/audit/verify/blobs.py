@@ -11,7 +11,7 @@ from splitledger.audit.log import Log, read_facts
 from splitledger.audit.verify.parts import flaw_in
 from splitledger.config.folder import RunFolder
 from splitledger.protocol.entries import Closed
-from splitledger.protocol.rounds import checkpoint_of
+from splitledger.protocol.rounds import KeptHistory
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import blob_at
 from splitledger.storage.files import files_in
@@ -36,8 +36,8 @@ def check_blobs(folder: RunFolder, log: Log, findings: Findings) -> None:
             elif found is not None and path.exists():  # a live server may have dropped it meanwhile
                 findings.problems.append(f"{path} does not have the digest in its name")
 
-    pruned = (log if log.is_settled else read_facts(folder)).state.pruned
-    check_replicas(log, pruned, holders, servers, findings)
+    kept = (log if log.is_settled else read_facts(folder)).state.kept
+    check_replicas(log, kept, holders, servers, findings)
     check_gradients(log, holders, lambda: read_facts(folder).state.applied, findings)
     for blob in filter(None, (closed.round.state_blob for closed in log.facts(Closed))):
         state = disks.find_blob(folder, servers, blob)
@@ -65,7 +65,7 @@ def check_gradients(
 
 def check_replicas(
     log: Log,
-    pruned: int,
+    kept: KeptHistory,
     holders: dict[Blob, list[str]],
     servers: list[str],
     findings: Findings,
@@ -73,17 +73,16 @@ def check_replicas(
 ) -> None:
     """Each sum, checkpoint and snapshot that is kept must have three copies among the `servers`.
 
-    In a live run `pruned` may be later than the log, and must be read after the `holders`.
+    In a live run `kept` may be later than the log, and must be read after the `holders`.
     """
-    first = checkpoint_of(max(pruned, log.state.pruned))
-    rounds = [each.round for each in log.facts(Closed) if each.round.version >= first]
-    needed = {each.sum_blob: "the sum of round" for each in rounds if each.version > first}
-    states = (each.state_blob for each in rounds)
-    needed |= dict.fromkeys(filter(None, states), "the checkpoint of round")
+    logged, names = log.state.kept, {"sum": "the sum of round", "state": "the checkpoint of round"}
+    history = [blob for each in log.facts(Closed) for blob in logged.blobs_of(each.round)]
+    history.sort(key=lambda blob: blob.kind != "sum")
+    needed = {blob: names[blob.kind] for blob in history if kept.has(blob)}
     parts = filter(None, (snapshot.trunk_blob for snapshot in log.state.snapshots))
     needed |= {blob: "the snapshot of round" for blob in parts if blob not in needed}
-    kept = (blob for snapshot in log.state.snapshots for blob in snapshot.blobs)
-    needed |= {blob: "a hospital's statistics of round" for blob in kept if blob not in needed}
+    filed = (blob for snapshot in log.state.snapshots for blob in snapshot.blobs)
+    needed |= {blob: "a hospital's statistics of round" for blob in filed if blob not in needed}
     machines = log.machines
     counts: dict[str, Callable[[list[str]], int]] = {
         "on fewer than {} disks": len,

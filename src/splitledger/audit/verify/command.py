@@ -42,7 +42,7 @@ def _check(source: Source, is_history_lost: bool) -> None:
     if servers := source.servers:
         answering = log.remaining([*servers.statuses])
         holders, is_any_silent = servers.holders, servers.is_any_keeper_silent
-        check_replicas(log, servers.pruned, holders, answering, findings, is_any_silent)
+        check_replicas(log, servers.kept, holders, answering, findings, is_any_silent)
         check_gradients(log, holders, lambda: servers.applied, findings, is_any_silent)
         if servers.silent:
             findings.unchecked.append(f"{', '.join(servers.silent)}, which did not answer")

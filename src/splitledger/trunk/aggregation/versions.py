@@ -220,7 +220,7 @@ class Versions:
     async def prepare(self, version: int, is_to_score_on: bool) -> None:
         """Does the slow part of `served_at` or `to_score_on`, and keeps nothing for the caller."""
         is_old = self._is_old(version, is_to_score_on)
-        if is_old and (not self._states.at_hand(version) or version < self._state.pruned):
+        if is_old and (not self._states.at_hand(version) or self._state.is_pruned(version)):
             await self._in_turn(self._preparing, self._unless_pruned, version)
 
     def would_queue(self, version: int, is_to_score_on: bool) -> bool:
@@ -296,12 +296,12 @@ class Versions:
         return Served(version, self._log.closed(version).round.steps if version else 0, weights)
 
     async def _unless_pruned(self, version: int, fetch: Fetch) -> Buffer:
-        if version < self._state.pruned:
+        if self._state.is_pruned(version):
             return await self._of_a_snapshot(version, fetch)
         return await race(self._states.at(version, fetch), self._until_pruned(version, fetch))
 
     async def _until_pruned(self, version: int, fetch: Fetch) -> Buffer:
-        await self._log.until(lambda: version < self._state.pruned)
+        await self._log.until(lambda: self._state.is_pruned(version))
         return await self._of_a_snapshot(version, fetch)
 
     async def _of_a_snapshot(self, version: int, fetch: Fetch) -> Buffer:

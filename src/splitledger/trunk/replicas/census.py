@@ -27,13 +27,11 @@ from splitledger.protocol.entries import Round, encode
 from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, AskHoldings, Content, Holdings
 from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network
 from splitledger.protocol.roster import ZONES_NOT_IN_FORCE
-from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob, StepId
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.placement import FEWEST_REPLICAS, Replicas
-from splitledger.trunk.replicas.repair import history_in
 
 log = logging.getLogger(__name__)
 
@@ -235,17 +233,17 @@ class Census:
     async def _needed(self, answers: Answers) -> dict[Blob, None]:
         """What the log names, and what it may come to name."""
         state = self._state
-        while unread := [
-            version
-            for version in range(max(1, checkpoint_of(state.pruned)), state.version + 1)
-            if version not in self._rounds
-        ]:
+
+        def kept_rounds() -> list[int]:
+            unpruned = range(max(1, state.kept.pruned), state.version + 1)
+            return [*state.kept.spared_rounds(), *unpruned]
+
+        while unread := [version for version in kept_rounds() if version not in self._rounds]:
             self._rounds |= {at: self._archive.closed(at).round for at in unread[:500]}
             if unread[500:]:
                 await asyncio.sleep(0)
-        first_kept = checkpoint_of(state.pruned)
-        self._rounds = {at: entry for at, entry in self._rounds.items() if at >= first_kept}
-        history = (blob for each in self._rounds.values() for blob in history_in(each, first_kept))
+        self._rounds, kept = {at: self._rounds[at] for at in kept_rounds()}, state.kept
+        history = (blob for each in self._rounds.values() for blob in kept.blobs_of(each))
         trunks = (blob for snapshot in state.snapshots for blob in snapshot.blobs)
         needed = dict.fromkeys([*history, *trunks, *(save.blob for save in state.unsummed())])
         listed = (blob for each in answers.values() for blob in (*each.blobs, *each.placing))

@@ -12,15 +12,16 @@ log that `splitledger recover` takes from the servers never needs a blob that th
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from splitledger.concurrency import Waits, race
 from splitledger.config.timing import REPAIR_S, SCRUB_S
-from splitledger.protocol.entries import Round, Save
+from splitledger.protocol.entries import Save
+from splitledger.protocol.messages import Status
 from splitledger.protocol.ports import Blobs, Parts
-from splitledger.protocol.rounds import checkpoint_of
+from splitledger.protocol.rounds import KeptHistory
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.readings import Readings
 from splitledger.trunk.log.archive import Archive
@@ -35,16 +36,8 @@ class _Outlook(NamedTuple):
 
     present: list[str]
     places: int  # in the ring. Each new one moves some replicas, even if its server never serves.
-    first_kept: int  # the checkpoint before which all is pruned
+    kept: KeptHistory
     zoned_s: int = 0  # when the zones were named
-
-
-def history_in(entry: Round, first_kept: int) -> Iterator[Blob]:
-    """The blobs of a round that are kept, if all before that checkpoint is pruned."""
-    if entry.version > first_kept:
-        yield entry.sum_blob
-    if entry.version >= first_kept and entry.state_blob:
-        yield entry.state_blob
 
 
 @dataclass
@@ -57,10 +50,11 @@ class Repair:
     _waits: Waits
     _scrub_parts: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
     _reread_records: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+    _status_of: Callable[[str], Awaitable[Status | None]] = lambda _: asyncio.sleep(0)  # a server
 
     def __post_init__(self) -> None:
         self._state = self._archive.state
-        self._shared_by = _Outlook([], 0, 0)
+        self._shared_by = _Outlook([], 0, KeptHistory())
         self._looked_through = 0  # the last round whose blobs have been shared out
         self._duties: dict[Blob, None] = {}  # sums and checkpoints that belong on this disk
         self._logged: set[Blob] = set()  # every sum and checkpoint, wherever it belongs
@@ -118,8 +112,8 @@ class Repair:
 
     def _outlook(self) -> _Outlook:
         present = [server for server in self._peers.keepers(0) if not self._peers.is_absent(server)]
-        places, first_kept = len(self._state.roster.places), checkpoint_of(self._state.pruned)
-        return _Outlook(present, places, first_kept, self._peers.machines.zones.named_s)
+        places, kept = len(self._state.roster.places), self._state.kept
+        return _Outlook(present, places, kept, self._peers.machines.zones.named_s)
 
     async def _refill_rounds(self) -> None:
         while True:
@@ -149,10 +143,11 @@ class Repair:
         if (outlook := self._outlook()) != self._shared_by:
             self._shared_by = outlook
             self._duties, self._logged = {}, set()
-            self._looked_through = max(0, outlook.first_kept - 1)
+            self._looked_through = max(0, outlook.kept.pruned - 1)
+            for version in outlook.kept.spared_rounds():  # with no wait, or they would be garbage
+                self._share_out_round(version)
         for version in range(self._looked_through + 1, self._state.version + 1):
-            for blob in history_in(self._archive.closed(version).round, outlook.first_kept):
-                self._share_out(blob)
+            self._share_out_round(version)
             self._looked_through = version
             if version % 100 == 0:
                 await asyncio.sleep(0)
@@ -160,6 +155,10 @@ class Repair:
             for blob in snapshot.blobs:
                 if blob not in self._logged:
                     self._share_out(blob)
+
+    def _share_out_round(self, version: int) -> None:
+        for blob in self._shared_by.kept.blobs_of(self._archive.closed(version).round):
+            self._share_out(blob)
 
     def _share_out(self, blob: Blob) -> None:
         self._logged.add(blob)
@@ -214,14 +213,18 @@ class Repair:
         """A disk that is full can take no `Prune`, so it will do that two other zones have."""
         peers = self._peers
         while True:
-            position, pruned = peers.pruned_at
+            is_due = peers.is_spared and self._pruned_sums(KeptHistory(peers.pruned_at[1]))
+            others = [server for server in peers.ready if server != peers.name]
+            told = await self._status_of(peers.best_first(others)[0]) if is_due and others else None
             await asyncio.sleep(REPAIR_S)
-            if peers.is_spared and peers.kept_by_others() >= position:
-                await self.drop_sums(min(pruned, peers.pruned_at[1]))
+            if told and peers.kept_by_others() >= told.position:
+                await self.drop_sums(KeptHistory(told.pruned, frozenset(told.spared)))
 
-    async def drop_sums(self, pruned: int) -> None:
-        sums = (blob for blob in self._blobs.held() if blob.kind == "sum")
-        await self._blobs.drop([blob for blob in sums if int(blob.label) <= checkpoint_of(pruned)])
+    def _pruned_sums(self, kept: KeptHistory) -> list[Blob]:
+        return [blob for blob in self._blobs.held() if blob.kind == "sum" and not kept.has(blob)]
+
+    async def drop_sums(self, kept: KeptHistory) -> None:
+        await self._blobs.drop(self._pruned_sums(kept))
 
     def _is_over(self, blob: Blob) -> bool:
         """Says whether a blob that the log does not name will never be named there."""
