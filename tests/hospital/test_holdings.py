@@ -8,10 +8,11 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger.concurrency import Signal, Waits
 from splitledger.config.files import write_toml
-from splitledger.config.job import Job
+from splitledger.config.job import Disks, Job
 from splitledger.config.node import load_node
 from splitledger.data.sides import Sides
 from splitledger.errors import FatalError
@@ -209,6 +210,24 @@ def test_a_backup_from_before_a_rewind_never_replaces_the_mirror(config, tmp_pat
     shutil.rmtree(config.state)
     asyncio.run(keep_unfinished(config))
     assert asyncio.run(rows_of(config, "checkpoint", "snapshots")) == true
+
+
+@pytest.mark.parametrize("counts_as", [None, "a trial", "accepted", "another disk"])
+def test_nothing_is_waived_for_a_mirror_on_the_state_disk(config, counts_as):
+    async def waives():
+        job = replace(JOB, disks=Disks(prune_unmirrored=counts_as == "accepted"))
+        files = mirror_of(replace(config, state="/proc") if counts_as == "another disk" else config)
+        async with records_of(config, Waits()) as records:
+            store, home = Store(SITE, "r", job, mock.Mock(), SECRET, records), mock.AsyncMock()
+            disks = files, records, PartFiles(Path(config.state), Waits())
+            mirror = Mirror(SITE, "r", job, *disks, store, home, Signal(), Waits())
+            assert await mirror.mend()
+            await mirror.waive_the_rest(mock.AsyncMock(return_value=1))
+            return home.waive.called
+
+    if counts_as != "a trial":
+        Path(config.credentials, "trial").unlink()
+    assert asyncio.run(waives()) == bool(counts_as)
 
 
 def test_mirrors_models_and_code_are_checked_as_they_are_on_the_disk(tmp_path, monkeypatch):

@@ -47,6 +47,9 @@ class Share:
     async def remove(self, name: str) -> None:
         del self.files[name]
 
+    async def shares_the_state_disk(self) -> bool:
+        return False
+
 
 class Site:
     """One process of a hospital, which borrows the disk of a `Lone` server."""
@@ -255,6 +258,19 @@ async def test_a_file_that_can_never_be_read_is_named_and_holds_up_no_copy(machi
     assert not consulting.done() and "delete the file snapshot-0" in site.waits.describe()
     del share.files["snapshot-0"]
     await consulting
+
+
+@alone
+async def test_an_old_snapshot_that_never_reads_does_not_keep_it_from_training(machine) -> None:
+    _, share = await mirrored(machine)
+    share.unreadable = {"snapshot-0"}
+    machine.disk.records.visible["snapshots", 0] = Harm.GARBLED
+    with (site := Site(machine, share)).store.rewound(0):  # as it tries to make that part again
+        await asyncio.wait_for(site.mirror.consult(), 60)
+    share.unreadable.clear()
+    with pytest.raises(StartAgainError):
+        await Site(machine, share).mirror.consult()
+    assert Site(machine, share).store.checkpoint_at(0)
 
 
 @alone

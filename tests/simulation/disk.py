@@ -314,6 +314,9 @@ class FakeMirror(_Store):
         if self._process.alive:
             self._shelf.change({name: None})
 
+    async def shares_the_state_disk(self) -> bool:
+        return False
+
     async def _reach(self) -> None:
         await asyncio.sleep(self._disk.delay_s() / 4)
         while self._disk.hung:

@@ -11,7 +11,7 @@ from splitledger.config.job import Disks, Job
 from splitledger.config.training import Training
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.rebuilding import Recomputer
-from splitledger.protocol.entries import Mark, Prune, Retire, Stop, encode
+from splitledger.protocol.entries import Mark, Pause, Prune, Retire, Stop, encode
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.test_recoveries import run_for
 from tests.simulation.test_snapshot_losses import serving
@@ -289,3 +289,15 @@ def test_an_operator_cannot_prune_under_a_hospital_that_rebuilds(monkeypatch) ->
         is_quick = True
         run_for(alliance, 10)
         assert has_first_part(alliance, hospital)
+
+
+@pytest.mark.parametrize("fault", ["failing", "hung"])
+def test_a_waiver_does_not_outlive_the_mirror_of_a_hospital_that_runs(fault: str) -> None:
+    with training(BY_HAND) as (alliance, hospital):
+        order(alliance, Mark(0))
+        order(alliance, Pause(0), 5)
+        for is_lost in 1, 0:
+            setattr(hospital.mirror, fault, is_lost)
+            run_for(alliance, 10)
+            order(alliance, Prune(0))
+            assert bool(alliance.oracle.replay.pruned) != is_lost

@@ -51,7 +51,8 @@ async def records_of(config: NodeConfig, waits: Waits) -> AsyncIterator[SqliteRe
 def mirror_of(config: NodeConfig) -> MirrorFolder | None:
     if not config.mirror:
         return None
-    disk = MirrorDisk(Path(config.state), Credentials(Path(config.credentials)).mirror_note)
+    own = Credentials(Path(config.credentials))
+    disk = MirrorDisk(Path(config.state), own.mirror_note, own.is_of_a_trial())
     return MirrorFolder(Path(config.mirror), config.run, config.name, disk)
 
 

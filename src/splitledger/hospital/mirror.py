@@ -12,7 +12,8 @@ durable. So no process, however far behind, can take the mirror back.
 The hospital then *waives* the steps and the snapshots that the mirror has: it tells the log that it
 will never ask to compute them again. That lets the servers prune. While a part of a snapshot is
 neither in the mirror nor known to be lost, the mirror keeps its older checkpoints and nothing more
-is waived, as those and the history since may be the only way to make that part again.
+is waived, as those and the history since may be the only way to make that part again. Nothing is
+waived for a mirror on the state disk, and the waivers are taken back if the mirror goes on failing.
 """
 
 import asyncio
@@ -45,12 +46,15 @@ log = logging.getLogger(__name__)
 _CHECKPOINT = re.compile(r"checkpoint-([0-9]{1,18})(\.draft)?")
 _SNAPSHOT = re.compile(r"snapshot-([0-9]{1,18})")
 _WAIVING_TURNS = 4  # between waivers of steps, if the servers have half of their disks to spare
-_LAST_COPY_TURNS = 8  # for so many turns a share may be silent, before a hospital ends without it
+_PATIENT_TURNS = 8  # for so many turns a share may fail, before a hospital does without it
 
 
 class _Progress(NamedTuple):
     steps: int
     snapshots: int
+
+
+_NOTHING = _Progress(0, 0)
 
 
 @dataclass
@@ -73,7 +77,7 @@ class Mirror:
         self.is_confirmed = False  # once a server has found the hospital's state in the log
         # The snapshots whose parts cannot be made again, once it has checked all of them.
         self.lost_parts: list[int] | None = None
-        self._mirrored = self._waived = _Progress(0, 0)
+        self._mirrored = self._waived = _NOTHING
         self._written: set[str] = set()  # by this process, and so known to be durable
         seals = Seals(self._run, self._hospital, self._store.digest)
         self._sealed = SealedFiles(self._files, seals) if self._files else None
@@ -82,7 +86,7 @@ class Mirror:
         self._copies = [*map(PaperCopies, filter(None, [self._papers])), self._record_copies]
         self._turns = itertools.count()
         self._copying = asyncio.Lock()
-        self._is_failing = False
+        self._is_failing = self._is_on_state_disk = False
 
     async def run(self) -> None:
         store = self._store
@@ -96,12 +100,23 @@ class Mirror:
         await asyncio.Event().wait()
 
     async def keep_waiving(self) -> None:
+        failed_turns = 0
         for turn in itertools.count(1):
-            await asyncio.sleep(MIRROR_EVERY_S)
+            failed_turns = failed_turns + 1 if await self._fails_for_a_turn() else 0
+            if failed_turns >= _PATIENT_TURNS and self._waived != _NOTHING:
+                self._mirrored = self._waived = _NOTHING
+                withdrawal = Waive.withdrawal(self._hospital, self._store.state.heard)
+                await self._home.waive(self._store.signer.signed(withdrawal))
             if self._does_without and self._job.disks.history_mib:
                 self._store.is_checkpoint_wanted = True
             is_due = bool(self._files) and prunes_to_fit(self._job) and not turn % _WAIVING_TURNS
             await self._waive(self._store.state.incarnation, is_due)
+
+    async def _fails_for_a_turn(self) -> bool:
+        answers = self._sealed.answers if self._sealed and self._copying.locked() else None
+        await asyncio.sleep(MIRROR_EVERY_S)
+        is_silent = self._sealed and self._copying.locked() and self._sealed.answers == answers
+        return self._is_failing or bool(is_silent)
 
     async def waive_the_rest(self, join_again: Callable[[], Awaitable[int]]) -> None:
         """After `finish`. The servers may be gone by now, and then keep more than is needed.
@@ -139,9 +154,18 @@ class Mirror:
             self._waived, self._consented_as = now, incarnation
 
     async def consult(self) -> None:
-        """For when the servers cannot help. It returns only if the mirror cannot either."""
+        """For when the servers cannot help. It returns only if the mirror cannot either.
+
+        The hospital can train without an old snapshot, so it gives up on a copy of one that does
+        not read. That copy stays where it is, and the next start tries it again.
+        """
         with self._waiting("as the servers have pruned the history that it needs"):
-            while self._files and not await self._synchronise():
+            tries = 0
+            while (files := self._sealed) and not await self._synchronise():
+                is_spare = files.unreadable and not _numbered(_CHECKPOINT, [*files.unreadable])
+                tries = tries + 1 if is_spare and self._store.is_rewound else 0
+                if tries == _PATIENT_TURNS:
+                    return
                 await asyncio.sleep(MIRROR_EVERY_S)
 
     async def checkpoint_before(self, snapshot: int) -> HospitalState | None:
@@ -305,10 +329,24 @@ class Mirror:
             raise StartAgainError(f"its part of snapshot {min(unreadable)} is damaged")
         if unreadable:  # so an older checkpoint, and the history since, may be the only way to it
             return
-        self._mirrored = _Progress(state.applied, max(state.parts, default=-1) + 1)
+        held = _Progress(state.applied, max(state.parts, default=-1) + 1)
+        self._mirrored = held if await self._counts(files) else _NOTHING
         for heard, name in _numbered(_CHECKPOINT, names):
             if heard < state.heard:
                 await files.plain.remove(name)
+
+    async def _counts(self, files: SealedFiles) -> bool:
+        """Whether the servers may prune what the mirror has."""
+        is_shared = (
+            not self._job.disks.prune_unmirrored and await files.plain.shares_the_state_disk()
+        )
+        if is_shared and not self._is_on_state_disk:
+            log.warning(
+                "its mirror is on the same disk as its state folder, so it lets the servers prune "
+                "nothing. Mount the mirror's disk, or set `mirror` to a folder on another disk"
+            )
+        self._is_on_state_disk = is_shared
+        return not is_shared
 
     async def _whole_part(self, snapshot: int, digest: bytes) -> bytes | None:
         part = await self._parts.read(snapshot)
@@ -326,7 +364,7 @@ async def _until_silent(files: SealedFiles) -> bool:
     answers = None
     while answers != files.answers:
         answers = files.answers
-        await asyncio.sleep(_LAST_COPY_TURNS * MIRROR_EVERY_S)
+        await asyncio.sleep(_PATIENT_TURNS * MIRROR_EVERY_S)
     return False
 
 

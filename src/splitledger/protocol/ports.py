@@ -247,6 +247,9 @@ class MirrorFiles(Protocol):
 
     async def remove(self, name: str) -> None: ...
 
+    async def shares_the_state_disk(self) -> bool:
+        """Whether one lost disk would take both copies."""
+
 
 class Papers(Protocol):
     """What a hospital keeps beside its weights and could not make again, for its mirror to copy."""

@@ -4,7 +4,8 @@ Each call runs on a thread that nothing joins, so a share that hangs cannot keep
 ending. The folder that the node file names is never made here: if it is missing, its disk is
 probably not mounted, and copies would land on the wrong one. The folder may also be the very point
 at which its disk is mounted, so a note says on which mount the mirror was found before. A disk that
-has never been mounted is known only from the machine's tables of mounts.
+has never been mounted is known from the machine's tables of mounts. If none names it, the folder
+is used, but does not count as a second copy while it is on the state folder's disk.
 """
 
 import asyncio
@@ -53,6 +54,10 @@ class MirrorDisk:
 
     _state: Path
     _note: Path  # which outlasts the state folder
+    _is_a_trial: bool = False  # in which one disk stands for all
+
+    def is_shared(self, root: Path) -> bool:
+        return not self._is_a_trial and root.stat().st_dev == self._state.stat().st_dev
 
     def require_mounted(self, root: Path, to_read: bool = False) -> None:
         """Copies may be read even if the state folder has come to share their disk."""
@@ -140,6 +145,9 @@ class MirrorFolder:
 
     async def remove(self, name: str) -> None:
         await _apart(lambda: (self._folder / name).unlink(missing_ok=True))
+
+    async def shares_the_state_disk(self) -> bool:
+        return await _apart(lambda: bool(self._disk and self._disk.is_shared(self._folder.parent)))
 
     async def set_aside(self, names: list[str], why: str) -> Path | None:
         """Moves those files into a new folder, and returns that, if any."""
