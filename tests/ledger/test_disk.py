@@ -4,6 +4,7 @@ import asyncio
 import re
 import struct
 from pathlib import Path
+from unittest import mock
 
 from splitledger.ledger.member.disk import Disk, read_copy
 from splitledger.ledger.member.formats import RaftEntry, read_raft_log
@@ -169,3 +170,19 @@ async def test_a_member_whose_folder_is_lost_while_it_runs_helps_to_bootstrap(tm
         rig.kill(C, D)
         rig.start(C)
         await rig.assert_log(b"before")
+
+
+@waited
+async def test_a_member_on_a_full_disk_takes_the_room_that_its_last_etcd_left_unused(
+    tmp_path: Path,
+) -> None:
+    async with running_rig(tmp_path) as rig:
+        await rig.commit(b"entry")
+        await rig.until_repaired()
+        rig.kill(*MEMBERS)
+        [folder] = rig.state(A).glob("etcd-*")
+        before = read_copy(folder)
+        with mock.patch("shutil.disk_usage", return_value=mock.Mock(free=7 << 20)):
+            Disk(rig.config(A), 0).fresh_folder()
+        assert sum(path.stat().st_size for path in folder.rglob("*")) < 8 << 20
+        assert before and read_copy(folder) == before

@@ -5,29 +5,11 @@ from unittest import mock
 
 import pytest
 
-from splitledger.cluster import launcher
 from splitledger.config.timing import MEMBER_PATIENCE_S
-from splitledger.errors import FatalError
 from splitledger.ledger.member import process, slow_leader
-from splitledger.protocol.disk_needs import reserve_bytes
-from splitledger.protocol.generations import AWAITED_LOG
-from tests.trunk.lone import JOB, alone, started
+from tests.trunk.lone import alone
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
-
-
-@alone
-async def test_a_run_stops_if_every_server_has_lost_the_log(_) -> None:
-    cluster = mock.Mock(
-        job=JOB, nodes=dict.fromkeys(JOB.servers, mock.Mock(is_paused=False, is_gone=False))
-    )
-    with mock.patch.object(launcher, "waiting_for", lambda _: AWAITED_LOG):
-        watching = await started(launcher.Cluster._stop_if_beyond_repair(cluster), after_s=600)
-    assert watching.done() and isinstance(watching.exception(), FatalError)
-
-
-def test_a_full_server_leaves_a_member_beside_it_the_room_for_a_new_etcd() -> None:
-    assert reserve_bytes(1 << 20, 1 << 20, 0) >= 128 << 20
 
 
 @alone

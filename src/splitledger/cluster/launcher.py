@@ -34,9 +34,9 @@ from splitledger.operations import orders
 from splitledger.operations.operator import Operator
 from splitledger.operations.recovery import recover_ledger
 from splitledger.process import waiting_for
-from splitledger.protocol.generations import AWAITED_RECOVERY
+from splitledger.protocol.generations import AWAITED_LOG, AWAITED_RECOVERY
 from splitledger.protocol.messages import Status
-from splitledger.protocol.rounds import checkpoint_of
+from splitledger.protocol.rounds import KeptHistory
 from splitledger.protocol.sightings import Roll
 from splitledger.storage import room
 from splitledger.storage.blobs import blob_at, blob_folder
@@ -48,6 +48,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _RECOVERY_NOTICE_S = 5.0  # a node that has just started may not have heard of a recovery yet
+_LOST_LOOKS = 6  # as servers that each have a part of the log may yet copy it from each other
 _THOROUGH_EVERY_S = 10  # a server's forks are slow to measure, and keep the memory that they had
 _START_S = 120.0  # for every trunk server to answer
 
@@ -111,7 +112,7 @@ async def prune_finished_run(
 
     async def prune_and_wait() -> None:
         status = await prune(cluster.operator)
-        await cluster.until_deleted(status.pruned, status.retired)
+        await cluster.until_deleted(status.pruned, status)
 
     with _set_up(folder.job_file, folder, node_command, is_starting=True) as cluster:
         try:
@@ -123,9 +124,9 @@ async def prune_finished_run(
             ) from None
 
 
-def _has_sums_through(version: int, state: Path) -> bool:
+def _has_pruned_sums(kept: KeptHistory, state: Path) -> bool:
     blobs = filter(None, map(blob_at, files_in(blob_folder(state), "sum.*")))
-    return any(int(blob.label) <= version for blob in blobs)
+    return not all(map(kept.has, blobs))
 
 
 @contextlib.contextmanager
@@ -181,13 +182,14 @@ class Cluster:
         """The hospitals have waived their last steps just now, as they ended."""
         if statuses := list(filter(None, (await self.operator.survey()).values())):
             newest = max(statuses, key=lambda status: status.position)
-            await self.until_deleted(newest.to_be_pruned, newest.retired)
+            await self.until_deleted(newest.to_be_pruned, newest)
 
-    async def until_deleted(self, oldest: int, retired: list[str]) -> None:
+    async def until_deleted(self, oldest: int, status: Status) -> None:
         """Until no server that is still in the run has the history before that version."""
-        servers = [name for name in self.job.servers if name not in retired]
+        servers = [name for name in self.job.servers if name not in status.retired]
+        kept = KeptHistory(oldest, frozenset(status.spared))
         living = [self.folder.state(name) for name in servers if not self.nodes[name].is_gone]
-        while any(_has_sums_through(checkpoint_of(oldest), state) for state in living):
+        while any(_has_pruned_sums(kept, state) for state in living):
             await asyncio.sleep(LOOK_S)
 
     @contextlib.asynccontextmanager
@@ -291,12 +293,16 @@ class Cluster:
     async def _stop_if_beyond_repair(self) -> None:
         """A node would wait for `splitledger recover`, but whoever called us may be a script."""
         before: set[tuple[str, str]] = set()
+        lost_looks = 0  # in a row, at which every server lacked the log
         while True:
             await asyncio.sleep(_RECOVERY_NOTICE_S)
             living = (name for name, node in self.nodes.items() if node.pid and not node.is_paused)
             said = {(name, waiting_for(self.folder.state(name))) for name in living}
+            lacking = {name for name, words in said if AWAITED_LOG in words}
+            is_lost = all(name in lacking or self.nodes[name].is_gone for name in self.job.servers)
+            lost_looks = lost_looks + 1 if is_lost else 0
             for name, words in sorted(said & before):
-                if AWAITED_RECOVERY in words:
+                if AWAITED_RECOVERY in words or (name in lacking and lost_looks >= _LOST_LOOKS):
                     raise FatalError(
                         f"More disks were lost than the run can survive by itself: {name} waits "
                         f"for {words}. Run that command with the folder {self.folder.root}, and "

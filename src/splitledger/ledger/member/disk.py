@@ -14,6 +14,7 @@ agree with each other, and quietly train the lost steps again.
 
 import contextlib
 import logging
+import os
 import secrets
 import shutil
 from pathlib import Path
@@ -49,6 +50,7 @@ _PUT_KEY, _PUT_VALUE = 1, 2  # of `PutRequest`
 _DELETE_KEY, _DELETE_END = 1, 2  # of `DeleteRangeRequest`
 _COMPACTED_TO = 1  # of `CompactionRequest`
 _ALARM_ACTION, _RAISE = 1, 1  # of `AlarmRequest`, and the one value of it that does harm
+_ETCD_BYTES = 192 << 20  # a new etcd sets two segments of 64 MB aside for its log, and more
 
 
 class Disk:
@@ -122,6 +124,10 @@ class Disk:
         """It first deletes all but the most recent copy, or failed starts would fill the disk."""
         if len(folders := self._folders()) > 1:
             self._keep_the_most_recent(folders)
+        if folders and shutil.disk_usage(self._state_dir).free < _ETCD_BYTES:
+            for earlier in self._folders():
+                with contextlib.suppress(OSError):  # the new etcd may find enough all the same
+                    _give_unused_room_back(earlier)
         folder = self._state_dir / f"{self._prefix}{secrets.token_hex(4)}"
         for level in (folder, folder / "member"):
             make_folder(level).chmod(0o700)  # etcd would make them too, but not sync their names
@@ -177,6 +183,16 @@ def _sync_tree(folder: Path) -> None:
             _sync_tree(path)
         with contextlib.suppress(FileNotFoundError):
             sync_folder(path)
+
+
+def _give_unused_room_back(folder: Path) -> None:
+    """Frees what a stopped etcd had set aside, as a server beside it may have filled the disk."""
+    for path in files_in(folder / "member" / "wal", "*.tmp"):
+        path.unlink()
+    for path in files_in(folder / "member" / "wal", "*.wal")[-1:]:
+        content = path.read_bytes()
+        # The last record may itself end in a few zeros.
+        os.truncate(path, min(len(content), len(content.rstrip(b"\0")) + (1 << 20)))
 
 
 def _write_log_again(folder: Path) -> None:
