@@ -7,13 +7,15 @@ from unittest import mock
 import pytest
 
 from splitledger.audit import models
-from splitledger.audit.findings import Findings
+from splitledger.audit.findings import BrokenError, Findings
 from splitledger.audit.sources import servers
 from splitledger.audit.sources.source import Source
 from splitledger.audit.verify import command
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
+from splitledger.errors import FatalError
 from splitledger.identity.credentials import Credentials, write_private
+from splitledger.protocol.ports import LinkError
 
 T0, T1, T2, T3 = (f"trunk-{number}" for number in range(4))
 
@@ -81,3 +83,15 @@ def test_the_starting_weights_are_found_after_all_of_a_jobs_first_servers_have_l
         monkeypatch.setattr(models, kind, lambda _, start: mock.Mock(initial_state=lambda: start))
     log = mock.Mock(job=job, holders=[T2, T3, T0, T1], state=mock.Mock(terms=None))
     assert models.open_trunk(folder, log).initial_state() == b"weights"
+
+
+@pytest.mark.parametrize("answer", [(None, b""), LinkError("it is cut off")])
+def test_a_sum_is_lost_only_if_every_server_has_said_so(monkeypatch, answer) -> None:
+    """The link is back by the time that the servers are asked what they have pruned."""
+    monkeypatch.setattr(servers, "TlsNetwork", mock.MagicMock())
+    status = mock.Mock(pruned=0, closed=False)
+    with servers.TrunkServers(mock.Mock(credentials="none")) as asked:
+        asked.statuses[T0], asked._ask = status, mock.AsyncMock(side_effect=[answer, (status, b"")])
+        with pytest.raises((BrokenError, FatalError)) as failed:
+            asked.fetch_history(mock.Mock(kind="sum", label="1"))
+    assert (failed.type is BrokenError) != isinstance(answer, LinkError)

@@ -29,12 +29,12 @@ _SAYINGS = re.compile(
     rf"|Activations N (None|\[{_STEP} N S\])"
     rf"|FeatureGradient None N|Vote {_STEP} N N D D S"
     r"|Follow N N D (True|False)|AskRevoked \[N N N\]|AskSnapshots|Failure R"
-    r"|Propose \[SettledPart N H N D (None|D) S D\] \[N D\]"
+    r"|Propose \[SettledPart N H N D (None|D) S D\] \[N D\] False"
     rf"|Propose \[(Refuse {_STEP} R|Part N H N D (None|D)|Waive H N (None|N) N"
-    rf"|Join H N D {_STEPS} (None|\[K C P D\]) N (True|False)) S\] \[N D\])\]"
+    rf"|Join H N D {_STEPS} (None|\[K C P D\]) N (True|False)) S\] \[N D\] (True|False))\]"
 )
 _IPV6_TRIAL = ["::1", 0]  # which urllib3 binds and closes when it is imported, as by pydicom
-_SCORE = "[Propose [Score H N N N D S] [N D]]"  # only if its policy allows
+_SCORE = "[Propose [Score H N N N D S] [N D] False]"  # only if its policy allows
 _BYTES = {"D": "[0-9a-f]{32}", "K": "[0-9a-f]{64}", "S": "[0-9a-f]{128}"}
 _REASONS = {
     *("lease-expired", "no-room", "not-ready", "server-lost", "hospital-lost", "hospital-silent"),
@@ -54,6 +54,8 @@ class Report(NamedTuple):
     memory: list
     turned_away: list
     delays: list | None
+    present: list[str]
+    stopped: list[str]
 
     @property
     def durable(self) -> int:

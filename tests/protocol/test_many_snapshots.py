@@ -25,7 +25,9 @@ def test_an_operators_snapshots_leave_room_for_the_runs_own(
     assert len(state.snapshots) == room
     land(state, Part(0, TRUNK, 0, DIGEST), SettledPart(0, A, 1, DIGEST, settlement=DIGEST))
     told = state.snapshots[0].as_told_to(A)
-    told.steps = told.version = 2**31 - 1
+    told.steps = told.version = told.epochs = 2**31 - 1
+    told.statistics = told.settlements = {"x" * 32: DIGEST}  # the longest name of a hospital
+    told.parts = told.statistics | {TRUNK: DIGEST}
     assert len(encode(Snapshots(state.terms, [told] * 5000, []))) < MAX_MESSAGE_BYTES
 
 

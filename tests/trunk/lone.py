@@ -116,7 +116,14 @@ class Other:
             page = self.log[self.asked[-1].after :]
             return Log(page, chain_hash_of(self.log) if page else b"", self.generation)
         if expected is Status:
-            return mock.Mock(durable=0, position=0, generation=FIRST_GENERATION, pruned=self.pruned)
+            return mock.Mock(
+                durable=0,
+                position=0,
+                chain_hash=None,
+                generation=FIRST_GENERATION,
+                pruned=self.pruned,
+                spared=[],
+            )
         return Content(after_first_chunk(len(self._unread))) if expected is Content else None
 
     async def receive_payload(self, size: int = 0, into: memoryview | None = None) -> bytes:

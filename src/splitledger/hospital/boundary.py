@@ -344,6 +344,7 @@ class Boundary:
         self._cut = cut
         self._policy = policy
         self.seen: Callable[[], tuple[int, bytes] | None] = lambda: None  # as in `Propose`
+        self.does_without = False  # likewise
         self._longest_s = usual_lease_s + LONGEST_CONVERSATION_S
         self._longest_unleased_s = self._longest_s + usual_lease_s
         self.lanes = Lanes(
@@ -443,7 +444,8 @@ class Boundary:
         if isinstance(entry, Evaluation) and not self._may_share(entry):
             raise _stopped(Evaluation)
         async with self._dial(server) as (outlet, channel):
-            await outlet.send(Propose(entry, self.seen()))
+            does_without = self.does_without and isinstance(entry, Join)
+            await outlet.send(Propose(entry, self.seen(), does_without))
             said = await channel.receive_any()
             if isinstance(said, NoRoom) and isinstance(entry, Join) and entry.incarnation == 1:
                 raise NoRoomError(said)

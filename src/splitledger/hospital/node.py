@@ -159,6 +159,7 @@ class Hospital:
             name, network, ports.egress, model.cut, job.usual_lease_s, policy, job.batch_size
         )
         boundary.seen = lambda: (state.position, state.chain_hash)
+        boundary.does_without = job.disks.prune_unmirrored and not ports.mirror
         self._home = home = HomeServer(boundary, servers, changed, waits, ports.is_served)
         waits.cause = home.missing_machine
         in_flight = ports.in_flight or job.in_flight_of(name)

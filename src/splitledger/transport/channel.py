@@ -30,7 +30,7 @@ from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import DeclinedError, LinkError, M
 from splitledger.transport.tls import PUMPED_BYTES, TlsSocket
 
-MAX_MESSAGE_BYTES = 1 << 20
+MAX_MESSAGE_BYTES = 2 << 20  # a hospital must be able to read the list of all snapshots
 MAX_PAYLOAD_BYTES = 1 << 31
 # RFC 8446 allows one AES-GCM key 360 GiB. A connection is not used again once it has carried this
 # much in both directions together, and a conversation that goes on to twice as much is ended.

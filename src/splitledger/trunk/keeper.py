@@ -257,12 +257,14 @@ class Keeper:
         return KeptHistory()
 
     async def _status_of(self, server: str) -> messages.Status | None:
-        """None unless that server answers, and has a log of the same generation."""
+        """None unless that server answers, and its log and this one's are the same history."""
+        archive = self.archive
         with contextlib.suppress(LinkError):
             async with self._network.dial(server) as channel:
-                await channel.send(messages.Inspect())
+                await channel.send(messages.Inspect((self._state.position, self._state.chain_hash)))
                 status = await channel.receive(messages.Status)
-            if status.generation == self.archive.generation:
+            is_forked = archive.differs_at(status.durable, status.chain_hash)
+            if status.generation == archive.generation and not is_forked:
                 return status
         return None
 

@@ -20,7 +20,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.protocol import messages
 from splitledger.protocol.chunks import receive_chunks
 from splitledger.protocol.messages import Content, Fetch, FetchLog, Inspect, Inventory, Status
-from splitledger.protocol.ports import LinkError, M
+from splitledger.protocol.ports import DeclinedError, LinkError, M
 from splitledger.protocol.retries import doubt_about_survey
 from splitledger.protocol.rounds import KeptHistory, checkpoint_of
 from splitledger.protocol.snapshots import Standing
@@ -31,6 +31,10 @@ from splitledger.trunk.log.archive import Logged
 
 _ROW_BYTES = 200  # of memory, beside its entry
 _CATCHING_UP_S = 10.0  # for servers that have just started, and know that they lack some of the log
+
+
+class _NotFoundError(FatalError):
+    """Every server that was asked has said that it lacks a blob."""
 
 
 class TrunkServers(contextlib.ExitStack):
@@ -103,12 +107,19 @@ class TrunkServers(contextlib.ExitStack):
 
     def fetch(self, blob: Blob) -> bytes:
         """From a server that has listed it, or else from any that answers."""
+        unheard = []
         for server in dict.fromkeys([*self.holders[blob], *self.statuses]):
-            with contextlib.suppress(LinkError):
+            try:
                 _, data = self._loop.run(self._ask(server, Fetch(blob), Content))
                 if digest(data) == blob.digest:
                     return data
-        raise FatalError(f"No trunk server that answers has the {blob.kind} of round {blob.label}.")
+            except LinkError as error:
+                if not (isinstance(error, DeclinedError) and error.reason == "not-found"):
+                    unheard.append(server)
+        words = f"No trunk server that answers has the {blob.kind} of round {blob.label}."
+        if unheard:
+            raise FatalError(f"{words} Try again, as {', '.join(unheard)} did not answer.")
+        raise _NotFoundError(words)
 
     def fetch_history(self, blob: Blob) -> bytes:
         """As `fetch`, of what may be pruned at any moment. Tells that from a loss and an outage."""
@@ -122,7 +133,9 @@ class TrunkServers(contextlib.ExitStack):
             follows = int(blob.label) - (blob.kind == "sum")  # the version that it is added to
             if follows < checkpoint_of(self.pruned):
                 raise PrunedError(f"Round {blob.label} has been pruned.") from None
-            if self.silent or self.statuses.keys() < asked.keys():
+            if self.is_any_keeper_silent or not isinstance(error, _NotFoundError):
+                raise
+            if self.statuses.keys() < asked.keys():  # so it may have been pruned
                 raise
             raise BrokenError(str(error)) from None
 
