@@ -53,6 +53,7 @@ _DECLARED: dict[type, tuple[bytes, ...]] = {
         (Ask, Recompute, messages.Vote, messages.Follow, messages.Propose, messages.Failure), (b"",)
     ),
     messages.Listen: (b"",),
+    messages.AskRevoked: (b"",),
 }
 _CHATTER = (messages.Heartbeat, messages.Report, messages.Follow, messages.Inspect, Status)
 

@@ -108,6 +108,7 @@ class Grants:
 
     async def run(self) -> None:
         async with contextlib.aclosing(self._boundary.lanes), asyncio.TaskGroup() as asks:
+            asks.create_task(self._servers.keep_trying(self._boundary.revoked))
             while True:
                 while (wait_s := self._next_ask_s() - now_s()) > 0:
                     await self._until_sooner(wait_s)

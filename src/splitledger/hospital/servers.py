@@ -5,7 +5,8 @@ that answers and takes steps. A step asks at the server that has just finished a
 long link only a connection in constant use runs at full speed. If that is full, it is redirected.
 If step after step at a server is slower on the wire than the link allows, the hospital leaves it.
 
-The servers of a zone often fail together, so after a failure it turns to another zone.
+The servers of a zone often fail together, so after a failure it turns to another zone. A server
+that it could not reach gets no step until it answers again, as each try would cost a step seconds.
 """
 
 import asyncio
@@ -15,11 +16,12 @@ import contextlib
 import logging
 import math
 import random
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from typing import NoReturn
 
-from splitledger.concurrency import now_s
-from splitledger.config.timing import AVOID_S, SLOW_PATH_S, timing
-from splitledger.protocol.ports import LinkError, Network
+from splitledger.concurrency import Signal, every, now_s
+from splitledger.config.timing import ANSWER_S, AVOID_S, SLOW_PATH_S, timing
+from splitledger.protocol.ports import DeclinedError, LinkError, Network
 
 log = logging.getLogger(__name__)
 
@@ -35,6 +37,8 @@ class Servers:
         self._together: list[list[str]] = []
         self._heard_s = -math.inf
         self._failed_s: dict[str, float] = {}
+        self._unreached: set[str] = set()  # since they last answered
+        self._is_trying, self._changed = False, Signal()  # those, in `keep_trying`
         self._were_slow = collections.defaultdict[str, collections.deque[tuple[bool, bool]]](
             lambda: collections.deque(maxlen=SLOW_STRIPED_STEPS)
         )
@@ -53,7 +57,9 @@ class Servers:
     def heard(self, ready: list[str], together: list[list[str]]) -> None:
         if not self._ready:
             self._failed_s.clear()  # no server is to blame for not being up before the first news
+            self._unreached.clear()
         self._ready, self._together, self._heard_s = ready, together, now_s()
+        self._changed.notify()
         if self.home not in ready and self._trusted():  # it is slow, or is leaving the run
             self.leave_home()
 
@@ -82,10 +88,28 @@ class Servers:
         if server in self._trusted():
             log.warning("avoids %s for a while: %s", server, why)
         self._failed_s[server] = now_s()
+        if self._is_trying and not isinstance(why, DeclinedError):
+            self._unreached.add(server)
+            self._changed.notify()
         if server == self._last:  # or it would always be preferred to the others in its zone
             self._last = None
         if server == self.home or (self.home in self._beside_failures() and self._apart()):
             self.home = self._any()
+
+    async def keep_trying(self, call: Callable[[str], Awaitable[object]]) -> NoReturn:
+        """Calls the servers that take steps, but that it could not reach, until they answer."""
+
+        async def try_to_reach(server: str) -> None:
+            with contextlib.suppress(LinkError):
+                with contextlib.suppress(DeclinedError):  # which is an answer too
+                    await call(server)
+                self._unreached.discard(server)
+
+        self._is_trying = True
+        while True:
+            await self._changed.until(lambda: self._unreached.intersection(self._ready))
+            await asyncio.sleep(ANSWER_S)
+            await every(map(try_to_reach, sorted(self._unreached.intersection(self._ready))))
 
     def leave_home(self) -> None:
         """Though it has not failed."""
@@ -149,7 +173,7 @@ class Servers:
         return [server for server in servers if failed_s(server) == earliest]
 
     def _trusted(self) -> list[str]:
-        known = set(self._network.servers)
+        known = set(self._network.servers) - self._unreached
         return [s for s in self._ready if s in known and not self._has_failed(s)]
 
     def _apart(self) -> list[str]:

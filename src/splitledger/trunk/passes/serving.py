@@ -26,7 +26,9 @@ from splitledger.config.timing import (
     FIRST_LEASE_S,
     KEEPALIVE_S,
     LONGEST_ASK_S,
+    LONGEST_QUEUE_S,
     USUAL_LEASE_S,
+    timing,
 )
 from splitledger.protocol.entries import Save
 from splitledger.protocol.lease import Lease
@@ -176,7 +178,8 @@ class Passes:
     ) -> tuple[Granted, Activations, Submission]:
         """Grants `memory` and the lease, and opens the step that the hospital then names.
 
-        A hospital may hang up instead, if it has no step for the grant. That costs no entry.
+        A hospital may hang up instead, if it has no step for the grant. That costs no entry. On a
+        cut link it cannot, and has no step to have refused either, so its silence counts instead.
         """
         hospital, stripes = channel.peer, min(ask.stripes, self._stripes.most)
         stripes_bytes = stripes * self._stripes.each_bytes
@@ -185,7 +188,13 @@ class Passes:
         granted_ahead_s = day_ahead_s()
         self._require_in_touch()
         granted.payloads = memory.enter_context(self._stripes.expected(channel, ask, stripes))
-        async with self._while_open(_last_step_of(hospital, ask)):
+        # On a thin link, its keepalives may wait behind the payloads of its other steps.
+        queue_s = min(LONGEST_QUEUE_S, (self._log.state.in_flight - 1) * ask.cycle_us / 1e6)
+        patience_s = timing().silence_s + queue_s
+        async with (
+            self._while_open(_last_step_of(hospital, ask)),
+            self._watch.declining("hospital-silent", lambda: channel.silent_s() >= patience_s),
+        ):
             announced = await granted.announced(stripes)
         if not (submission := announced.submission):
             raise DeclinedError("forbidden")
