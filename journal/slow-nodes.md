@@ -137,7 +137,7 @@ one election. Ten seconds do not show what a thin link costs if it lasts.
 ## What is left
 
 - If each group has all three replicas of a gradient that is in no round yet, no round can close until the split ends. The simulator then
-  has 5 elections in a minute, where it had 39, and each takes twice as long to come. Only a way through a third machine could mend that.
+  has 5 elections in a minute, where it had 39, and each takes twice as long to come. [Detours](detours.md) have since mended that.
 - The simulator's Raft has no hand-over, and its members do not check in. Only real processes cover those two.
 - A leader that is cut from some servers, or a server whose link is thin only towards the hospitals, is not named.
 - A processor that computes slowly but wakes on time is left to the scheduler's shares, and is not named either.

@@ -50,6 +50,7 @@ def test_a_member_learns_of_open_jobs_and_later_servers_and_knows_those_after_a_
     monkeypatch.setattr(calls, "LOOK_S", 0)
     monkeypatch.setattr(calls.TlsNetwork, "dial", dial)
     monkeypatch.setattr(calls.TlsNetwork, "swap_lists_with_all", mock.AsyncMock())
+    monkeypatch.setattr(calls, "keep_offering", lambda _: asyncio.Event().wait())
     own = calls.Calls(load_kit(path))
     asyncio.run(race(own.run(0, check_in), until_called()))
     assert own._networks.keys() == {QUEUE, run} and load_kit(path).servers == addresses

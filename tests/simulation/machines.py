@@ -67,6 +67,7 @@ class Alliance:
         self._patches = contextlib.ExitStack()
         self._patches.enter_context(members_in(world))
         self.members = [Member(name, self.log, self.spawn) for name in MEMBERS]
+        self.wires.carrier = lambda name: next(m.process for m in self.members if m.name == name)
         for member in self.members:
             member.zones = self.zones
             member.start()

@@ -70,6 +70,7 @@ class Member:
         if self.process:
             self.process.kill()
             self.process, self.etcd, self.endpoint, self.waits_for = None, None, None, ""
+            self.log.wires.refresh()
 
     def come_up(self) -> None:
         self._outages -= 1

@@ -8,10 +8,12 @@ end knows since when they would have stopped arriving.
 import asyncio
 import collections
 import contextlib
+import itertools
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 
 import msgspec
 
+from splitledger.config.job import MEMBERS
 from splitledger.config.timing import SERVER_SILENCE_S, timing
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Failure, Message
@@ -38,6 +40,7 @@ class Wires:
         self.dark: set[str] = set()  # hosts without power, which do not even hang up
         self.starved: collections.Counter[str] = collections.Counter()  # hosts without descriptors
         self.ends: dict[End, None] = {}
+        self.carrier: Callable[[str], Process | None] = lambda member: None  # of its tunnels
         self._latency_s = latency_s
 
     def reaches(self, source: str, target: str) -> bool:
@@ -56,6 +59,7 @@ class End:
     """One end of a conversation: a `Channel`."""
 
     other: "End"
+    through: Process | None = None  # the member, if this is inside a tunnel
     is_local = False
 
     def __init__(self, wires: Wires, process: Process, peer: str, patience_s: float) -> None:
@@ -169,7 +173,7 @@ class End:
         if not process.alive and not self._closed:
             self.close(hang_up=process.host not in self._wires.dark)
             return
-        is_clear = self._wires.reaches(process.host, other.process.host)
+        is_clear = self._is_clear()
         is_blocked = not is_clear or process.pauses > 0
         other._note_blocked(is_blocked)
         if self._sends_keepalives and not is_blocked and not self._is_deaf():
@@ -186,6 +190,14 @@ class End:
         if self._closed and not self._outbox:
             self._wires.ends.pop(self, None)
 
+    def _is_clear(self) -> bool:
+        """A tunnel is two conversations of its member, and each needs its link in both ways."""
+        reaches, ends = self._wires.reaches, (self.process.host, self.other.process.host)
+        if not (member := self.through):
+            return reaches(*ends)
+        is_linked = all(reaches(end, member.host) and reaches(member.host, end) for end in ends)
+        return is_linked and member.alive and not member.pauses
+
     def _note_blocked(self, is_blocked: bool) -> None:
         if is_blocked != (self._blocked_since_s is not None):
             self._blocked_since_s = self._world.now_s if is_blocked else None
@@ -201,7 +213,7 @@ class End:
 
     def _deliver(self) -> None:
         other = self.other
-        if not self._wires.reaches(self.process.host, other.process.host):
+        if not self._is_clear():
             self._held_back += 1
             wake(other._waiter)
             return
@@ -216,7 +228,8 @@ class End:
             self._wires.ends.pop(self, None)
 
     def _delay_s(self) -> float:
-        return self._wires.delay_s(self.process.host, self.other.process.host)
+        hops = filter(None, (self.process, self.through, self.other.process))
+        return sum(self._wires.delay_s(a.host, b.host) for a, b in itertools.pairwise(hops))
 
     async def _wait(self) -> None:
         left_s = self._patience_s - self.silent_s()
@@ -264,6 +277,11 @@ class FakeNetwork:
         near = End(wires, process, peer, timing().silence_s)
         far = End(wires, listener._process, process.name, SERVER_SILENCE_S)
         near.other, far.other, far.on_first_frame = far, near, listener._accept
+        if purpose in MEMBERS:
+            near.through = far.through = wires.carrier(purpose)
+            if not near.through:
+                await asyncio.sleep(timing().silence_s)
+                raise LinkError(f"{purpose} offers no tunnel")
         near.open()
         try:
             yield near
@@ -289,6 +307,8 @@ class FakeNetwork:
 
     def _accept(self, end: End) -> None:
         self._arrived.append(end)
+        if end.through:
+            self._wires.world.seen["detour taken"] += 1
         if self._process.alive:
             wake(self._waiter)
 

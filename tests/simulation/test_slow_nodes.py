@@ -270,7 +270,8 @@ def test_the_weaker_group_takes_over_when_the_stronger_has_died(scene) -> None:
 
 
 def test_groups_that_each_lack_some_gradient_say_so_and_elect_ever_less_often(scene) -> None:
-    """Each group is a whole team, so no server can close the round that is due."""
+    """Each group is a whole team, and no member carries a detour, so no round can be closed."""
+    scene.alliance.wires.carrier = lambda member: None
     mend = scene.split(0, 4, 5)
     scene.run_until(STRUCK_S + 60)
     assert 1 <= scene.elections <= 6

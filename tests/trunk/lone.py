@@ -149,7 +149,7 @@ class Lone:
         self.ledger = ScriptedLedger()
         self.others: dict[str, Other] = collections.defaultdict(Other)
         self.network = mock.Mock(servers=job.servers)
-        self.network.dial = lambda peer: contextlib.nullcontext(self.others[peer])
+        self.network.dial = lambda peer, *_: contextlib.nullcontext(self.others[peer])
         self.archive = self.reopened(generation)
         self.state = self.archive.state
         self.peers = Peers(name, self.state.roster, self.network)

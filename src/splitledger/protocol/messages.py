@@ -468,6 +468,16 @@ class CheckIn(Tagged, frozen=True):
     delays: Delays | None = None  # for the coordinator
 
 
+class OfferTunnel(Tagged, frozen=True):
+    """Offers to carry a connection to another server. `Tunnel` answers it, once one is needed."""
+
+
+class Tunnel(Tagged, frozen=True):
+    """Names the server at the other end. `Content` follows: see `transport/tunnels.py`."""
+
+    server: Annotated[str, msgspec.Meta(pattern=r"^trunk-[0-9]{1,3}\Z")]
+
+
 JobLabel = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{0,12}\Z")]
 
 
@@ -750,6 +760,8 @@ Message = (
     | FetchLog
     | Log
     | CheckIn
+    | OfferTunnel
+    | Tunnel
     | Addresses
     | AskRevoked
     | SwapRevoked

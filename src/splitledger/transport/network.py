@@ -20,6 +20,7 @@ import socket
 from collections.abc import AsyncIterator, Mapping
 
 from splitledger.concurrency import every, first_cause, now_s
+from splitledger.config.job import MEMBERS
 from splitledger.config.node import role_of
 from splitledger.config.timing import (
     CORE_REVOCATIONS_EVERY_S,
@@ -39,18 +40,21 @@ from splitledger.protocol.messages import (
     AskRevoked,
     Failure,
     Message,
+    OfferTunnel,
     OtherJob,
     OtherRelease,
     Propose,
     Revoked,
     Store,
     SwapRevoked,
+    Tunnel,
 )
 from splitledger.protocol.notices import Notice, SiteNotice
 from splitledger.protocol.ports import DamagedError, DeclinedError, Handler, LinkError
 from splitledger.protocol.release import RELEASE, job_in, label_of
 from splitledger.protocol.sightings import Sightings
 from splitledger.transport.channel import TlsChannel
+from splitledger.transport.crowding import Crowding, close_idle
 from splitledger.transport.limits import CORE_ANSWER_BYTES, ConnectionLimits
 from splitledger.transport.routes import (
     Routes,
@@ -61,6 +65,7 @@ from splitledger.transport.routes import (
 )
 from splitledger.transport.tls import Tls
 from splitledger.transport.trust import Trust, handshake_failure
+from splitledger.transport.tunnels import Tunnels
 
 log = logging.getLogger(__name__)
 
@@ -78,7 +83,8 @@ class OpeningError(OtherJobError):
 class TlsNetwork:
     """`protocol.ports.Network`. `servers` has the address of each trunk server, by name.
 
-    It talks only to nodes of the same `job`, which is by default that of its credentials.
+    It talks only to nodes of the same `job`, which is by default that of its credentials. If a
+    server dials with a ledger member's name as the purpose, that member carries the connection.
     """
 
     def __init__(
@@ -96,7 +102,7 @@ class TlsNetwork:
         self._tls = Tls(credentials, is_server=False, label=self._label)
         self._servers = dict(servers)
         self._listen = listen
-        self._routes = Routes(proxy)
+        self._routes, self._tunnels = Routes(proxy), Tunnels()
         self._limits = ConnectionLimits()
         self.trust = trust or Trust(credentials)
         self.sightings = Sightings()
@@ -104,6 +110,7 @@ class TlsNetwork:
         # The connections that are kept for reuse, by peer and purpose, and since when each is idle.
         self._idle = collections.defaultdict[tuple[str, str], list[tuple[TlsChannel, float]]](list)
         self._swept_s = -math.inf
+        self._crowding = Crowding(self._idle, self._routes.connect) if proxy else None
         self._takes_orders = takes_orders
         self._swapping, self._swapped_s = asyncio.Lock(), -math.inf
 
@@ -129,7 +136,7 @@ class TlsNetwork:
     async def dial(self, peer: str, purpose: str = "") -> AsyncIterator[TlsChannel]:
         if peer not in self._servers:
             raise LinkError(f"no address is known for {peer}")
-        channel = self._reuse(peer, purpose) or await self._connect_once_open(peer)
+        channel = self._reuse(peer, purpose) or await self._connect_once_open(peer, purpose)
         try:
             with channel.conversation(is_opened=False):
                 yield channel
@@ -188,9 +195,7 @@ class TlsNetwork:
         """The newest connection is reused first, so the oldest would keep their descriptors."""
         if now_s() - self._swept_s > LOOK_S:
             self._swept_s = now_s()
-            for idle in self._idle.values():
-                while idle and now_s() - idle[0][1] >= REUSE_S:
-                    idle.pop(0)[0].close()
+            close_idle(self._idle, now_s() - REUSE_S)
 
     def _reuse(self, peer: str, purpose: str) -> TlsChannel | None:
         while idle := self._idle[peer, purpose]:
@@ -200,20 +205,20 @@ class TlsNetwork:
             channel.close()
         return None
 
-    async def _connect_once_open(self, peer: str) -> TlsChannel:
+    async def _connect_once_open(self, peer: str, purpose: str) -> TlsChannel:
         until_s = now_s() + OPENING_S
         while now_s() < until_s:
             with contextlib.suppress(OpeningError):
-                return await self._connect(peer)
+                return await self._connect(peer, purpose)
             await asyncio.sleep(LOOK_S)
-        return await self._connect(peer)
+        return await self._connect(peer, purpose)
 
-    async def _connect(self, peer: str) -> TlsChannel:
+    async def _connect(self, peer: str, purpose: str) -> TlsChannel:
         if pause_s := self.trust.pause_s(peer):
             await asyncio.sleep(pause_s)
         with contextlib.ExitStack() as unless_connected:
             try:
-                plain = await self._routes.connect(self._servers[peer])
+                plain = await self._open_plain(peer, purpose)
                 secure = self._tls.secure(unless_connected.enter_context(plain))
                 channel = TlsChannel(secure, timing().silence_s)
                 unless_connected.callback(channel.close)
@@ -226,6 +231,13 @@ class TlsNetwork:
                 raise
             unless_connected.pop_all()
         return channel
+
+    async def _open_plain(self, peer: str, purpose: str) -> socket.socket:
+        if purpose in MEMBERS:
+            return await self._tunnels.connect(purpose, peer)
+        if self._crowding:
+            return await self._crowding.connect(self._servers[peer], is_lane=bool(purpose))
+        return await self._routes.connect(self._servers[peer])
 
     async def _greet(self, channel: TlsChannel, peer: str) -> None:
         try:
@@ -327,6 +339,10 @@ class TlsNetwork:
 
     async def _answer(self, channel: TlsChannel, handler: Handler) -> None:
         """Holds one conversation after another, until one of them fails."""
+
+        async def serve_tunnelled(plain: socket.socket) -> None:
+            await self._serve_caller(plain, f"a tunnel of {channel.peer}", handler)
+
         while True:
             async with asyncio.timeout(SERVER_SILENCE_S):  # however slowly it drips
                 opening = await channel.receive_any()
@@ -339,6 +355,9 @@ class TlsNetwork:
                     if isinstance(opening, AskRevoked | SwapRevoked | Revoked):
                         await self.trust.revocations.answer(channel, opening)
                         continue
+                    if isinstance(opening, OfferTunnel | Tunnel):
+                        await self._tunnels.answer(channel, opening, serve_tunnelled)
+                        return
                     if self._takes_orders and _is_order(channel.peer, opening):
                         await self._require_unrevoked(channel, opening)
                     if isinstance(opening, Store) and self.trust.revocations.has(opening.serial):

@@ -181,7 +181,8 @@ async def until_readable(plain: socket.socket) -> None:
 def without_delay(connection: socket.socket) -> socket.socket:
     """No call on it blocks, and small writes are sent at once."""
     connection.setblocking(False)
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    if connection.family != socket.AF_UNIX:  # as the end of a tunnel is
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     return connection
 
 

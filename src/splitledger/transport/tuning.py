@@ -27,7 +27,7 @@ class Tuning:
 
     def limit_backlog(self, size_bytes: int) -> None:
         """Has the kernel take no more than this beyond what it has put on the wire."""
-        if size_bytes != self._backlog_bytes:
+        if size_bytes != self._backlog_bytes and self._plain.family != socket.AF_UNIX:
             self._plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, size_bytes)
             self._backlog_bytes = size_bytes
 

@@ -1,12 +1,13 @@
 """A trunk server: it assembles its parts, and hands each conversation to the right part."""
 
 import asyncio
+import dataclasses
 import logging
 import math
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import race
+from splitledger.concurrency import now_s, race
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
 from splitledger.config.timing import (
@@ -51,6 +52,7 @@ from splitledger.trunk.coordination.coordinator import Coordinator
 from splitledger.trunk.coordination.election import Election
 from splitledger.trunk.keeper import Keeper, ServerPorts
 from splitledger.trunk.log.feeds import Feeds
+from splitledger.trunk.membership.detours import Detours
 from splitledger.trunk.membership.lifecycle import Lifecycle
 from splitledger.trunk.membership.reserve import Reserve
 from splitledger.trunk.membership.room import Room
@@ -80,6 +82,8 @@ class TrunkServer(Keeper):
         ports: ServerPorts,
     ) -> None:
         """`credits` is how many steps its processors can usefully work on at once."""
+        self._detours = Detours(ports.network)
+        ports = dataclasses.replace(ports, network=self._detours)
         super().__init__(name, run, job, terms, ports)
         network, blobs, workers, waits = ports.network, ports.blobs, ports.rounds, ports.waits
         archive, state, peers = self.archive, self._state, self._peers
@@ -210,6 +214,7 @@ class TrunkServer(Keeper):
                 self._election.run(),
                 self._pulse.run(),
                 self._stranding.run(),
+                self._detours.run(self._peers, lambda: self._reader.ready),
                 self._reserve.run(),
                 self._room.run(),
                 self._pruning.keep_to_the_disk(self._job, self._room.fitting_rounds),
@@ -326,7 +331,8 @@ class TrunkServer(Keeper):
                 vitals = self._inspection.vitals(self._attendance.lately_here())
                 await channel.send(messages.Examined(vitals))
             case messages.LookAround():
-                await channel.send(messages.Surroundings(await self._ports.ledger.raft_roles()))
+                roles = await self._ports.ledger.raft_roles()
+                await channel.send(self._ports.sightings.surroundings(roles, now_s()))
             case _:
                 await super()._converse(channel, opening)
 

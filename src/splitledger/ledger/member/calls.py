@@ -2,7 +2,7 @@
 
 It tells them what it waits for, and swaps revocation lists with them. A server under `serve` is
 several processes, and each needs both. So the member calls `serve`, and every open job that `serve`
-names. That is all that it knows of jobs.
+names. That is all that it knows of jobs. It also offers each job's servers a way round a cut link.
 """
 
 import asyncio
@@ -25,6 +25,7 @@ from splitledger.protocol.release import QUEUE
 from splitledger.storage.files import make_folder, write_durably
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.trust import Trust
+from splitledger.transport.tunnels import keep_offering
 from splitledger.transport.upkeep import watch
 
 CheckIns = Callable[[TlsNetwork, int, Callable[[Addresses], None]], Coroutine[Any, Any, None]]
@@ -53,8 +54,9 @@ class Calls:
             changed.notify()
 
         async def call(label: str, number: int) -> None:
-            heeding = functools.partial(heed, label)
-            await race(keep_checking_in(self._network(label), number, heeding), swap(label))
+            network, heeding = self._network(label), functools.partial(heed, label)
+            offering = [] if label == QUEUE else [keep_offering(network)]
+            await race(keep_checking_in(network, number, heeding), swap(label), *offering)
 
         async def swap(label: str) -> None:
             """A server takes an order that cannot be undone only while these lists are fresh."""

@@ -42,6 +42,7 @@ class Peers:
         self.slowness = Slowness()  # of the hospitals
         self.stragglers = Stragglers()
         self.transfers = Transfers()
+        self.detours: dict[str, str] = {}  # by server, the member: see `detours.py`
         self.pruned_at = 0, 0  # the coordinator's position, and the version that it has pruned to
         self._roster = roster
         self._network = network
@@ -156,6 +157,10 @@ class Peers:
         """This server is short of room, and the others can do without it."""
         own = self._healths.get(self.name)
         return own is not None and not own.has_room and not self.lack_room
+
+    def has_room(self, server: str) -> bool:
+        """A server that no heartbeat names is hoped to have."""
+        return server not in self._healths or self._healths[server].has_room
 
     def is_draining(self, server: str) -> bool:
         return self._roster.stage_of(server) == "draining" or server in self._leaving

@@ -123,7 +123,7 @@ class Replicas:
         servers = peers.best_first([peers.name, *likely, *peers.ring(0)])
         if peers.is_slow(peers.name):  # which its link may be the cause of
             servers.sort(key=lambda server: server != peers.name)
-        unasked = filter(peers.is_live, servers)
+        unasked = (each for each in servers if peers.is_live(each) or each in peers.detours)
         reads: set[asyncio.Task[Buffer | None]] = set()
         try:
             while (server := next(unasked, None)) or reads:
@@ -287,7 +287,7 @@ class Replicas:
         if server == self._peers.name:
             return await self._blobs.read(blob, memory.allocate)
         try:
-            async with self._network.dial(server) as channel:
+            async with self._network.dial(server, self._peers.detours.get(server, "")) as channel:
                 await channel.send(Fetch(blob))
                 if not (size_bytes := await chunks.announced_bytes(channel)):
                     return None
