@@ -124,10 +124,9 @@ class Disk:
         """It first deletes all but the most recent copy, or failed starts would fill the disk."""
         if len(folders := self._folders()) > 1:
             self._keep_the_most_recent(folders)
-        if folders and shutil.disk_usage(self._state_dir).free < _ETCD_BYTES:
-            for earlier in self._folders():
-                with contextlib.suppress(OSError):  # the new etcd may find enough all the same
-                    _give_unused_room_back(earlier)
+        for earlier in self._folders():
+            with contextlib.suppress(OSError):  # the new etcd may find enough all the same
+                _give_unused_room_back(earlier)
         folder = self._state_dir / f"{self._prefix}{secrets.token_hex(4)}"
         for level in (folder, folder / "member"):
             make_folder(level).chmod(0o700)  # etcd would make them too, but not sync their names
@@ -187,12 +186,13 @@ def _sync_tree(folder: Path) -> None:
 
 def _give_unused_room_back(folder: Path) -> None:
     """Frees what a stopped etcd had set aside, as a server beside it may have filled the disk."""
-    for path in files_in(folder / "member" / "wal", "*.tmp"):
+    segments = files_in(wal := folder / "member" / "wal", "*.wal")
+    if not segments or shutil.disk_usage(wal).free >= _ETCD_BYTES:
+        return
+    for path in files_in(wal, "*.tmp"):
         path.unlink()
-    for path in files_in(folder / "member" / "wal", "*.wal")[-1:]:
-        content = path.read_bytes()
-        # The last record may itself end in a few zeros.
-        os.truncate(path, min(len(content), len(content.rstrip(b"\0")) + (1 << 20)))
+    content = segments[-1].read_bytes()  # whose last record may itself end in a few zeros
+    os.truncate(segments[-1], min(len(content), len(content.rstrip(b"\0")) + (1 << 20)))
 
 
 def _write_log_again(folder: Path) -> None:
