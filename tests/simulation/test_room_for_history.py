@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from splitledger.config.job import Disks, Job
 from splitledger.config.training import Training
 from splitledger.config.versions import FIRST, SECOND
+from splitledger.hospital.node import Hospital
 from splitledger.protocol.disk_needs import DiskNeeds
 from splitledger.trunk.aggregation import pruning
 from splitledger.trunk.membership import room
@@ -143,6 +144,22 @@ def test_a_running_job_goes_on_while_a_latecomer_waits_for_its_mirror() -> None:
         restart(late)
         run_for(alliance, 1)
         assert len(site.states) > 1
+
+
+@pytest.mark.parametrize("consents", [False, True])
+def test_only_the_hospitals_own_consent_makes_a_job_fit(monkeypatch, consents: bool) -> None:
+    def saying(accepts: bool) -> Job:
+        return replace(LIMITED, disks=replace(LIMITED.disks, prune_unmirrored=accepts))
+
+    def as_accepted(name: str, run: str, _: Job, *more) -> Hospital:
+        return Hospital(name, run, saying(consents), *more)
+
+    monkeypatch.setattr("tests.simulation.machines.Hospital", as_accepted)
+    with alliance_of(saying(not consents), (), DISK_BYTES) as alliance:
+        with mock.patch.object(alliance.hospitals[0], "_stopped_by") as stopped_by:
+            alliance.hospitals[0].start()
+            alliance.world.run(lambda: stopped_by.called or alliance.oracle.replay.outcomes)
+        assert stopped_by.called != consents
 
 
 def test_a_stored_job_is_neither_refused_nor_pruned() -> None:

@@ -353,7 +353,7 @@ class TrunkServer(Keeper):
         if request.seen:
             await self._require_log_with(*request.seen)
         is_wanted = role_of(channel.peer) != "hospital" or await self._screen(channel.peer, entry)
-        if is_wanted and isinstance(entry, Join) and (no := await self._room.objection_to(entry)):
+        if is_wanted and (no := await self._room.objection_to(request)):
             await channel.send(no)
             return
         if is_wanted and isinstance(entry, Part) and entry.statistics:

@@ -20,7 +20,7 @@ from splitledger.config.timing import ANSWER_S, ROOM_EVERY_S
 from splitledger.config.versions import FIRST
 from splitledger.protocol.disk_needs import DiskNeeds, reserve_bytes, spelt
 from splitledger.protocol.entries import Join
-from splitledger.protocol.messages import Disk, Examine, Examined, NoRoom
+from splitledger.protocol.messages import Disk, Examine, Examined, NoRoom, Propose
 from splitledger.protocol.ports import DeclinedError, LinkError, Network
 from splitledger.protocol.rounds import rounds_within
 from splitledger.protocol.state import State
@@ -94,25 +94,28 @@ class Room:
         self._has_had_room |= 2 * held <= fitting or self._state.pruned > 0
         return fitting if self._has_had_room or self._lately.is_complete else None
 
-    async def objection_to(self, join: Join) -> NoRoom | None:
+    async def objection_to(self, request: Propose) -> NoRoom | None:
         """Says why the history could not fit if this hospital took part."""
-        state = self._state
+        state, join = self._state, request.entry
+        if not isinstance(join, Join):
+            return None
+        is_pruned = join.has_mirror or bool(request.does_without and self._job.disks.history_mib)
         if state.rules == FIRST.rules or join.incarnation > 1 or self._needs.is_small:
             return None
         await self._survey()
         # An old copy of the log may lack this very `Join`, or the steps that have been saved.
-        if self._shortage(join) and not await self._reader.read_to_the_end():
+        if self._shortage(join, is_pruned) and not await self._reader.read_to_the_end():
             raise DeclinedError("not-ready")
-        if state.accounts[join.hospital].incarnation or not (words := self._shortage(join)):
+        words = self._shortage(join, is_pruned)
+        if state.accounts[join.hospital].incarnation or not words:
             return None
         if join.hospital not in self._turned_down:
             log.warning("does not let %s join. %s", join.hospital, words)
         self._turned_down[join.hospital] = words
         return NoRoom(words, has_begun=state.saved > 0)
 
-    def _shortage(self, join: Join) -> str:
-        needs, disks = self._needs, self._job.disks
-        is_pruned = join.has_mirror or bool(disks.history_mib and disks.prune_unmirrored)
+    def _shortage(self, join: Join, is_pruned: bool) -> str:
+        needs = self._needs
         if is_pruned and self._state.saved:  # so this hospital changes nothing for a running job
             return ""
         for server, free_bytes in sorted(self._free_bytes.items(), key=lambda each: each[1]):
