@@ -18,6 +18,8 @@ from splitledger.protocol.disk_needs import DiskNeeds
 from splitledger.trunk.aggregation import pruning
 from splitledger.trunk.membership import room
 from tests.simulation.machines import Alliance, Machine
+from tests.simulation.run import simulate
+from tests.simulation.shape import MIRRORED_SEEDS
 from tests.simulation.test_mirror_losses import restart
 from tests.simulation.test_recoveries import run_for
 from tests.simulation.test_snapshot_losses import serving
@@ -207,6 +209,15 @@ def test_an_absent_hospital_fills_no_disk_and_keeps_its_model(job: Job, monkeypa
         train(alliance, 1700)
         assert len(replay.sites[absent.name].states) > saved + 100
         assert all(int(b.label) > 700 for each in alliance.servers for b in sums_of(each))
+
+
+@pytest.mark.drill
+def test_seeds_that_prune_around_hospitals_at_once_keep_the_promises(monkeypatch) -> None:
+    monkeypatch.setattr(pruning, "_LEAST_PATIENCE_S", 0.4)
+    monkeypatch.setattr(pruning, "FEWEST_ROUNDS", 0)
+    results = list(map(simulate, MIRRORED_SEEDS[:200]))
+    assert {result.seed: result.failure for result in results if result.failure} == {}
+    assert sum(bool(each.seen["history pruned around a hospital"]) for each in results) > 20
 
 
 def sums_of(server: Machine) -> list:

@@ -21,7 +21,6 @@ from splitledger.protocol.budget import Budget, bytes_for_passes, most_shares, r
 from splitledger.protocol.entries import (
     Add,
     Begin,
-    Join,
     NoScore,
     Order,
     Part,
