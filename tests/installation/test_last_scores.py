@@ -9,7 +9,7 @@ import pytest
 
 from splitledger.cli import jobs
 from splitledger.config.job import Job
-from splitledger.installation import commands, steward
+from splitledger.installation import commands, rulings, steward
 from splitledger.protocol.entries import StopWaiting
 from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.snapshots import Snapshot
@@ -20,7 +20,7 @@ def test_a_job_waits_for_the_scores_that_choose_its_best_epoch(
 ) -> None:
     monkeypatch.setattr(steward, "SCORING_S", -1)
     monkeypatch.setattr(steward, "LOOK_S", 0)
-    monkeypatch.setattr(steward, "_unretired", lambda _: ["hospital-0"])
+    monkeypatch.setattr(rulings, "unretired", lambda _: ["hospital-0"])
     job = mock.Mock(job=Job(studies=(32,)), stays_away=lambda _: False, site_is=lambda *_: False)
     final = Snapshot(10, True, 3, [], epochs=5)
     status = SimpleNamespace(settled=True, position=7, snapshots=[final], roster=mock.Mock())
@@ -35,7 +35,7 @@ def test_the_time_for_evaluating_begins_when_the_best_epoch_is_known(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     monkeypatch.setattr(steward, "LOOK_S", 0)
-    monkeypatch.setattr(steward, "_unretired", lambda _: ["hospital-0"])
+    monkeypatch.setattr(rulings, "unretired", lambda _: ["hospital-0"])
     job = mock.Mock(job=Job(studies=(32,)), stays_away=lambda _: False, site_is=lambda *_: False)
     final = Snapshot(10, True, 3, [], epochs=5)
     status = SimpleNamespace(settled=True, position=7, snapshots=[final], roster=mock.Mock())
@@ -55,7 +55,7 @@ def test_the_time_for_evaluating_begins_when_the_best_epoch_is_known(
 def test_the_hospitals_are_told_when_a_silent_one_is_awaited_no_longer(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    monkeypatch.setattr(steward, "_unretired", lambda _: ["hospital-0"])
+    monkeypatch.setattr(rulings, "unretired", lambda _: ["hospital-0"])
     job = mock.Mock(job=Job(studies=(32,)), stays_away=lambda _: False, site_is=lambda *_: False)
     status = mock.Mock(snapshots=[Snapshot(10, True, 3, [], epochs=5)], steps_left=0)
     patient, job.job = job.job, Job(studies=(32,), retire_after_s=86_400.0)
@@ -79,7 +79,7 @@ def test_a_log_is_not_closed_while_a_late_score_could_change_its_best_epoch(
 ) -> None:
     """The hospitals share their evaluations only once the best epoch is settled."""
     monkeypatch.setattr(steward, "LOOK_S", 0)
-    monkeypatch.setattr(steward, "_unretired", lambda _: ["hospital-0"])
+    monkeypatch.setattr(rulings, "unretired", lambda _: ["hospital-0"])
     job = mock.Mock(job=Job(studies=(32,)), stays_away=lambda _: True)
     status = mock.Mock(position=7, snapshots=[Snapshot(10, True, 3, [], epochs=5)])
     watch = steward._Watch(mock.Mock(), mock.Mock(survey=mock.AsyncMock(return_value={})), "run")
@@ -93,7 +93,7 @@ def test_a_log_is_not_closed_while_a_late_score_could_change_its_best_epoch(
 def test_a_finished_job_waits_for_no_server_that_was_never_added(
     monkeypatch: pytest.MonkeyPatch, unsettled: str, closes: bool
 ) -> None:
-    monkeypatch.setattr(steward, "_unretired", lambda _: [])
+    monkeypatch.setattr(rulings, "unretired", lambda _: [])
     roster = Roster({f"trunk-{number}": Place() for number in range(3)}, 3)
     status = mock.Mock(snapshots=[Snapshot(10, True, 3, [])], roster=roster, may_change_best=False)
     survey = dict.fromkeys(roster.places, status) | {unsettled: mock.Mock(settled=False)}

@@ -7,7 +7,7 @@ import pytest
 
 from splitledger.config.folder import OPERATOR
 from splitledger.console.terminal import jobs as shown
-from splitledger.installation import steward
+from splitledger.installation import rulings, steward
 from splitledger.protocol.entries import Order, Retire, Stop, StopWaiting
 from splitledger.protocol.notices import (
     Answer,
@@ -43,10 +43,13 @@ def training(*sites: str, **more: object) -> mock.Mock:
     return status
 
 
-async def watched(node: Lonely, *statuses: mock.Mock | None) -> tuple[Close | None, list[Order]]:
+async def watched(
+    node: Lonely, *statuses: mock.Mock | None, another: mock.Mock | None = None
+) -> tuple[Close | None, list[Order]]:
     """How the running job ends, if it does, and what the server proposes meanwhile."""
     operator, ended, job = mock.AsyncMock(), None, node.copy.queue.open[0]
     operator.inspect.side_effect = statuses
+    operator.survey.return_value = {"trunk-1": another}
     with contextlib.suppress(StopAsyncIteration):
         ended = await steward._Watch(node.copy, operator, job.run).until_ended()
     return ended, [call.args[1].entry for call in operator.ask.call_args_list]
@@ -138,7 +141,7 @@ def test_jobs_counts_an_admitted_hospital_of_a_job_that_a_server_without_the_log
     async def _() -> None:
         node, status = lonely("trunk-0"), training(*log_has)
         status.retired = retired
-        ended = steward._ended(node.copy.queue.jobs[0], status if log_has else None, "broken")
+        ended = rulings.ended(node.copy.queue.jobs[0], status if log_has else None, "broken")
         job = await node.hears("trunk-0", ended)
         job.job = job.job.grown({ADMITTED: 64})  # as the operator's node file has it
         assert f"{count} of 2 sites" in next(shown.listed(node.copy, {}))
@@ -246,3 +249,41 @@ def test_a_kit_that_is_older_than_an_admission_counts_that_site(lonely: Lonelies
         node = lonely("trunk-0")
         await node.hears_it_end(node.first, "", staying, known=(SITE, ADMITTED))
         assert next(shown.listed(node.copy, {})).endswith(f"{len(staying)} of 2 sites")
+
+
+@pytest.mark.parametrize("said", ["declined", "failing"])
+def test_a_server_without_the_log_leaves_the_sites_to_one_that_has_it(lonely: Lonelies, said):
+    @played
+    async def _() -> None:
+        job = await (node := lonely("trunk-0")).hears_that_a_job_has_begun()
+        report = SiteReport(job.run, job.attempt, 0, "failing")
+        await node.hears(SITE, report if said == "failing" else Answer(job.run, said, bytes(16)))
+        assert await watched(node, None, None, another=training(SITE, finished=True)) == (None, [])
+        assert (await watched(node, None, None))[0].failure
+
+
+def test_it_takes_the_sites_of_a_job_that_it_fails_from_anothers_log(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        node, theirs = lonely("trunk-0"), training(SITE, ADMITTED)
+        theirs.retired = [SITE]
+        for server in "trunk-0", "trunk-1":
+            await node.hears(server, ServerReport(node.first, 0, 0, "broken"))
+        assert (await watched(node, None, None, another=theirs))[0].hospitals == (ADMITTED,)
+
+
+def test_no_job_passes_one_whose_code_is_on_its_way(lonely: Lonelies, monkeypatch) -> None:
+    @played
+    async def _() -> None:
+        async def fetch(*_: object) -> None:
+            meanwhile.append(own._next_job())
+
+        await (node := lonely("trunk-0")).hears_that_first_has_finished()
+        earlier, later = [await node.hears_of_an_offer() for _ in range(2)]
+        for job in earlier, later:
+            await node.hears(SITE, Answer(job.run, "approved", bytes(16)))
+        monkeypatch.setattr(steward.code, "is_here", lambda plan, _: plan == later.plan)
+        own = steward.Steward(node.copy, mock.Mock(), mock.Mock(), node.contacts, False)
+        node.contacts._fetch_code_from, meanwhile = fetch, []
+        await node.contacts.fetch_code(earlier.plan, node.state)
+        assert meanwhile == [None] * 3 and own._next_job() is later

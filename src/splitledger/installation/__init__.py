@@ -28,6 +28,7 @@ At a trunk server:
     desk.py      what it answers about the queue
     withdrawals.py  what it holds for the ledger while that is down
     steward.py   how it opens and closes jobs
+    rulings.py   what it decides about them
     wishes.py    which closed jobs it starts for its callers
     upgrade/     how it takes over the jobs of release 0.2.0
 

@@ -72,6 +72,7 @@ class Contacts(contextlib.ExitStack):
         self.current: set[str] = set()  # the servers that have given this process such an answer
         self.withdrawals: dict[str, list[tuple[str, Answer]]] = {}  # that each server holds
         self.called_s: dict[str, dict[str, float]] = {}  # by server: when each site last called it
+        self.fetches = 0  # of some job's code, that are under way
         self._copy, self._name = copy, config.name
         self._is_disputed = False  # by half of the servers, when all were last asked
         self._egress = None
@@ -198,13 +199,20 @@ class Contacts(contextlib.ExitStack):
 
     async def fetch_code(self, plan: Plan, folder: Path) -> bool:
         """Tries each server once, and returns whether the code is here."""
-        for server in random.sample(servers := self.servers, len(servers)):
-            if not code.is_here(plan, folder):
-                with contextlib.suppress(LinkError, TimeoutError):
-                    longest_s = _LONGEST_S + sum(f.size_bytes for f in plan.files.values()) / 1e5
-                    async with self.opened(server, FetchCode(plan.run), longest_s) as channel:
-                        await code.receive(channel, plan, folder, checks=bool(self._egress))
+        self.fetches += 1
+        try:
+            for server in random.sample(servers := self.servers, len(servers)):
+                if not code.is_here(plan, folder):
+                    with contextlib.suppress(LinkError, TimeoutError):
+                        await self._fetch_code_from(server, plan, folder)
+        finally:
+            self.fetches -= 1
         return code.is_here(plan, folder)
+
+    async def _fetch_code_from(self, server: str, plan: Plan, folder: Path) -> None:
+        longest_s = _LONGEST_S + sum(each.size_bytes for each in plan.files.values()) / 1e5
+        async with self.opened(server, FetchCode(plan.run), longest_s) as channel:
+            await code.receive(channel, plan, folder, checks=bool(self._egress))
 
     async def store_code(self, server: str, plan: Plan, folder: Path) -> None:
         async with self.opened(server, StoreCode(plan.run), None) as channel:

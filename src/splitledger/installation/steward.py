@@ -34,22 +34,24 @@ from splitledger.config.timing import (
     STUCK_S,
 )
 from splitledger.errors import ClosedError, FatalError
-from splitledger.installation import code
+from splitledger.installation import code, rulings
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import folder_of, lay_out
 from splitledger.installation.scribe import Scribe
 from splitledger.operations.operator import Operator
-from splitledger.protocol.entries import Add, Order, Retire, Stop, StopWaiting
+from splitledger.protocol.entries import Add, Order, StopWaiting
 from splitledger.protocol.generations import Generation
 from splitledger.protocol.messages import Done, Propose, Status
-from splitledger.protocol.notices import MOST_WORDS, Close, Finished, Grown, Open
+from splitledger.protocol.notices import Close, Finished, Grown, Open
 from splitledger.protocol.queue import CANCELLED, NO_SITE, Queued
 
 if TYPE_CHECKING:  # as the desk imports the upgrade, which imports this module
     from splitledger.installation.desk import Desk
 
 log = logging.getLogger(__name__)
+
+_MOST_SCORINGS = 30  # times `SCORING_S`, or one site could keep the next job waiting for ever
 
 
 @dataclass
@@ -93,18 +95,11 @@ class Steward:
         return [job for job in known if code.is_here(job.plan, folder_of(self._copy, job).code)]
 
     def _next_job(self) -> Queued | None:
-        """No job passes one that it would hold up, or small jobs could starve a large one."""
-        opened, line = self._copy.queue.open, self._in_line()
-        free = (job for n, job in enumerate(line) if not any(map(job.excludes, opened + line[:n])))
-        job = next(free, None)
-
-        def has_room(other: Queued) -> bool:
-            """Until its process says, it is taken to have, unless the job has tried that."""
-            assert job
-            unsaid = math.inf if job.place < other.place else 0
-            return self._most_jobs.get(other.run, unsaid) > len(opened)
-
-        return job if job and all(map(has_room, opened)) else None
+        opened = self._copy.queue.open
+        # A job whose code may be on its way keeps its place. One whose code is lost holds up none.
+        line = self._copy.queue.in_line if self._contacts.fetches else self._in_line()
+        job = rulings.next_job(line, opened, self._most_jobs)
+        return job if job in self._in_line() else None
 
     async def _see_out(self, run: str, turn: int, earlier_turns: int) -> None:
         copy, desk = self._copy, self._desk
@@ -134,7 +129,7 @@ class Steward:
             await asyncio.sleep(LOOK_S)
             desk.awaited[run] = watch.waiting
             desk.paused[run] = bool(watch.now and watch.now.paused)
-            if self._crowds_another(job := copy.job(run)):
+            if rulings.crowds_another(job := copy.job(run), copy.queue.open, self._most_jobs):
                 log.info("job %s would leave an earlier job too little memory, and waits", job.name)
                 return Close(run, job.turn, saved=self._scribe.saved.get(run, 0), gives_way=True)
             if not (status := watch.now):
@@ -151,18 +146,13 @@ class Steward:
             if news := self._news_of_its_end(job, status):
                 await self._scribe.say(news)
 
-    def _crowds_another(self, job: Queued) -> bool:
-        """It may have been opened before an earlier job's process could say how much it needs."""
-        earlier = [each for each in self._copy.queue.open if each.place < job.place]
-        return any(self._most_jobs.get(each.run, math.inf) <= len(earlier) for each in earlier)
-
     def _news_of_its_end(self, job: Queued, status: Status) -> Finished | None:
         """No `Close` tells the queue of a job that is left open."""
         if not status.finished:
             is_doubted = job.finished and job.finished_by in self._copy.queue.revoked
             return Finished(job.run, job.attempt, 0, None) if is_doubted else None
-        if self._leaves_open(job) and not (job.finished or _failure_in(status)):
-            close = _ended(job, status, "", has_final_snapshot=True)
+        if self._leaves_open(job) and not (job.finished or rulings.failure_in(status)):
+            close = rulings.ended(job, status, "", has_final_snapshot=True)
             return Finished(job.run, job.attempt, status.position, close)
         return None
 
@@ -254,7 +244,7 @@ class _Watch:
 
     def __init__(self, copy: Copy, operator: Operator, run: str, closes: bool = True) -> None:
         self._closes = closes  # a finished job, which then takes no `prune` and no evaluation
-        self.last: Status | None = None  # the furthest that this server's process has reported
+        self.last: Status | None = None  # the furthest that it has heard of
         self.now: Status | None = None  # its latest answer, if it has the ledger
         self.waiting = ""  # what that process has last said that it waits for
         self.awaited = ""  # before the job can be declared finished
@@ -269,8 +259,7 @@ class _Watch:
             job = self._copy.job(self.run)
             # The process that kept the job while it was closed may answer a last time.
             self.now = status if status and status.ready and not status.closed else None
-            if status and (not self.last or _progress_in(status) >= _progress_in(self.last)):
-                self.last = status
+            self._note(status)
             is_in_job = self.last or self._name in job.job.servers  # or it knows nothing of it
             stopping_s = job.job.lengthened(STOPPING_S)
             self._is_hurried = job.is_cancelled and self._has_held("cancelled", 2 * stopping_s)
@@ -280,14 +269,26 @@ class _Watch:
                 await self._give_orders(job, status)
             if status and status.finished:
                 if (self._closes or job.is_cancelled) and await self._may_close(job, status):
-                    return _ended(job, status, _failure_in(status), has_final_snapshot=True)
-            elif is_in_job and (failure := self._failure(job, status)):
-                return _ended(job, self.last, CANCELLED if job.is_cancelled else failure)
+                    return rulings.ended(
+                        job, status, rulings.failure_in(status), has_final_snapshot=True
+                    )
+            elif is_in_job and (failure := await self._failure(job, status)):
+                return rulings.ended(job, self.last, CANCELLED if job.is_cancelled else failure)
             elif job.is_cancelled and is_in_job and await self._is_late(stopping_s):
-                return _ended(job, self.last, CANCELLED)
+                return rulings.ended(job, self.last, CANCELLED)
             if job.is_cancelled and self._has_held("cancelled", 3 * stopping_s):
-                return _ended(job, self.last, CANCELLED)
+                return rulings.ended(job, self.last, CANCELLED)
             await asyncio.sleep(LOOK_S)
+
+    def _note(self, status: Status | None) -> None:
+        self.last = max(filter(None, (status, self.last)), key=rulings.progress_in, default=None)
+
+    async def _hear_the_others(self) -> bool:
+        """Returns whether another server runs the job, and so can judge it better."""
+        others = [*filter(None, (await self._operator.survey(but=self._name)).values())]
+        for status in others:
+            self._note(status)
+        return any(status.ready and not status.closed for status in others)
 
     async def _is_late(self, stopping_s: float) -> bool:
         """With its final snapshot. This server may be the only one not to know of that."""
@@ -299,12 +300,7 @@ class _Watch:
         return now_s() - self._since_s.setdefault(what, now_s()) >= for_s
 
     async def _give_orders(self, job: Queued, status: Status) -> None:
-        away = [site for site in _unretired(status) if job.stays_away(site) and not status.finished]
-        orders: list[Order] = [] if _has_no_site(job, status) else [*map(Retire, away)]
-        gone = self._copy.queue.gone.intersection(status.roster.at("added", "serving", "draining"))
-        orders += [Retire(server) for server in sorted(gone) if status.roster.may_retire(server)]
-        if job.is_cancelled and status.steps_left and (status.paused or not status.stopped):
-            orders.append(Stop(is_cancellation=True))
+        orders = rulings.orders_for(job, status, self._copy.queue.gone)
         if status.finished and status.may_change_best and not self._yet_to_judge(job, status):
             orders.append(StopWaiting())
         for order in orders:
@@ -314,23 +310,18 @@ class _Watch:
         with contextlib.suppress(ClosedError):  # its process has yet to be started anew
             await self._operator.ask(self._name, Propose(order), Done)
 
-    def _failure(self, job: Queued, status: Status | None) -> str | None:
-        if _has_no_site(job, self.now):
-            return NO_SITE
-        # A server may run a job that it has not been added to. Only a deserted job needs it then.
-        gone = self._copy.queue.gone
-        needed = {*(job.server_errors if self._copy.is_deserted(job) else job.roster)} - gone
-        errors = {name: error for name, error in job.server_errors.items() if name in needed}
-        if errors and 2 * len(errors) > len({*job.roster} - gone):
-            why = (
-                f"most of its trunk servers keep stopping with an error. {min(errors)} says: "
-                f"{errors[min(errors)]}"
-            )
-        elif (sites := _awaited(job, status)) and all(job.site_is(s, "failing") for s in sites):
-            why = f"it keeps stopping with an error at {', '.join(sites)}, whose logs say why"
-        else:
+    async def _failure(self, job: Queued, status: Status | None) -> str | None:
+        copy, lacks_sites = self._copy, rulings.has_no_site(job, self.now)
+        of_servers = rulings.fault_of_the_servers(job, copy.queue.gone, copy.is_deserted(job))
+        why = NO_SITE if lacks_sites else of_servers or rulings.fault_of_the_sites(job, status)
+        # Without the log it cannot tell which sites are needed, or even that the job is unfinished.
+        if why and not self.now and await self._hear_the_others() and not of_servers:
+            why = ""
+        if not why:
             self._since_s.pop("stuck", None)
             return None
+        if lacks_sites:
+            return why
         # A node that has been mended says so only after a while, but its steps show it at once.
         if status and self._since_s.get("saved", math.nan) != status.saved:
             self._since_s |= {"saved": status.saved, "stuck": now_s()}
@@ -338,14 +329,24 @@ class _Watch:
 
     def needed_sites(self, job: Queued, status: Status) -> list[str]:
         """Returns the sites that could advance the job just now."""
-        return self._yet_to_judge(job, status) if status.finished else _awaited(job, status)
+        return self._yet_to_judge(job, status) if status.finished else rulings.awaited(job, status)
 
     def _yet_to_judge(self, job: Queued, status: Status) -> list[str]:
         """The best epoch is a result of the job, so it waits for them as long as for any step."""
         final, patience_s = status.snapshots[-1], job.job.retire_after_s or math.inf
         if not final.epochs or self._is_hurried or self._has_held("finished", patience_s):
             return []
-        return [site for site in _scoring(job, status) if site not in final.scores]
+        return [site for site in rulings.scoring(job, status) if site not in final.scores]
+
+    async def _has_waited_for_scores(self, job: Queued) -> bool:
+        """The time begins anew while the servers compute for a site, but not for ever."""
+        scoring_s = job.job.lengthened(SCORING_S)
+        is_endless = self._has_held("scored", _MOST_SCORINGS * scoring_s)
+        if self._has_held("judged", scoring_s / 2) and not is_endless:
+            statuses = filter(None, (await self._operator.survey()).values())
+            if any(status.held_bytes for status in statuses):
+                self._since_s["judged"] = now_s()
+        return self._has_held("judged", scoring_s)
 
     async def _may_close(self, job: Queued, status: Status) -> bool:
         """Says whether the sites have scored a finished job, and the servers have stored it."""
@@ -357,8 +358,8 @@ class _Watch:
             return False
         self.awaited = ""
         # They evaluate the best epoch only now.
-        is_overdue = self._is_hurried or self._has_held("judged", job.job.lengthened(SCORING_S))
-        if not status.settled or (_scoring(job, status) and not is_overdue):
+        is_overdue = self._is_hurried or await self._has_waited_for_scores(job)
+        if not status.settled or (rulings.scoring(job, status) and not is_overdue):
             return False
         survey, roster = await self._operator.survey(), status.roster
         statuses = {name: of for name, of in survey.items() if of and name in roster.places}
@@ -373,57 +374,3 @@ class _Watch:
             f"{', '.join(s for s in serving if s not in holders)}"
         )
         return False
-
-
-def _progress_in(status: Status) -> tuple[int, int]:
-    return status.generation.number, status.durable
-
-
-def _ended(
-    job: Queued, status: Status | None, failure: str, has_final_snapshot: bool = False
-) -> Close:
-    if job.finished and job.finished.close and not has_final_snapshot:
-        return replace(job.finished.close, turn=job.turn)  # no later error can fail it
-    sites = _unretired(status) if status else job.job.hospitals
-    hospitals = tuple(site for site in sites if has_final_snapshot or not job.stays_away(site))
-    known, saved = (tuple(status.saved_by_hospital), status.saved) if status else ((), 0)
-    return Close(
-        job.run, job.turn, failure[:MOST_WORDS], hospitals, has_final_snapshot, known, saved
-    )
-
-
-def _failure_in(status: Status) -> str:
-    """Of a log that has a final snapshot."""
-    if status.cancelled:
-        return CANCELLED
-    return NO_SITE if status.retired and not _unretired(status) else ""
-
-
-def _unretired(status: Status) -> list[str]:
-    return [site for site in status.saved_by_hospital if site not in status.retired]
-
-
-def _has_no_site(job: Queued, status: Status | None) -> bool:
-    """Only its log says which hospitals are retired, and which the first job has admitted."""
-    if job.has_no_site and not job.is_first:
-        return True
-    sites = (_unretired(status) or [*status.saved_by_hospital]) if status else []
-    return bool(sites) and all(map(job.stays_away, sites))
-
-
-def _scoring(job: Queued, status: Status) -> list[str]:
-    sites = _unretired(status)
-    return [site for site in sites if not (job.stays_away(site) or job.site_is(site, "done"))]
-
-
-def _awaited(job: Queued, status: Status | None) -> list[str]:
-    """The sites that have steps left or, if none has, those that the final snapshot waits for.
-
-    Without its log, nothing is known of the first job's.
-    """
-    if not (status and status.ready):
-        return [] if job.is_first else [s for s in job.job.hospitals if not job.stays_away(s)]
-    staying = _unretired(status)
-    left = [s for s in staying if status.saved_by_hospital[s] < status.steps_by_hospital[s]]
-    awaited = {party for snapshot in status.snapshots for party in snapshot.awaited}
-    return left or [site for site in staying if site in awaited]
