@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -17,6 +18,13 @@ from splitledger.monitoring.escaping import one_line
 
 app = typer.Typer()
 Server = Annotated[str, typer.Argument(metavar="SERVER")]
+WithAuthorities = Annotated[
+    Path,
+    typer.Argument(
+        help="The run's folder. An operator's kit lacks authorities/, so it can remove no server.",
+        metavar="DIR",
+    ),
+]
 _PANEL = "Change a live run"
 
 
@@ -85,7 +93,7 @@ def admit(
 
 
 @app.command(rich_help_panel=_PANEL)
-def retire(root: LiveRun, node: Annotated[str, typer.Argument(metavar="NODE")]) -> None:
+def retire(root: WithAuthorities, node: Annotated[str, typer.Argument(metavar="NODE")]) -> None:
     """Remove a hospital or a trunk server that will never return. This cannot be undone."""
     from splitledger.installation import leaving
     from splitledger.operations import orders
@@ -126,7 +134,7 @@ def add_server(root: LiveRun, server: Server) -> None:
 
 @app.command(rich_help_panel=_PANEL)
 def drain(
-    root: LiveRun,
+    root: WithAuthorities,
     server: Server,
     wait_s: Annotated[
         float, typer.Option(min=0, help="How many seconds to wait for the server.")

@@ -30,7 +30,7 @@ def submit(
     job_file: JobFile,
     name: Annotated[str, typer.Option(help="The name under which the sites will see the job.")],
 ) -> None:
-    """Offer a job to its sites. It starts when all have answered and earlier jobs have ended."""
+    """Offer a job to its sites. It starts when all have answered and are in no other job."""
     numerics.pin()
     from splitledger.installation import commands
 
@@ -153,7 +153,7 @@ def leave_out(
 
 @app.command(rich_help_panel=_PANEL)
 def cancel(root: Home, name: Name) -> None:
-    """Cancel a waiting or running job. A running job first takes its final snapshot."""
+    """End a job. A running job takes a final snapshot if it can, and then never trains again."""
     from splitledger.installation import commands
 
     job = asyncio.run(commands.cancel(commands.open_copy(root, "operator", "cancel a job"), name))
@@ -171,7 +171,7 @@ def cancel(root: Home, name: Name) -> None:
 
 @app.command(rich_help_panel=_PANEL)
 def retry(root: Home, name: Name) -> None:
-    """Queue a failed job again. The job continues from its last saved step."""
+    """Continue a job from its last saved step, if it has ended without a final snapshot."""
     from splitledger.installation import commands
 
     copy = commands.open_copy(root, "operator", "retry a job")
@@ -181,7 +181,9 @@ def retry(root: Home, name: Name) -> None:
 
 @app.command(rich_help_panel=_PANEL)
 def remove(
-    root: Home,
+    root: Annotated[
+        Path, typer.Argument(help="The alliance's folder, which has authorities/.", metavar="DIR")
+    ],
     name: Name,
     yes: Annotated[
         bool, typer.Option("--yes", help="Really delete the job. This cannot be undone.")

@@ -33,13 +33,14 @@ def status(root: LiveRun, as_json: AsJson = False) -> None:
             statuses = await operator.counted(await operator.survey())
             if not any(statuses.values()):
                 raise operator.unanswered(folder)
-            if as_json:
-                return [in_json(statuses)]
-            raft_roles = await operator.raft_roles(statuses)
-        if all(each.closed for each in statuses.values() if each):  # which no member calls
+            raft_roles = None if as_json else await operator.raft_roles(statuses)
+        if all(each.closed for each in statuses.values() if each):  # which no node calls
             with contextlib.closing(Operator(folder.node(OPERATOR), QUEUE)) as of_the_queue:
                 raft_roles = await of_the_queue.raft_roles(statuses) or raft_roles
-        return list(describe(folder, statuses, raft_roles))
+                for name, of_serve in (await of_the_queue.survey()).items():
+                    if of_serve and (of_the_job := statuses.get(name)):
+                        of_the_job.releases.update(of_serve.releases)
+        return [in_json(statuses)] if as_json else list(describe(folder, statuses, raft_roles))
 
     print(*map(one_line, asyncio.run(look(folder := RunFolder(root)))), sep="\n")
     if not as_json and any(folder.queue.parent.glob("*/job.toml")):

@@ -566,9 +566,6 @@ async def revoke(place: Path, lists: Revoked) -> dict[str, bool] | None:
         if copy.servers.keys() - has_heard.keys():
             operator.network.learn(copy.servers)
             has_heard = await operator.revoke(lists)
-    if copy.queue.first.is_open and not all(has_heard.values()):
-        with contextlib.closing(Operator(copy.config)) as operator:  # some may run `trunk`
-            has_heard |= {name: True for name, has in (await operator.revoke(lists)).items() if has}
     await asyncio.sleep(2 * LOOK_S)  # for the jobs' processes to read them
     return has_heard
 

@@ -62,7 +62,7 @@ class Copy(QueueLog):
 
     @property
     def is_in_use(self) -> bool:
-        """Whether the servers are known to keep a queue, which they do not under `trunk`."""
+        """Whether this node has heard anything of the queue."""
         return bool(self.count) or has_a_queue(self.kit.queue)
 
     def read_again(self) -> None:

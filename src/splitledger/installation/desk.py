@@ -45,6 +45,7 @@ from splitledger.protocol.notices import Answer, Notice, SiteNotice
 from splitledger.protocol.ports import Channel, DeclinedError
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.roster import Place, Roster
+from splitledger.protocol.sightings import Sightings
 from splitledger.storage.files import make_folder
 
 log = logging.getLogger(__name__)
@@ -59,6 +60,7 @@ class Desk:
         """`has_log` says whether this server has a process for a job's log, when one is wanted."""
         self.saved: dict[str, int] = {}  # steps, by run, where this server has just counted them
         self.paused: dict[str, bool] = {}  # as this server's process of each open job says, by run
+        self.sightings = Sightings()  # of the nodes that call `serve`
         self.waits = waits  # of `serve`, which `splitledger jobs` shows
         self.awaited: dict[str, str] = {}  # by this server's process of each open job, by run
         # Has the closed jobs read from the disk, and returns the repairs that are then due.
@@ -221,6 +223,7 @@ class Desk:
             ),
             durable=scribe.stored_to,
             chain_hash=copy.queue.chain_of_notices,
+            releases=self.sightings.as_of(now_s()),
             once_stored=scribe.once_stored,
             shortfall=shortfall[:MAX_WAITING_CHARACTERS],
             waiting={node: words for node, words in waiting.items() if words},

@@ -36,14 +36,14 @@ def kit_of(folder: RunFolder) -> RunFolder:
 
 
 async def installation_of(folder: RunFolder, must_ask: bool = False) -> Copy | None:
-    """None if the nodes keep no queue, as under `run` or `trunk`."""
+    """None under `run`, whose nodes keep no queue."""
     if folder.is_on_one_machine:
         return None
     copy = commands.open_copy(kit_of(folder).root, "operator", "remove a trunk server")
-    with Contacts(copy, copy.config.answers_egress_path) as contacts:
-        answered = (must_ask or not copy.is_in_use) and await contacts.compare_with_all()
-    # The caller goes on in another event loop, and this copy's lock may be bound to this one.
-    return commands.open_copy(kit_of(folder).root) if answered or copy.is_in_use else None
+    if must_ask:
+        with Contacts(copy, copy.config.answers_egress_path) as contacts:
+            await contacts.compare_with_all()
+    return copy
 
 
 async def retire(copy: Copy, server: str) -> None:

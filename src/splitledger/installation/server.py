@@ -70,6 +70,7 @@ class Server(Node):
             self._name, copy, bookmarks, contacts.hear, copy.sign, self._waits, self._learn
         )
         self._desk, self._wishes = Desk(copy, self._scribe, self._waits, self._has_log), Wishes()
+        self._desk.sightings = door.sightings
         self._readings = Readings(self._look_for_decay)
         self._desk.read_the_disk = self._after_reading
         self._ends: dict[str, LogEnd] = {}  # of this server's log of each closed job

@@ -1,0 +1,38 @@
+"""What the operator's commands say when no job runs."""
+
+import asyncio
+from unittest import mock
+
+from splitledger.cli import operate
+from splitledger.operations.operator import Operator
+from splitledger.protocol.generations import Generation
+from splitledger.protocol.messages import Inspect, Status
+from splitledger.protocol.roster import Roster
+from tests.installation.lonely import SITE, alliance, lonely
+from tests.installation.test_server import server_of
+
+__all__ = ["alliance", "lonely"]  # fixtures
+
+
+def test_status_knows_the_releases_of_the_nodes_that_call_serve(
+    alliance, lonely, monkeypatch, capsys
+):
+    async def of_serve():
+        server = server_of(node := lonely("trunk-0"))
+        node.contacts.network.sightings.note(SITE, (9, 8, 7), 0)
+        return await server._desk._status(Inspect())
+
+    closed = Status(
+        position=0,
+        generation=Generation(),
+        ready=True,
+        closed=True,
+        roster=Roster({}, 0),
+        durable=0,
+        waiting={},
+    )
+    surveys = [{"trunk-0": each} for each in (closed, asyncio.run(of_serve()))]
+    monkeypatch.setattr(Operator, "survey", mock.AsyncMock(side_effect=surveys))
+    monkeypatch.setattr(Operator, "ask", mock.AsyncMock(return_value=None))
+    operate.status(alliance.root, as_json=True)
+    assert "splitledger 9.8.7" in capsys.readouterr().out
