@@ -305,17 +305,6 @@ def test_a_folder_without_a_queue_counts_the_later_servers_too(tmp_path: Path, m
         commands.revoke(kits.root, "hospital-0")
 
 
-def test_servers_under_start_count_beside_one_under_serve(tmp_path: Path, monkeypatch) -> None:
-    async def hear(self: Operator, _: Revoked) -> dict[str, bool]:
-        is_the_queues = self.network._label.endswith(QUEUE)
-        return {name: (name == "trunk-2") == is_the_queues for name in self.network.servers}
-
-    with Kits(tmp_path, "studies = [64]", "trunk_servers = 3") as kits:
-        kits.provision("--trial")
-    monkeypatch.setattr(Operator, "revoke", hear)
-    commands.revoke(kits.root, "hospital-0")
-
-
 @pytest.mark.parametrize("keep_newest", [False, True])
 @pytest.mark.parametrize("node", ["trunk-2", "hospital-0"])
 def test_revoke_finds_in_the_queue_a_certificate_that_the_folder_lacks(

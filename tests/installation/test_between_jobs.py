@@ -3,12 +3,20 @@
 import asyncio
 from unittest import mock
 
+import pytest
+
 from splitledger.cli import operate
+from splitledger.config.folder import OPERATOR
+from splitledger.installation.server import Server
 from splitledger.operations.operator import Operator
 from splitledger.protocol.generations import Generation
 from splitledger.protocol.messages import Inspect, Status
+from splitledger.protocol.notices import Removed
+from splitledger.protocol.ports import LinkError
 from splitledger.protocol.roster import Roster
-from tests.installation.lonely import SITE, alliance, lonely
+from splitledger.transport.network import TlsNetwork
+from tests.alliance.test_revoking import Alliance
+from tests.installation.lonely import SITE, alliance, lonely, played
 from tests.installation.test_server import server_of
 
 __all__ = ["alliance", "lonely"]  # fixtures
@@ -36,3 +44,15 @@ def test_status_knows_the_releases_of_the_nodes_that_call_serve(
     monkeypatch.setattr(Operator, "ask", mock.AsyncMock(return_value=None))
     operate.status(alliance.root, as_json=True)
     assert "splitledger 9.8.7" in capsys.readouterr().out
+
+
+def test_a_server_says_that_a_job_has_been_removed(lonely, tmp_path):
+    @played
+    async def _():
+        await (node := lonely("trunk-0")).hears_that_first_has_finished()
+        await node.hears(OPERATOR, Removed(node.first, 0))
+        async with (real := Alliance(tmp_path / "real")).running("trunk-0") as door:
+            Server(node.copy, node.contacts, "text", door)
+            with pytest.raises(LinkError, match="the operator has removed"):
+                async with TlsNetwork(real.own[OPERATOR], real.servers).dial("trunk-0"):
+                    pass

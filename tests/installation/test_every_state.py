@@ -115,11 +115,16 @@ def test_in_every_state_a_job_is_kept_and_can_go_on_or_end(
                 assert (job.run in [of.run for of in server._duties()]) == (is_kept or job.is_open)
                 continue
             trains = job.is_open and job.takes_part(SITE) and not job.site_is(SITE, "done")
+            trains &= job.is_first or not is_for_one_job
             assert is_kept == (job.has_begun and job.is_approved_by(SITE) and not trains)
             site._lacking[job.run] = REFILL_TURN_S
             own = [duty for duty in site._duties() if duty.run == job.run]
             assert len(own) <= 1 and (own or not is_kept)
-            assert is_for_one_job or trains == any(not duty.is_closed for duty in own)
+            has_model = job.has_final_snapshot or job.site_is(SITE, "done")
+            assert job.is_first or trains or has_model or all(of.is_unfinished for of in own)
+            assert (is_for_one_job and job.is_first) or trains == any(
+                not duty.is_closed for duty in own
+            )
             assert all(duty.is_unfinished for duty in own) or SITE not in job.declined
             assert all(duty.is_closed for duty in own) or job.takes_part(SITE)
 

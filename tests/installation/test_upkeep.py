@@ -19,7 +19,7 @@ from splitledger.hospital.history_file import HistoryWriter
 from splitledger.hospital.keeping import keep_unfinished, records_of
 from splitledger.hospital.process import links_of
 from splitledger.hospital.state import HospitalState
-from splitledger.installation import duties, keeping, steward
+from splitledger.installation import duties, keeping, rulings, steward
 from splitledger.installation import site as sites
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
@@ -245,7 +245,7 @@ def test_a_job_that_has_finished_under_start_stays_finished(lonely):
         job = queue.first
         assert (queue.state_of(job), job.saved, job.is_open) == ("finished", 2, True)
         assert not own._news_of_its_end(job, ready())  # a server that is behind
-        close = steward._ended(job, None, "its code no longer runs")
+        close = rulings.ended(job, None, "its code no longer runs")
         assert close.has_final_snapshot and not close.failure
 
 

@@ -71,6 +71,7 @@ class Server(Node):
         )
         self._desk, self._wishes = Desk(copy, self._scribe, self._waits, self._has_log), Wishes()
         self._desk.sightings = door.sightings
+        door.is_removed = self._is_removed
         self._readings = Readings(self._look_for_decay)
         self._desk.read_the_disk = self._after_reading
         self._ends: dict[str, LogEnd] = {}  # of this server's log of each closed job
@@ -110,6 +111,9 @@ class Server(Node):
 
     def running_label(self) -> str | None:
         return next((job.label for job in self._copy.queue.open), None)
+
+    def _is_removed(self, label: str) -> bool:
+        return any(job.is_removed and job.label == label for job in self._copy.queue.jobs)
 
     def open(self, caller: str, label: str) -> bool:
         """Somebody has asked for a job that has no process here. Returns whether one is coming."""

@@ -77,11 +77,8 @@ class Site(Node):
 
     async def _write_gauges(self) -> None:
         if self._gauges:
-            own = (job for job in self._copy.queue.open if job.is_first or not self.is_for_one_job)
-            unfinished = (
-                job for job in own if not (job.finished or job.site_is(self._name, "done"))
-            )
-            await self._gauges.write(next(filter(self._takes_part_in, unfinished), None))
+            unfinished = (job for job in self._copy.queue.open if not job.finished)
+            await self._gauges.write(next(filter(self._trains, unfinished), None))
         await asyncio.sleep(METRICS_EVERY_S / 2)
 
     async def _start_up(self) -> None:
@@ -193,11 +190,12 @@ class Site(Node):
         return job.has_begun and is_known and job.is_approved_by(self._name)
 
     def _trains(self, job: Queued) -> bool:
-        return job.is_open and self._takes_part_in(job) and not job.site_is(self._name, "done")
+        is_due = job.is_open and (job.is_first or not self.is_for_one_job)
+        return is_due and self._takes_part_in(job) and not job.site_is(self._name, "done")
 
     def _keeping(self, job: Queued) -> Duty:
         """A job without a model is looked at again whenever its log may have grown."""
-        has_model = job.has_final_snapshot or job.is_open
+        has_model = job.has_final_snapshot or (job.is_open and job.site_is(self._name, "done"))
         if has_model and self._takes_part_in(job) and not job.is_removed:
             return Duty(job.run, job.attempt)
         return Duty(job.run, job.attempt, is_unfinished=True, share=job.end)

@@ -72,6 +72,7 @@ class OtherJob(Tagged, frozen=True):
     """A server's only answer to a caller whose job has no process on that server."""
 
     is_opening: bool  # it is starting one, so the caller should dial again
+    is_removed: bool = False
 
 
 # Between a hospital and a trunk server.

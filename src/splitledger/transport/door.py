@@ -87,6 +87,7 @@ class Door(TlsNetwork):
         self, credentials: Credentials, servers: dict[str, str], listen: str | None
     ) -> None:
         super().__init__(credentials, servers, listen, job=QUEUE, takes_orders=True)
+        self.is_removed: Callable[[str], bool] = lambda _: False  # the job with that label
         self._of_hospitals: set[TlsChannel] = set()
         self._hung_up_s: dict[str, float] = {}  # when each hospital last did
 
@@ -133,7 +134,7 @@ class Door(TlsNetwork):
             await self._serve_caller(plain, address, handler, job)
 
     def _other_job(self, caller: str, job: str) -> OtherJob:
-        return OtherJob(is_opening=self._open_job(caller, job))
+        return OtherJob(self._open_job(caller, job), self.is_removed(job))
 
 
 async def _first_record(plain: socket.socket) -> bytes:

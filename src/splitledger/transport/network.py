@@ -253,6 +253,8 @@ class TlsNetwork:
         match await channel.receive_any():
             case OtherJob(is_opening=True):
                 raise OpeningError(f"{peer} has not reopened this job yet. See its log")
+            case OtherJob(is_removed=True):
+                raise OtherJobError(f"{peer} has deleted this job, as the operator has removed it")
             case OtherRelease(own=theirs) if theirs != RELEASE:
                 raise LinkError(_other_release(peer, theirs))
         raise OtherJobError(
