@@ -50,13 +50,14 @@ def test_a_run_keeps_its_best_epoch_through_faults_stops_early_and_is_trained_on
     assert report["stopped_early"] and report["saved_steps"] < 4800 and report["events_fired"] == 3
     best, epochs = report["best"], report["epochs"]
     assert [len(each["hospitals"]) for each in epochs] == [3] * len(report["snapshots"])
-    assert best["auroc"]["mean"] == pytest.approx(max(each["mean"] for each in epochs), abs=1e-3)
+    means = [each["mean"] for each in epochs if not each["behind"]]
+    assert best["auroc"]["mean"] == pytest.approx(max(means), abs=1e-3)
+    assert min(best["trained"].values()) >= best["epoch"] - 1
     # Two epochs were no better than an earlier one. Training went on while they were scored, so
     # the very last epoch may still turn out to be the best.
-    means = [each["mean"] for each in epochs]
     gains = [max(means[n : n + 2]) - max(means[:n]) for n in range(1, len(means) - 2)]
     assert min(gains) < 1e-4  # to which scores are compared. The final snapshot is after the stop.
-    assert means[best["snapshot"]] == pytest.approx(best["auroc"]["mean"], abs=1e-4)
+    assert epochs[best["snapshot"]]["mean"] == pytest.approx(best["auroc"]["mean"], abs=1e-4)
     is_last = best["snapshot"] == len(epochs) - 1
     assert (best["auroc"]["hospitals"] == report["auroc"]["hospitals"]) == is_last
 

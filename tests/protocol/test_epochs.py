@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.training import Training
-from splitledger.config.versions import FIRST
+from splitledger.config.versions import FIRST, SECOND
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import (
     Admit,
@@ -60,6 +60,41 @@ def best(state: State) -> list[int]:
 def test_each_epoch_gets_one_snapshot_and_the_last_is_the_final_one() -> None:
     marks = [fact for fact in train(begun(), 20) if isinstance(fact, Marked)]
     assert marks == [Marked(n - 1, 4 * n, n == 10, n) for n in range(1, 11)]
+
+
+UNEVEN = replace(JOB, studies=(640, 160), epochs=30)
+
+
+def test_the_best_is_an_epoch_that_every_hospital_has_had() -> None:
+    train(state := begun(UNEVEN), 600, hospitals=(A,))
+    assert [each.epochs for each in state.snapshots] == [1, 2, 3, 4, 6, 8, 10, 12, 16, 20, 24, 28]
+    assert all(each.behind == [B] and not each.as_told_to(A).behind for each in state.snapshots)
+    for hospital in A, B:
+        score(state, hospital, *range(900, 870, -1))
+    assert not (best(state) or state.stopped)
+    train(state, 150, hospitals=(B,))
+    for hospital in A, B:
+        score(state, hospital, *range(900, 870, -1))
+    assert best(state) == [29]
+
+
+def test_the_early_epochs_count_once_the_absent_hospital_is_retired() -> None:
+    train(state := begun(UNEVEN), 300, hospitals=(A,))
+    score(state, A, 700, 900, *[800] * 11)
+    land(state, Retire(B))
+    assert best(state) == [2] and state.snapshots[1].steps == 80 and state.stopped
+
+
+def test_a_stop_makes_no_epoch_of_a_hospital_that_is_far_behind() -> None:
+    train(state := begun(UNEVEN), 200, hospitals=(A,))
+    land(state, Stop())
+    train(state, 2)
+    assert state.snapshots[-1].final and state.snapshots[-1].behind == [B]
+
+
+def test_a_stored_job_marks_its_epochs_as_it_did() -> None:
+    train(state := begun(UNEVEN.with_versions(SECOND)), 200, hospitals=(A,))
+    assert not state.snapshots
 
 
 def test_no_epoch_passes_while_a_hospital_is_away() -> None:

@@ -9,6 +9,11 @@ from splitledger.config.job import Job
 from splitledger.config.policy import Policy
 from splitledger.config.training import Training
 from splitledger.config.versions import FIRST, NEWEST, Versions
+from splitledger.hospital.attempt import Attempts
+from splitledger.hospital.scoring import Scorer
+from splitledger.protocol.leads import AT_WORK_S
+from splitledger.protocol.state import State
+from tests.simulation.replay import Replay
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Resume, encode
 from tests.simulation import machines
@@ -90,12 +95,42 @@ def test_a_hospital_that_goes_on_from_its_mirror_notes_every_epochs_scores_again
     assert sorted(noted) == EPOCHS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The last hospital ends an epoch.")
 def test_an_absent_hospital_costs_the_others_no_early_epoch() -> None:
     with serving(replace(JOB, studies=(320, 64))) as alliance:
         for hospital in alliance.hospitals:
             hospital.start()
-            run_for(alliance, 10)
+            run_for(alliance, AT_WORK_S + 5)
         states = alliance.oracle.replay.sites["hospital-0"].states
         kept = [states.index(each.states["hospital-0"]) for each in alliance.oracle.replay.markers]
         assert min(kept) <= 3 * JOB.batches_of("hospital-0")
+
+
+def test_a_hospital_that_dies_holds_the_others_back_only_for_some_seconds() -> None:
+    with serving(replace(JOB, studies=(320, 320))) as alliance:
+        for hospital in alliance.hospitals:
+            hospital.start()
+        run_until(alliance, 1)
+        alliance.hospitals[1].go_down(power=False)
+        run_for(alliance, AT_WORK_S + 5)
+        assert not alliance.oracle.replay.sites["hospital-0"].untrained
+
+
+@pytest.mark.parametrize("slow_at", [(Attempts, "make"), (Scorer, "_score_snapshot")])
+def test_hospitals_at_work_reach_each_epoch_together(monkeypatch, slow_at) -> None:
+    async def slowly(self, *arguments):
+        if asyncio.get_running_loop() is alliance.hospitals[0].process:
+            await asyncio.sleep(0.5)
+        await true(self, *arguments)
+
+    true, training = getattr(*slow_at), Training(patience=1)
+    monkeypatch.setattr(*slow_at, slowly)
+    for judging in (State, "_judge_epochs"), (Replay, "_is_out_of_patience"):
+        monkeypatch.setattr(*judging, lambda _: [])  # so that it trains all its epochs
+    with serving(job := replace(JOB, studies=(320, 160, 160), training=training)) as alliance:
+        for hospital in alliance.hospitals:
+            hospital.start()
+        run_until(alliance, 9)
+        for marker in alliance.oracle.replay.markers:
+            for name, site in alliance.oracle.replay.sites.items():
+                trained = site.states.index(marker.states[name]) / job.batches_of(name)
+                assert marker.epochs <= trained <= marker.epochs + 2

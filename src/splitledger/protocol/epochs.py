@@ -1,9 +1,13 @@
 """Chooses the best epoch of a run, for a job with `training.keep_best`.
 
-The log marks a snapshot as each epoch ends, and every hospital answers with a `Score` or with a
-`NoScore`. Silence says nothing, so an epoch is *judged* only once all have answered. Retired
-hospitals are left out, and so are the epochs before a hospital was admitted, as it has no part in
-their snapshots.
+The log marks a snapshot when the last hospital ends an epoch. If the hospitals with most of the
+steps run on without another, it marks their epochs instead, and notes who is *behind*. So an
+epoch's number always holds for most of the job, and the early weights are there if the absent
+hospital is retired. Until then such an epoch cannot be the best, and uses up no patience.
+
+Every hospital answers for each snapshot with a `Score` or with a `NoScore`. Silence says nothing,
+so an epoch is *judged* only once all have answered. Retired hospitals are left out, and so are the
+epochs before a hospital was admitted, as it has no part in their snapshots.
 
 Sites differ, so only the same sites' scores can be compared. A hospital *counts* if it has shared
 a score and has withheld none, and an epoch in which such a hospital has failed cannot be the best.
@@ -12,11 +16,45 @@ the best mean, and is the earliest of its equals. All this follows from the log,
 finds the same epoch.
 """
 
+import bisect
 import itertools
 import math
+from collections.abc import Collection
 
+from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import NoScore, Score
 from splitledger.protocol.snapshots import Snapshot
+
+# A site has *run on* from an epoch once it is so far past its end: further than `leads.py` and the
+# steps in flight would let it get.
+_LEAD_EPOCHS, _LEAD_STEPS = 2, 20
+_PENDING_PER_DOUBLING = 4  # of the epochs between snapshots, as an absent hospital must settle each
+
+
+def epoch_to_mark(
+    sites: Collection[Batches], epochs: int, marked: int, snapshots: list[Snapshot], waits: bool
+) -> int:
+    """Returns the epoch that needs a snapshot now, or 0. Under earlier rules the log `waits`."""
+    ended = min(epochs * each.saved // each.total for each in sites)
+    passed = 0 if waits else _passed_by_most(sites, epochs)
+    if ended > marked:
+        return max(ended, passed)
+    if passed <= marked:
+        return 0
+    pending = sum(not each.complete for each in snapshots if each.epochs)
+    return passed if passed >= marked + (1 << pending // _PENDING_PER_DOUBLING) else 0
+
+
+def _passed_by_most(sites: Collection[Batches], epochs: int) -> int:
+    """Returns the last epoch from which sites with half of all steps have run on."""
+
+    def passed(site: Batches) -> int:
+        steps = site.total // epochs
+        return (site.saved - max(_LEAD_EPOCHS * steps, _LEAD_STEPS)) // steps
+
+    furthest_first = sorted(sites, key=passed, reverse=True)
+    steps = list(itertools.accumulate(each.total for each in furthest_first))
+    return passed(furthest_first[bisect.bisect_left(steps, steps[-1] / 2)])
 
 
 def to_be_told(snapshots: list[Snapshot], answer: Score | NoScore) -> list[Snapshot]:
@@ -39,7 +77,7 @@ def all_withhold(snapshots: list[Snapshot], hospitals: set[str]) -> bool:
 
 def judge(snapshots: list[Snapshot], hospitals: set[str], higher_is_better: bool) -> int:
     """Sets `is_best`, and returns how many later epochs have been judged no better."""
-    of_all = (each for each in snapshots if each.epochs and hospitals <= each.parties)
+    of_all = (e for e in snapshots if e.epochs and hospitals <= e.parties.difference(e.behind))
     judged = list(itertools.takewhile(lambda each: hospitals <= each.scores.keys(), of_all))
     answers = ([each.scores[hospital] for each in judged] for hospital in hospitals)
     counted = [own for own in answers if "withheld" not in own and set(own) != {"failed"}]

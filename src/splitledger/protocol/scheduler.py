@@ -15,7 +15,8 @@ coordinator runs `schedule`, which hands them out by four rules:
    free, or small sites would finish early, with bottoms that fit a trunk long since replaced. The
    spacing follows from how long steps usually take, and not from how far any one site has come.
    The largest site often has the best link, so its own steps count instead if they are quicker.
-   A spacing is at most 2 s or 12 of the largest site's cycles, whichever is longer.
+   A spacing is at most 2 s or 12 of the largest site's cycles, whichever is longer. A site
+   that is an epoch ahead of another may be given that spacing: see `leads.py`.
 4. **Where it asked, unless that server is full,** because on a long link only a connection in
    constant use runs at full speed. A server at which steps take longer than most is full sooner.
    If passes are long, a new connection costs little, and a server is full at its credits.
@@ -48,6 +49,7 @@ from typing import NamedTuple
 from splitledger.config.timing import ANSWER_S, FEW_STEPS, GUESSED_STEP_S, LATE_S, LONGEST_SPACING_S
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.lags import Lags, longest_lag_s
+from splitledger.protocol.leads import Leads
 from splitledger.protocol.messages import Report, Request, Slowness
 from splitledger.protocol.state import State
 
@@ -96,6 +98,7 @@ class Situation(NamedTuple):
     are_slow: bool = False  # the sites are, so that a queue at a server would be long
     owed: int = 0  # further credits, which only sites that have no step running may take
     has_long_passes: bool = False  # so each credit stands for cores that would otherwise be idle
+    ahead: Collection[str] = ()  # the sites that are to let the others catch up
 
 
 class Means(NamedTuple):
@@ -160,6 +163,8 @@ def _due(now: Situation, slow: set[str], now_s: float) -> list[Waiting]:
         left = max(1, now.batches[hospital].left)
         spacing_s = min(longest_s, HEADROOM * now.cycle_s * largest_left / left)
         waited_s = now_s - now.started_s.get(hospital, -math.inf)
+        if hospital in now.ahead and waited_s < longest_s:
+            continue
         if (waited_s >= spacing_s or left >= largest_left) and running[hospital] < now.in_flight:
             turns = now.turns.get(hospital, 1)
             is_late = waited_s / turns >= max(LATE_S, job_s / now.batches[hospital].total)
@@ -221,6 +226,7 @@ class Scheduler:
     ) -> None:
         self._has_long_passes = has_long_passes
         self._lags = lags or Lags(Slowness())
+        self._leads = Leads(self._lags.active_s)
         self._in_flight, self._staleness_steps = in_flight, staleness_steps
         self._reports: dict[str, Report] = {}
         # By server and ticket: the requests that have been answered. None if one holds no credit.
@@ -269,6 +275,7 @@ class Scheduler:
         batches = state.batches_by_hospital()
         slow = set(self._lags.slowness.slow)
         quick = self._of_the_quick(state, {n: of for n, of in batches.items() if n not in slow})
+        quick = quick._replace(ahead=self._leads.ahead(state, now_s))
         if slow:
             quick = quick._replace(owed=self._owed(quick, slow, now_s))
         self.step_s, starts = quick.step_s, schedule(quick, now_s)

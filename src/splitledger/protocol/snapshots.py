@@ -27,6 +27,7 @@ class Snapshot(msgspec.Struct, omit_defaults=True):
     is_best: bool = False
     statistics: dict[str, bytes] = {}  # the digest of each hospital's own, if the trunk has any
     settlements: dict[str, bytes] = {}  # the digest of each hospital's, if it has filed one
+    behind: list[str] = []  # the hospitals that had not ended that epoch
 
     @property
     def complete(self) -> bool:
@@ -62,7 +63,7 @@ class Snapshot(msgspec.Struct, omit_defaults=True):
             {name: each for name, each in digests.items() if name == hospital}
             for digests in (self.statistics, self.settlements)
         )
-        told = replace(self, awaited=awaited, parts=parts, oldest_read=0, scores={})
+        told = replace(self, awaited=awaited, parts=parts, oldest_read=0, scores={}, behind=[])
         return replace(told, statistics=statistics, settlements=settlements)
 
 

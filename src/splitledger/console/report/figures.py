@@ -15,7 +15,7 @@ from splitledger.cluster.logbook import EVERY_NODE, Logbook
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
-from splitledger.console.report import scores, timing
+from splitledger.console.report import epochs, scores, timing
 from splitledger.errors import FatalError
 from splitledger.hospital.metrics import Note
 from splitledger.learning.scores import describe
@@ -42,7 +42,7 @@ def write_report(folder: RunFolder) -> Report:
         **_times(folder, log, logbook),
         "metric": log.state.metric,
         log.state.metric.lower(): scores.final_scores(notes),
-        **_epochs(log, notes),
+        **epochs.figures(log, notes),
         "label_epsilon": log.job.privacy.label_epsilon,
         **_steps(log),
         **_resources(folder, log.job, logbook),
@@ -75,28 +75,10 @@ def summary(report: Report) -> list[str]:
     lines += describe(report["metric"], report[report["metric"].lower()])
     if report["stopped_early"]:
         lines.append("The run was stopped early.")
-    if best := report["best"]:
-        of_best = best[report["metric"].lower()]
-        without = f" without {', '.join(of_best['left_out'])}" if of_best["left_out"] else ""
-        lines.append(
-            f"The best epoch was {best['epoch']}, with {report['metric']} {of_best['mean']:.3f}"
-            f"{without}. That is snapshot {best['snapshot']}, which `evaluate`, `predict` and "
-            "`export` use."
-        )
+    lines += epochs.summary(report)
     if report["retired"]:
         lines.append(f"The run finished without {', '.join(report['retired'])}, now retired.")
     return lines
-
-
-def _epochs(log: Log, notes: dict[str, list[Note]]) -> Report:
-    by_epoch, best = scores.by_epoch(notes), None
-    for number, each in enumerate(log.state.snapshots):
-        if each.is_best and each.epochs in by_epoch:
-            key = log.state.metric.lower()
-            best = {"epoch": each.epochs, "snapshot": number, key: by_epoch[each.epochs]}
-    keys = "mean", "hospitals", "left_out"
-    means = [{"epoch": n} | {key: each[key] for key in keys} for n, each in by_epoch.items()]
-    return {"epochs": means, "best": best, "stopped_early": log.state.stopped}
 
 
 def _times(folder: RunFolder, log: Log, logbook: Logbook) -> Report:

@@ -154,6 +154,7 @@ def describe_waiting(said: dict[str, str]) -> Iterator[str]:
 def describe_snapshot(number: int, snapshot: Snapshot) -> str:
     how = "complete" if snapshot.complete else f"pending, waiting for {', '.join(snapshot.awaited)}"
     epoch = f", epoch {snapshot.epochs}" if snapshot.epochs else ""
+    epoch += f" without {some_of(snapshot.behind)}" if snapshot.behind else ""
     best = ", and the best" if snapshot.is_best else ""
     return f"snapshot {number}, at step {snapshot.steps:,}{epoch}: {how}{best}"
 
