@@ -74,6 +74,7 @@ class Marker:
     statistics: dict[str, bytes] = field(default_factory=dict)  # that have been filed
     settlements: dict[str, bytes] = field(default_factory=dict)  # likewise
     excuses: dict[str, str] = field(default_factory=dict)  # for having shared none
+    behind: frozenset[str] = frozenset()  # the hospitals that have not had its epoch
 
 
 @dataclass
@@ -232,16 +233,29 @@ class Replay:
             sites = [site for name, site in self.sites.items() if name not in self.retired]
             counts = [(len(site.states) - 1, len(site.untrained)) for site in sites]
             done = min(self.job.epochs * saved // (saved + left) for saved, left in counts)
-            if done > self._epochs_marked:
-                self._epochs_marked = done
-                self._mark(done)
+            passed = self._passed_by_half(counts) if self.job.versions.rules >= 3 else 0
+            owed = (
+                {TRUNK, *each.states} - each.parts.keys() for each in self.markers if each.epochs
+            )
+            apart = 2 ** (sum(bool(parties - self.retired) for parties in owed) // 4)
+            if done > self._epochs_marked or passed >= self._epochs_marked + apart:
+                self._epochs_marked = max(done, passed)
+                self._mark(self._epochs_marked)
+
+    def _passed_by_half(self, counts: list[tuple[int, int]]) -> int:
+        sizes = [(saved, (saved + left) // self.job.epochs) for saved, left in counts]
+        for epoch in range(self._epochs_marked + 1, self.job.epochs + 1):
+            past = (size for saved, size in sizes if saved - epoch * size >= max(2 * size, 20))
+            if 2 * sum(past) < sum(size for _, size in sizes):
+                return epoch - 1
+        return 0
 
     def _is_out_of_patience(self) -> bool:
         if not (patience := self.job.training.patience):
             return False
         sites, judged = self.sites.keys() - self.retired, []
         for marker in self.markers:
-            if marker.epochs and sites <= marker.states.keys():
+            if marker.epochs and sites <= marker.states.keys() - marker.behind:
                 if sites - marker.scores.keys() - marker.excuses.keys():
                     break
                 judged.append(marker)
@@ -496,6 +510,12 @@ class Replay:
         states = {name: site.states[-1] for name, site in self.sites.items()}
         self.markers.append(Marker(len(self.steps), len(self.versions) - 1, states))
         self.markers[-1].epochs = epochs if self.job.training.keeps_best else 0
+        if self.job.versions.rules >= 3:
+            self.markers[-1].behind = frozenset(
+                name
+                for name, site in self.sites.items()
+                if len(site.states) <= self._epochs_marked * self.job.batches_of(name)
+            )
 
     def _file(self, part: Part) -> None:
         marker = self.markers[part.snapshot]

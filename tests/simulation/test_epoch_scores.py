@@ -11,14 +11,14 @@ from splitledger.config.training import Training
 from splitledger.config.versions import FIRST, NEWEST, Versions
 from splitledger.hospital.attempt import Attempts
 from splitledger.hospital.scoring import Scorer
-from splitledger.protocol.leads import AT_WORK_S
-from splitledger.protocol.state import State
-from tests.simulation.replay import Replay
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Resume, encode
+from splitledger.protocol.leads import AT_WORK_S
+from splitledger.protocol.state import State
 from tests.simulation import machines
 from tests.simulation.disk import FakeParts
 from tests.simulation.machines import Alliance
+from tests.simulation.replay import Replay
 from tests.simulation.test_recoveries import run_for
 from tests.simulation.test_snapshot_losses import serving
 

@@ -78,7 +78,7 @@ from splitledger.protocol.entries import (
     Zoned,
     decode_entry,
 )
-from splitledger.protocol.epochs import all_withhold, judge, to_be_told
+from splitledger.protocol.epochs import all_withhold, epoch_to_mark, judge, to_be_told
 from splitledger.protocol.models import RoundFacts
 from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.rounds import (
@@ -417,6 +417,8 @@ class State(msgspec.Struct, dict=True):
         parties = [TRUNK, *(name for name in self.accounts if name not in self.retired)]
         version = None if self.unapplied else self.version
         snapshot = Snapshot(self.saved, final, version, parties, {}, self.version, epochs)
+        if epochs and self.rules >= 3:
+            snapshot.behind = [name for name in parties[1:] if self._is_behind(name)]
         self.snapshots.append(snapshot)
         return [Marked(len(self.snapshots) - 1, self.saved, final, epochs)]
 
@@ -427,13 +429,18 @@ class State(msgspec.Struct, dict=True):
         return len(self.snapshots) + to_come < MOST_MARKS
 
     def _mark_an_epoch(self) -> list[Fact]:
-        """An epoch of the run ends when the last site ends its own, so none is left out of it."""
-        sites = self.batches_by_hospital().values()
-        done = min(self.epochs * each.saved // each.total for each in sites)
-        if done <= self.epochs_marked:
+        sites, waits = self.batches_by_hospital().values(), self.rules < 3
+        done = epoch_to_mark(sites, self.epochs, self.epochs_marked, self.snapshots, waits)
+        if not done:
             return []
         self.epochs_marked = done
         return self._mark(final=False, epochs=done)
+
+    def _is_behind(self, hospital: str) -> bool:
+        """Whether it has yet to end the last epoch that was marked before the final one."""
+        account = self.accounts[hospital]
+        ended = self.epochs * account.batches.saved // self._steps_for(account.studies)
+        return ended < self.epochs_marked
 
     def _last_epoch(self) -> int:
         return self.epochs_marked + 1 if self.stopped else self.epochs

@@ -17,7 +17,6 @@ from splitledger.config.job import Job
 from splitledger.config.node import role_of
 from splitledger.console.report import epochs, scores, timing
 from splitledger.errors import FatalError
-from splitledger.hospital.metrics import Note
 from splitledger.learning.scores import describe
 from splitledger.protocol.entries import Closed, Refused, Saved
 from splitledger.protocol.ports import HistoryLine
