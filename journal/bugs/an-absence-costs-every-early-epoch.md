@@ -1,14 +1,18 @@
-# Open: one hospital's absence costs the others every early epoch
+# One hospital's absence cost the others every early epoch
 
 **Who found it.** An independent test of a researcher's whole study, on release 0.3.0.
 
 **What happened.** With `keep_best`, a small hospital was down for 75 s at the start. The large one trained all 30 epochs before the first
-snapshot, and the report listed its last weights under epochs 1 to 30. Small hospitals also run ahead without any fault.
+snapshot, and the report listed its last weights under epochs 1 to 30. Small hospitals also ran ahead without any fault.
 
-**The cause.** An epoch of the run ends when the last hospital ends its own, and nothing limits how far the others run ahead.
+**The cause.** An epoch of the run ended when the last hospital ended its own, and nothing limited how far the others ran ahead.
 
-**The fix.** None has been tried yet. Holding the others back would let one absent hospital stop them. Marking snapshots by the leaders'
-epochs too would keep their early weights, but such a snapshot is no epoch of the absent hospital, so the report must then give each
-hospital's own epoch.
+**The fix.** Hospitals that are at work stay within about an epoch of each other. If most of the job runs on without a hospital, the log marks those epochs
+anyway. They count only once that hospital is retired. The report gives each hospital's own epochs. [The design](../epochs-together.md) has the options.
 
-**The test.** `test_an_absent_hospital_costs_the_others_no_early_epoch` is expected to fail.
+**Cost and limit.** A slow hospital now slows the others in a job with `keep_best`. After a long absence the kept model is still overfitted, and the report says why.
+The case above now keeps epoch 29, with a mean AUROC of 0.952 in one run. It had 0.952 and 0.961 before, and 0.980 without the absence. The large hospital's
+early weights, which score 0.977, are in a snapshot.
+
+**The test.** `test_the_best_is_an_epoch_that_every_hospital_has_had` and its neighbours in `tests/protocol/test_epochs.py`, and the last three tests of
+`tests/simulation/test_epoch_scores.py`.

@@ -86,6 +86,9 @@ class Desk:
     def read(self, table: str, key: int) -> bytes | None:
         return self._rows.get((table, key))
 
+    def listed(self) -> list[tuple[str, int]]:
+        return sorted(self._rows)
+
     async def write(self, rows, drop_below=None) -> None:
         self._rows |= {(table, key): value for table, key, value in rows}
 

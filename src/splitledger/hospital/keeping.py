@@ -13,6 +13,7 @@ from typing import Any, cast
 from msgspec.structs import replace
 
 from splitledger.concurrency import Signal, Waits
+from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
 from splitledger.hospital.aftermath import Asked, ask_the_log, mend_history
@@ -52,7 +53,9 @@ def mirror_of(config: NodeConfig) -> MirrorFolder | None:
     if not config.mirror:
         return None
     own = Credentials(Path(config.credentials))
-    disk = MirrorDisk(Path(config.state), own.mirror_note, own.is_of_a_trial())
+    # A `run` of release 0.2.0 has no proof that it is a trial.
+    is_a_trial = own.is_of_a_trial() or RunFolder(Path(config.job).parent).is_on_one_machine
+    disk = MirrorDisk(Path(config.state), own.mirror_note, is_a_trial)
     return MirrorFolder(Path(config.mirror), config.run, config.name, disk)
 
 

@@ -49,7 +49,7 @@ def _passed_by_most(sites: Collection[Batches], epochs: int) -> int:
     """Returns the last epoch from which sites with half of all steps have run on."""
 
     def passed(site: Batches) -> int:
-        steps = site.total // epochs
+        steps = math.ceil(site.total / epochs)
         return (site.saved - max(_LEAD_EPOCHS * steps, _LEAD_STEPS)) // steps
 
     furthest_first = sorted(sites, key=passed, reverse=True)

@@ -134,7 +134,7 @@ def schedule(now: Situation, now_s: float) -> dict[Waiting, str]:
     loads = collections.Counter(step.server for step in now.running)
     # A server that is idle gets another chance, however slow it was.
     shares, starts = {**now.credits, **{server: _share_of(server, now) for server in loads}}, {}
-    due = _due(now, {*now.on_trial, *(step.hospital for step in overdue)}, now_s)
+    due = _due(now, {*now.on_trial, *now.ahead, *(step.hospital for step in overdue)}, now_s)
     if now.owed:
         at_work, own = {step.hospital for step in now.running}, max(0, free)
         due[own:] = [step for step in due[own:] if step.request.hospital not in at_work]

@@ -43,11 +43,8 @@ def summary(report: dict[str, Any]) -> Iterator[str]:
             f"{without}. That is snapshot {best['snapshot']}, which `evaluate`, `predict` and "
             "`export` use."
         )
-        trained = best.get("trained", {})  # which a stored report may lack
-        most = best["epoch"] + _APART_EPOCHS
-        if ahead := [
-            f"{name} had trained {n:.0f} epochs" for name, n in trained.items() if n > most
-        ]:
+        most, trained = best["epoch"] + _APART_EPOCHS, best["trained"].items()
+        if ahead := [f"{name} had trained {n:.0f} epochs" for name, n in trained if n > most]:
             yield f"In that snapshot, {', '.join(ahead)}."
     if missed := [each for each in report["epochs"] if each.get("behind")]:
         names = sorted({name for each in missed for name in each["behind"]})
