@@ -165,6 +165,7 @@ def members_in(world: World) -> Iterator[None]:
             "read_line": lambda path: path.files.get(path.name),
             "write_durably": _Path.write,
             "with_checksum": bytes,
+            "_give_unused_room_back": lambda _: None,
             "_sync_tree": lambda _: None,
             "_write_log_again": lambda _: None,
             "shutil": SimpleNamespace(rmtree=lambda path, **_: path.files.pop(path.name)),
