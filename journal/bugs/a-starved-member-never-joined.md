@@ -21,7 +21,6 @@ Members that are more than about 330 ms apart would miss that second too, and ne
 With 3% of a core the member voted after 78 and 84 s, of which a first admission that ran out of time cost over 25 s. That is why the
 admission's deadline now follows the call to itself.
 
-**What remains.** A voter whose own etcd needs over 1.3 s for every commit gives that etcd up, and joins again. A leader that cannot answer
-five calls in 4 s is not compared with the others, so only Raft replaces it.
+**What this left.** [Slow disks](slow-disks-stopped-the-ledger.md) and [a thin link at the leader](a-thin-link-at-the-leader.md) were fixed later.
 
 **Test.** `tests/ledger/test_slow_members.py` covers the first three rows. Each of its tests ran out of its 180 s without the fix.

@@ -10,7 +10,7 @@ import pytest
 
 from splitledger.concurrency import now_s, stop
 from splitledger.ledger.gateway import Syncs
-from splitledger.ledger.member.slow_leader import is_far_slower, keep_relieving
+from splitledger.ledger.member.slow_leader import is_far_slower, keep_relieving, until_out_of_reach
 from tests.ledger.rig import MEMBERS, running_rig, waited
 from tests.trunk.lone import Lone, alone, started
 
@@ -55,6 +55,39 @@ async def test_two_members_with_a_slow_link_take_the_lead_ever_less_often(_: Lon
         await started(keep_relieving(str(own), members, lambda own=own: way_s(own, leaders[-1])))
     await asyncio.sleep(600)
     assert taken_s and sum(at_s > now_s() - 200 for at_s in taken_s) <= 2
+
+
+QUICK, THIN = [0.001, 0.02, 0.02, 0.2], [0.001, 5, 5, 5]
+
+
+@pytest.mark.parametrize(
+    ("leader", "before_s", "after_s", "gives_up"),
+    [
+        (1, QUICK, THIN, True),
+        (2, QUICK, THIN, False),  # as the others do not wait for a follower
+        (1, THIN, THIN, False),  # as each leader would give up in turn
+        (1, QUICK, [0.001, 0.02, 5, 5], False),
+        (1, [0.001, 0.02, 0.02, 99], THIN, False),  # as two cannot do without it
+        (1, QUICK, [5] * 4, False),  # as on an overloaded machine
+    ],
+)
+@alone
+async def test_only_a_leader_whose_own_link_turns_thin_gives_up(
+    _: Lone, leader, before_s, after_s, gives_up
+) -> None:
+    """The first member asks the four, which take these times to answer."""
+    answers_s = [*before_s]
+
+    def gateway(number: int) -> mock.Mock:
+        status = mock.Mock(leader=leader, header=mock.Mock(member_id=number))
+        return mock.Mock(status=lambda: asyncio.sleep(answers_s[number - 1], status))
+
+    members = {str(number): gateway(number) for number in range(1, 5)}
+    watching = await started(until_out_of_reach("1", members), after_s=30)
+    assert not watching.done()
+    answers_s[:] = after_s
+    await asyncio.sleep(1.5 if gives_up else 60)
+    assert watching.done() == gives_up
 
 
 @waited

@@ -17,6 +17,8 @@ import logging
 import os
 import secrets
 import shutil
+import tempfile
+import time
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -112,6 +114,17 @@ class Disk:
 
     def try_a_write(self) -> None:
         write_durably(make_folder(self._state_dir) / "writable", with_checksum(b"0"))
+
+    def time_a_sync(self) -> float:
+        """Returns the shorter of two tries, or 0 if nothing can be written."""
+        times_s = []
+        with contextlib.suppress(OSError), tempfile.TemporaryFile(dir=self._state_dir) as file:
+            for _ in range(2):
+                began_s = time.monotonic()
+                os.write(file.fileno(), b"0")
+                os.fdatasync(file.fileno())
+                times_s.append(time.monotonic() - began_s)
+        return min(times_s, default=0.0)
 
     def note_reached(self, position: int) -> None:
         try:

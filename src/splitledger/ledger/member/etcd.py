@@ -14,9 +14,9 @@ from typing import NamedTuple
 
 from splitledger.config.job import MEMBERS
 from splitledger.config.node import NodeConfig, split_address
-from splitledger.config.timing import timing
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials
+from splitledger.ledger.member.pace import Pace
 from splitledger.process import dying_with_us
 
 log = logging.getLogger(__name__)
@@ -52,6 +52,7 @@ class Cluster(NamedTuple):
 
     urls: dict[str, str]  # of all its etcds, by a name
     token: str | None  # None if it exists already
+    pace: Pace = Pace()
 
 
 def find_etcd() -> Path:
@@ -121,7 +122,7 @@ def flags(config: NodeConfig, folder: Path, cluster: Cluster) -> dict[str, objec
         "peer-crl-file": revoked,
         # Behind a relay or NAT a peer's address is not the one in its certificate.
         "experimental-peer-skip-client-san-verification": "true",
-        "election-timeout": round(1000 * timing().election_s),
+        "election-timeout": round(1000 * cluster.pace.election_s),
         **_TUNING,
     }
 

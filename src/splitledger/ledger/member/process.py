@@ -43,13 +43,14 @@ from splitledger.ledger.member.calls import Calls
 from splitledger.ledger.member.checking_in import CheckingIn
 from splitledger.ledger.member.disk import Disk
 from splitledger.ledger.member.member_ids import Admission
+from splitledger.ledger.member.pace import Pace
 from splitledger.ledger.member.recovery_endpoint import (
     Invitation,
     RecoveryEndpoint,
     RecoveryEndpoints,
 )
 from splitledger.ledger.member.rules import QUORUM, Found
-from splitledger.ledger.member.slow_leader import keep_relieving
+from splitledger.ledger.member.slow_leader import keep_relieving, until_out_of_reach
 from splitledger.ledger.member.startup import Startup
 from splitledger.ledger.patience import Patience
 from splitledger.ledger.succession import keep_entering, until_replaced
@@ -65,6 +66,7 @@ T = TypeVar("T")
 LONGEST_RAFT_LOG = 100_000  # entries, which take some 20 minutes under the main job
 _SLOWEST_BYTES_PER_S = 1 << 20  # at which etcd takes the entries that a bootstrap carries
 _UNREADABLE_CHECKS = 3
+_QUICK_AGAIN_S = 60.0
 _OF_THE_MEDIUM = (errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.ENODATA)
 
 
@@ -137,6 +139,7 @@ class _Member:
         self.waiting_on: str | None = None
         self.zones = config.zones
         self._patience_s = MEMBER_PATIENCE_S
+        self._pace = Pace()  # of its last etcd
         self._failed_to_start = False  # its last etcd failed by itself, before it could vote
         self._standing_back_s = MEMBER_PATIENCE_S  # grows with each such etcd, until one votes
         self._has_voted = False  # its last etcd
@@ -215,7 +218,8 @@ class _Member:
             await asyncio.sleep(self._standing_back_s - MEMBER_PATIENCE_S)
         self._say_waiting("its disk to be read")
         found = await self._outlast_errors(lambda: self._at_disk.run(self._disk.read))
-        return replace(found, has_voted=self._has_ever_voted, zones=self.zones)
+        sync_s = await self._at_disk.run(self._disk.time_a_sync)
+        return replace(found, has_voted=self._has_ever_voted, zones=self.zones, sync_s=sync_s)
 
     async def _outlast_errors(self, call: Callable[[], Awaitable[T]]) -> T:
         while True:
@@ -231,7 +235,7 @@ class _Member:
             urls = {
                 name: member_ids.url_of(member) for name, member in self._config.members.items()
             }
-            cluster, hosts = etcd.Cluster(urls, way_in.token), sorted(way_in.nonces)
+            cluster, hosts = etcd.Cluster(urls, way_in.token, way_in.pace), sorted(way_in.nonces)
             position = way_in.bootstrap.position
             log.info("bootstrapping the ledger at position %d with %s", position, ", ".join(hosts))
             self._say_waiting("the new cluster to elect its leader")
@@ -243,7 +247,7 @@ class _Member:
             cluster = etcd.Cluster(way_in.urls, token=None)
             log.info("joining the ledger as a learner")
             self._say_waiting("its etcd to catch up with the others")
-        folder = await self._at_disk.run(self._disk.fresh_folder)
+        self._pace, folder = cluster.pace, await self._at_disk.run(self._disk.fresh_folder)
         async with etcd.running(self._program, etcd.flags(self._config, folder, cluster)) as child:
 
             async def exited() -> str:
@@ -260,6 +264,8 @@ class _Member:
                     self._until_long(),
                     self._until_damaged(folder),
                     self._until_revoking(),
+                    self._until_quick_again(),
+                    until_out_of_reach(self._config.name, self._timed),
                     keep_relieving(self._config.name, self._timed, lambda: max(self._commits_s)),
                 )
             finally:
@@ -284,7 +290,7 @@ class _Member:
             await self._at_disk.run(self._disk.clear_for, folder)
         log.info("voting")
         self._has_voted = self._has_ever_voted = True
-        self._patience_s = self._standing_back_s = MEMBER_PATIENCE_S
+        self._patience_s, self._standing_back_s = self._pace.patience_s, MEMBER_PATIENCE_S
         self._say_waiting(None)
 
     async def _until_damaged(self, folder: Path) -> str:
@@ -348,22 +354,43 @@ class _Member:
 
     async def _outlast_any_stall(self) -> str | None:
         """Returns None once our etcd commits, or else why it is not worth waiting for."""
-        since_s = now_s()
-        if await self._briefly(self._own.probe):
-            return None
+        return await race(self._until_committed(), self._until_stalled())
+
+    async def _until_committed(self) -> None:
+        """An election can drop a probe, and a slow disk can delay one. So the probes overlap."""
+
+        async def probe() -> None:
+            while True:
+                with contextlib.suppress(MemberError):
+                    await self._own.probe()
+                    return
+                await asyncio.sleep(MEMBER_RETRY_S)
+
+        async def probe_anew() -> None:
+            await asyncio.sleep(self._patience_s / 3)
+            while not await self._briefly(self._own.probe):
+                pass
+
+        await race(probe(), probe_anew())
+
+    async def _until_stalled(self) -> str:
+        since_s, committed = now_s(), None
+        await asyncio.sleep(self._patience_s / 3)
         while True:
-            committed, own, theirs = await asyncio.gather(
-                self._briefly(self._own.probe),
+            own, theirs, _ = await asyncio.gather(
                 self._briefly(self._own.status),
                 self._others_cluster(),
+                asyncio.sleep(self._patience_s / 3),
             )
-            if committed:
-                return None
+            if own and not theirs:  # a cluster in which every commit is slow is still at work
+                since_s = since_s if committed in (None, own.raft_index) else now_s()
+                committed = own.raft_index
             if theirs and own and theirs != own.header.cluster_id:
                 return "the others have bootstrapped a new cluster"
             # It may only lag behind the others. If none commits, a new cluster is the quicker way.
             patiences = 4 if theirs else 1 if self._others_wait else 2
-            if (stalled_s := now_s() - since_s) >= patiences * self._patience_s:
+            starting_s = 0.0 if self._has_voted else self._pace.starting_s
+            if (stalled_s := now_s() - since_s) >= patiences * self._patience_s + starting_s:
                 return f"it has not committed for {stalled_s:.0f} s"
             self._say_waiting(self.waiting_on or f"{QUORUM} ledger members to agree")
 
@@ -374,10 +401,22 @@ class _Member:
             if self._trust.is_revoked:  # the others would go on dialling it, and counting its vote
                 return "its own certificate has been revoked"
             await asyncio.sleep(LOOK_S)
-        await asyncio.sleep(
-            1 + REVOKING_APART_S * sorted(self._config.members).index(self._config.name)
-        )
+        await self._until_its_turn()
         return "a certificate has been revoked, whose holder may be connected to it"
+
+    async def _until_quick_again(self) -> str:
+        """The long timeouts of slow disks would make every later failover slow."""
+        since_s = now_s()
+        while now_s() < since_s + _QUICK_AGAIN_S:
+            await asyncio.sleep(LOOK_S)
+            if self.waiting_on or self._commits_s[-1] >= self._pace.sync_s / 2:
+                since_s = now_s()
+        await self._until_its_turn()
+        return "its timeouts are for slow disks, and the disks are quick again"
+
+    async def _until_its_turn(self) -> None:
+        place = sorted(self._config.members).index(self._config.name)
+        await asyncio.sleep(1 + REVOKING_APART_S * place)
 
     async def _others_cluster(self) -> int | None:
         """The cluster in which another member commits, if any does."""

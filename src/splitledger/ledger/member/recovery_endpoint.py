@@ -39,6 +39,7 @@ from splitledger.config.timing import (
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import peer_certificate
 from splitledger.ledger.layout import Bootstrap
+from splitledger.ledger.member.pace import Pace
 from splitledger.ledger.member.rules import Found
 
 Reply = TypeVar("Reply")
@@ -55,6 +56,7 @@ class Invitation(msgspec.Struct, frozen=True):
     token: str  # from which etcd derives the cluster's ID and the first member IDs
     bootstrap: Bootstrap
     carried: list[bytes]
+    pace: Pace = Pace()
 
 
 class RecoveryEndpoint:

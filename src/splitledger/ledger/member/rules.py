@@ -71,6 +71,7 @@ class Found(msgspec.Struct, frozen=True):
     reached: int = 0  # a position that was committed, which is noted outside the state folder
     has_voted: bool = False  # since its process started, so the disk is not one that it found then
     zones: Zones = NO_ZONES  # of its node file
+    sync_s: float = 0.0  # how long a sync has just taken there
 
     @property
     def is_blank(self) -> bool:

@@ -5,6 +5,9 @@ waits for the leader. So when a follower's commits are slow, it compares how lon
 to answer and to sync. If the leader alone is far slower, the follower asks it to hand over. If
 several are slow, as on an overloaded machine, nothing changes. Raft makes any hand-over safe, so a
 wrong judgement costs only an election. journal/slow-nodes.md has the measurements.
+
+A leader whose link is very thin can be neither timed nor asked, though enough of its heartbeats
+arrive. So a leader that suddenly hears from no other member in time gives its etcd up.
 """
 
 import asyncio
@@ -16,8 +19,8 @@ import statistics
 from collections.abc import Callable, Collection, Mapping
 from typing import NamedTuple, NoReturn
 
-from splitledger.concurrency import now_s
-from splitledger.config.timing import LOOK_S, MEMBER_PATIENCE_S
+from splitledger.concurrency import now_s, stop
+from splitledger.config.timing import LOOK_S, MEMBER_PATIENCE_S, timing
 from splitledger.ledger.gateway import Gateway, MemberError
 
 log = logging.getLogger(__name__)
@@ -25,6 +28,8 @@ log = logging.getLogger(__name__)
 _SLOW_S = 0.08  # a commit that takes less is not worth an election
 _COMPARING_S = 1.0
 _FEWEST_ANSWERS = 3
+_OUT_OF_REACH = 0.6  # of an election timeout, beyond twice what an answer usually takes
+_SLICES = 4  # of that wait, so that a pause of this process uses up only one
 _REST_S, _LONGEST_REST_S = 10.0, 3600.0  # after a hand-over
 
 
@@ -55,6 +60,54 @@ async def keep_relieving(
                     rest_s = min(2 * rest_s, _LONGEST_REST_S) if is_again else _REST_S
                     await asyncio.sleep(rest_s)
                     rested_s = now_s()
+
+
+async def until_out_of_reach(name: str, members: Mapping[str, Gateway]) -> str:
+    """Returns why a leader should give its etcd up.
+
+    All the others must just have followed it promptly. They can then do without it, and a leader
+    that is elected while every link is thin stays.
+    """
+    own, others = members[name], [each for other, each in members.items() if other != name]
+    usual_s, followed_s = math.inf, -math.inf
+    while True:
+        await asyncio.sleep(LOOK_S / 2)
+        if not (leader := await _own_id_if_leading(own)):
+            usual_s, followed_s = math.inf, -math.inf
+            continue
+        asked_s, within_s = now_s(), _OUT_OF_REACH * timing().election_s + 2 * usual_s
+        leaders = await _leaders_of(others, min(within_s, MEMBER_PATIENCE_S))
+        if leaders == [leader] * len(others):
+            usual_s, followed_s = min(usual_s, now_s() - asked_s), now_s()
+        elif not leaders and now_s() < followed_s + _REST_S and await _own_id_if_leading(own):
+            return "it leads, and the other members have all become slow to answer it"
+
+
+async def _own_id_if_leading(own: Gateway) -> int | None:
+    """An etcd that is slow to say so is on a slow machine, which the followers judge."""
+    with contextlib.suppress(MemberError, TimeoutError):
+        async with asyncio.timeout(_SLOW_S):
+            status = await own.status()
+        if status.leader == status.header.member_id:
+            return status.leader
+    return None
+
+
+async def _leaders_of(members: Collection[Gateway], within_s: float) -> list[int]:
+    """Returns whom each member follows that answers in time, and 0 for one that refuses."""
+
+    async def leader_of(member: Gateway) -> int:
+        with contextlib.suppress(MemberError):
+            return (await member.status()).leader
+        return 0
+
+    asking = [asyncio.create_task(leader_of(member)) for member in members]
+    try:
+        for _ in range(_SLICES):
+            await asyncio.wait(asking, timeout=within_s / _SLICES)
+        return [each.result() for each in asking if each.done()]
+    finally:
+        await stop(*asking)
 
 
 async def _relieve_if_slow(name: str, members: Mapping[str, Gateway]) -> bool:

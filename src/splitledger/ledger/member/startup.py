@@ -33,6 +33,7 @@ from splitledger.config.timing import (
 from splitledger.ledger.gateway import Gateway, MemberError
 from splitledger.ledger.member import member_ids, rules
 from splitledger.ledger.member.member_ids import Admission
+from splitledger.ledger.member.pace import Pace
 from splitledger.ledger.member.recovery_endpoint import (
     Invitation,
     RecoveryEndpoint,
@@ -154,7 +155,9 @@ class Startup:
                     waited_turns += 1
                     await asyncio.sleep(BOOTSTRAP_APART_S)
                 case BootstrapFrom(bootstrap, carried):
-                    invitation = Invitation(name, nonces, secrets.token_hex(8), bootstrap, carried)
+                    pace = Pace.of(disk.sync_s for disk in disks.values())
+                    token = secrets.token_hex(8)
+                    invitation = Invitation(name, nonces, token, bootstrap, carried, pace)
                     if await self._invite(invitation, disks) and endpoint.accept(invitation):
                         return invitation
             await asyncio.sleep(MEMBER_RETRY_S)

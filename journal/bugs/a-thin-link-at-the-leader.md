@@ -1,0 +1,16 @@
+# A thin link at the ledger's leader stalled all hospitals
+
+**Who found it.** An independent test of the known bugs, on release 0.3.0.
+
+**What happened.** At 64 kbit/s, four of nine strikes cost over 12 s.
+
+**The cause.** Enough heartbeats arrived to keep Raft from electing another leader, but no follower could time the leader, or ask it to hand
+over.
+
+**The fix.** The leader asks its followers for their status four times a second. If none answers in time, although all just did and its own
+etcd does, it gives that etcd up. With a limit of 0.8 s the gaps were 3.5 to 5.6 s, as the link's queue grows meanwhile and keeps delivering
+old heartbeats. With 0.42 s they were 3.1 to 4.2 s. The cost is an election whenever the leader's link stalls for 0.4 to 0.7 s, which Raft
+alone would outlast.
+
+**The test.** `tests/ledger/test_slow_leader.py`: `test_only_a_leader_whose_own_link_turns_thin_gives_up`. It replaces an expected failure
+that demanded a hand-over, which cannot cross such a link.

@@ -1,0 +1,17 @@
+# Slow disks at two members stopped the ledger
+
+**Who found it.** An independent test of the known bugs, on release 0.3.0.
+
+**What happened.** With syncs of 1 s at two members, 16 to 39 steps were saved in 200 s, with gaps of up to 155 s.
+
+**The cause.** A member ended each probe after 1.3 s, so it took slow commits for none. And etcd answers nothing while it syncs, so no
+leader outlasted an election timeout of 0.7 s.
+
+**The fix.** A probe now stays open, and a cluster whose commit index rises is kept. That alone cured syncs of 0.8 s at all four members,
+but left a gap of 125 s with two slow ones, as no new cluster elected a leader.
+
+So the members also time their disks while they wait, and a new cluster gets timeouts for the third quickest disk. The longest gap was then
+41 s, once, of which 30 s went on starting etcd on such a disk. A minute after commits are quick again, the members rejoin one by one with
+the usual timeouts.
+
+**The test.** `tests/ledger/test_slow_disks.py`.
