@@ -10,6 +10,7 @@ from splitledger import Classes, Findings, Regression
 from splitledger.config.job import Job, Privacy
 from splitledger.config.versions import SECOND
 from splitledger.learning.hospital import BottomAndHead
+from splitledger.learning.network.ending import Ending
 from splitledger.learning.protection import Protection
 from splitledger.learning.studies import Batch, Studies, census_of
 
@@ -30,6 +31,15 @@ def protected(task, rows, scans=SCANS, job=JOB) -> tuple[np.ndarray, Protection]
     return protection.answers(studies.training(at := np.arange(len(scans))), at), protection
 
 
+def fitted(task, loss, said) -> list[float]:
+    optimiser = torch.optim.Adam([logits := torch.zeros(2, requires_grad=True)], 0.05)
+    for _ in range(200):
+        optimiser.zero_grad()
+        loss(logits.expand(COUNT, 2), torch.tensor(said)).backward()
+        optimiser.step()
+    return task.predict(logits[None])[0].tolist()
+
+
 @pytest.mark.parametrize("task", TASKS)
 def test_no_answer_tells_a_missing_label_from_a_known_one(task) -> None:
     said, _ = protected(task, [[1, 0], [0, 1], [NAN, NAN]])
@@ -42,12 +52,7 @@ def test_no_answer_tells_a_missing_label_from_a_known_one(task) -> None:
 def test_the_mean_gradient_is_that_of_the_known_labels(task) -> None:
     said, protection = protected(task, [[1, 0], *[[0, 1]] * 4, *[[NAN, NAN]] * 5])
     loss = protection.weighing(task.loss_of_answers(task.loss, 1))
-    optimiser = torch.optim.Adam([logits := torch.zeros(2, requires_grad=True)], 0.05)
-    for _ in range(200):
-        optimiser.zero_grad()
-        loss(logits.expand(COUNT, 2), torch.tensor(said)).backward()
-        optimiser.step()
-    assert task.predict(logits[None])[0].tolist() == pytest.approx([0.2, 0.8], abs=0.08)
+    assert fitted(task, loss, said) == pytest.approx([0.2, 0.8], abs=0.08)
 
 
 @pytest.mark.parametrize("task", TASKS)
@@ -80,3 +85,21 @@ def test_a_hospital_trains_on_those_answers() -> None:
     job = Job(studies=(400,), privacy=JOB.privacy)
     site = BottomAndHead(job, "hospital-0", b"secret", studies_of([[1, 1], [NAN, NAN]], scans))
     assert np.isfinite(site.read(0).labels).all()
+
+
+@pytest.mark.parametrize(
+    ("task", "rows"),
+    [
+        (Findings(), [[1, 0], *[[0, 1]] * 4, *[[NAN, NAN]] * 2, [NAN, 0], *[[NAN, 1]] * 4]),
+        (Classes(), [[1, 0], *[[0, 1]] * 4, *[[NAN, NAN]] * 5]),
+    ],
+)
+def test_a_users_loss_sees_only_plain_labels_and_still_finds_the_truth(task, rows) -> None:
+    def own_loss(logits, labels):
+        assert {*labels.unique().tolist()} <= {0, 1}
+        return task.loss(logits, labels)
+
+    said, protection = protected(task, rows)
+    ending = Ending(task, own_loss, None, None, None, JOB.versions.arithmetic)
+    loss = protection.weighing(ending.training_loss(1))
+    assert fitted(task, loss, said) == pytest.approx([0.2, 0.8], abs=0.08)
