@@ -9,6 +9,6 @@ were away. They took each other's lists for enough, and then took an order to pr
 done so in the last 8 s. The order needs three members to reach the log in any case. A thief still gets through if three
 members have missed the revocation too. They learn of it within seconds, unless they or all the servers that know are down.
 
-**Test.** `tests/alliance/test_revoking.py`: `test_servers_that_missed_a_revocation_do_nothing_final_for_the_thief`.
+**Test.** `tests/alliance/test_revoking.py`: `test_servers_that_missed_a_revocation_do_nothing_for_the_thief`.
 
 **Cost.** Each member holds a short conversation with every server every 2 s, where it held one with one server.

@@ -110,7 +110,12 @@ def test_a_server_that_missed_a_revocation_takes_no_order_from_the_thief(tmp_pat
     async def play() -> None:
         async with alliance.running("trunk-0"), alliance.running("trunk-1"):
             assert not await alliance.takes(THIEF, Propose(Pause(0)))
-            await alliance.until_taken("operator", Propose(Pause(0)))
+            with alliance.network_of("ledger-0") as one, alliance.network_of("ledger-1") as other:
+                for member in one, other:  # which have missed it too
+                    await member.swap_lists("trunk-0")
+                assert not await alliance.takes(THIEF, Propose(Pause(0)))
+                members = keep_telling(one), keep_telling(other)
+                await race(alliance.until_taken("operator", Propose(Pause(0))), *members)
 
     asyncio.run(play())
     assert set(alliance.orders) == {"operator"}
@@ -150,16 +155,15 @@ def test_a_lone_server_takes_orders_once_it_has_had_the_members_lists(tmp_path: 
 
 
 @pytest.mark.parametrize(
-    "order", [Prune(0), Stop(), StopWaiting(), Retire("hospital-0"), Drain("trunk-1", 0)]
+    "order", [Pause(0), Prune(0), Stop(), StopWaiting(), Retire("hospital-0"), Drain("trunk-1", 0)]
 )
-def test_servers_that_missed_a_revocation_do_nothing_final_for_the_thief(
+def test_servers_that_missed_a_revocation_do_nothing_for_the_thief(
     tmp_path: Path, order: Order
 ) -> None:
     (alliance := Alliance(tmp_path)).revoke("ledger-1")
 
     async def play() -> None:
         async with alliance.running("trunk-0"), alliance.running("trunk-1"):
-            await alliance.until_taken("operator", Propose(Pause(0)))
             assert not await alliance.takes(THIEF, Propose(order))
             with alliance.network_of("ledger-0") as one, alliance.network_of("ledger-1") as other:
                 members = keep_telling(one), keep_telling(other)

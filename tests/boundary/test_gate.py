@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from splitledger import train
 from splitledger.audit.sources.feed import Feed
+from splitledger.concurrency import Waits
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import Disks
@@ -326,3 +327,12 @@ def test_a_folder_on_the_state_disk_is_no_mirror_at_a_real_hospital(site: Site, 
     mirror = mirror_of(replace(site.copy.config, mirror=str(tmp_path)))
     with pytest.raises(OSError, match="disk"):
         asyncio.run(mirror.names())
+
+
+def test_a_job_stays_spent_if_its_folder_and_the_servers_forget_it(site: Site) -> None:
+    config = lay_out(site.copy, job := site.approves(SAFE))
+    record = gate.Gate(config, config.own_job()).guarding(mock.AsyncMock(), Waits())
+    for kind in "Activations", "FeatureGradient":
+        assert not consent.may_have_run(site.copy, job)
+        asyncio.run(record.note(mock.Mock(kind=kind)))
+    assert consent.may_have_run(site.copy, site.says(job, "declined"))

@@ -47,6 +47,7 @@ async def test_only_a_cluster_that_commits_nothing_is_given_up(_) -> None:
 )
 def test_a_new_cluster_gives_its_quorum_the_time_to_vote(syncs_s, election_ms) -> None:
     config = mock.MagicMock(credentials="", listen="127.0.0.1:1", listen_peer="127.0.0.1:2")
+    config.name, config.members = MEMBERS[0], dict.fromkeys(MEMBERS, mock.Mock())
     cluster = etcd.Cluster({config.name: "url"}, "token", Pace.of(syncs_s))
     assert etcd.flags(config, Path(), cluster)["election-timeout"] == election_ms
 

@@ -7,6 +7,7 @@ of its own, whichever command sends it and however long that has run.
 """
 
 import asyncio
+import contextlib
 import functools
 import logging
 from collections.abc import Callable, Sequence
@@ -29,12 +30,14 @@ from splitledger.hospital.origins import Origin
 from splitledger.identity.credentials import Credentials, write_private
 from splitledger.protocol.messages import Activations, FeatureGradient, Propose, Vote
 from splitledger.protocol.ports import Departure, Egress
+from splitledger.storage.files import files_in
 
 log = logging.getLogger(__name__)
 
 _OF_THE_SCANS = {Activations.__name__, Propose.__name__}
 _OF_THE_LABELS = {FeatureGradient.__name__, Vote.__name__}
 _LIMITS = "policy-limits"  # with the credentials
+_SPENT = "spent"  # likewise, for each job
 
 
 class Gate:
@@ -49,6 +52,7 @@ class Gate:
         self._kit = _kit_of(config)
         self._withdrawal = _withdrawal_path(self._kit, config.run)
         self._stamp: object = None  # of the node file, when it was last read
+        self._has_noted = False
         self._passed: set[tuple[Policy | None, bool]] = set()
 
     @property
@@ -74,6 +78,14 @@ class Gate:
         require_terms(config, chain, with_labels)
         require_secret_bottoms(config, chain)
         self._passed.add(case)
+
+    def note_spending(self) -> None:
+        """Leaves a trace of the job that outlasts its folder, and a restore of the servers."""
+        if not self._has_noted:
+            with contextlib.suppress(OSError):  # it is tried again with the next message
+                if not has_spent(self._own, self._config.run):
+                    write_private(self._own.enrolment / f"{self._config.run}.{_SPENT}", b"")
+                self._has_noted = True
 
     def as_accepted(self, job: Job) -> Job:
         """Returns the job with this hospital's own word on pruning in place of its author's."""
@@ -127,7 +139,14 @@ class _Guarded:
         if departure.kind in _OF_THE_SCANS | _OF_THE_LABELS:
             self._gate.require(with_labels=departure.kind in _OF_THE_LABELS)
         self._check()
+        if departure.kind in _OF_THE_LABELS:
+            self._gate.note_spending()
         await self._record.note(departure)
+
+
+def has_spent(own: Credentials, run: str) -> bool:
+    """Returns whether the credentials show that gradients have left in that job."""
+    return any(files_in(own.enrolment, f"{run}.{each}") for each in (_SPENT, "model-*"))
 
 
 def has_declined(config: NodeConfig) -> bool:

@@ -260,6 +260,8 @@ def approved_jobs(copy: Copy) -> list[Queued]:
 def may_have_run(copy: Copy, job: Queued) -> bool:
     """The servers could hide that it began, and a lost disk could take its history."""
     name = copy.config.name
+    if gate.has_spent(copy.credentials, job.run):
+        return True
     if job.is_first:
         was_absent = _was_never_in_first(copy)
     else:

@@ -36,7 +36,6 @@ from splitledger.protocol.messages import (
     LookAround,
     Message,
     QueueNews,
-    RaftRole,
     Status,
     StoreCode,
     Surroundings,
@@ -196,11 +195,7 @@ class Desk:
         return {member: said.waiting for member, said in fresh if said.generation == number}
 
     async def _surroundings(self) -> Surroundings:
-        """A member without a quorum may run no etcd, but still calls each server in turn."""
-        since_s = now_s() - 2 * CHECK_IN_EVERY_S * len(self._copy.servers)
-        running = (member for member, (_, at_s) in self._members.items() if at_s > since_s)
-        roles: dict[str, RaftRole] = dict.fromkeys(running, "leaderless")
-        return Surroundings(roles | await self._scribe.raft_roles())
+        return self.sightings.surroundings(await self._scribe.raft_roles(), now_s())
 
     async def _status(self, request: Inspect) -> Status:
         """Tells `recover` of the queue, as a job's process tells it of that job's log."""

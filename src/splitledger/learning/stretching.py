@@ -19,7 +19,7 @@ def for_findings(loss: Loss) -> Loss:
         beyond = (answers - said).abs().nan_to_num().amax(0)
         others = [  # first, as a loss may write to its arguments
             (by, loss(logits.clone(), torch.where(beyond == by, 1 - said, said)))
-            for by in beyond[beyond > 0].unique().tolist()
+            for by in sorted({*beyond.tolist()} - {0})
         ]
         return _away_from(others, loss(logits, said))
 
