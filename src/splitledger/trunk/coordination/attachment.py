@@ -57,6 +57,7 @@ class Attachment:
         self._election = 0
         self._link: object | None = None  # stands for the present conversation
         self._in_touch_until_s = self._led_s = -math.inf
+        self.beat_s = self.fit_s = -math.inf  # when the last heartbeat came, and the last fit one
         self._tickets = itertools.count()
         self._requests: dict[int, Request] = {}
         self._answers: dict[int, asyncio.Future[str]] = {}  # by ticket: where the step may start
@@ -179,6 +180,7 @@ class Attachment:
                 if (answer := self._answers.get(ticket)) and not answer.done():
                     answer.set_result(server)
             return
+        self.beat_s = now_s()
         if now_s() >= self._in_touch_until_s:
             self._has_compared, self._to_read = False, None
         self._compare_logs(coordinator, message)
@@ -187,6 +189,7 @@ class Attachment:
         else:
             self._in_touch_until_s = now_s() + timing().out_of_touch_s
             self._led_s = now_s() if message.is_fit else -math.inf
+            self.fit_s = max(self.fit_s, self._led_s)
             self._peers.note(coordinator, message)
             self._attendance.learn(message.absences)
             self._advise_the_ledger(message.position, message.stragglers.causes)

@@ -8,6 +8,9 @@ Most servers may be dead, so most of those that answer are enough. But a group t
 the other servers agrees too, and two such groups would unseat each other for ever. Both read the
 log, so a coordinator that misses several servers writes `Preside` there. While it does, only a
 stronger group elects another.
+
+A coordinator whose commits are late asks to be replaced, but it cannot tell whose fault that is. If
+the ledger is slow for the candidate too, the coordinator is given the time of a few such commits.
 """
 
 import asyncio
@@ -18,8 +21,8 @@ from asyncio import FIRST_COMPLETED
 from collections.abc import Collection
 from dataclasses import dataclass
 
-from splitledger.concurrency import now_s, stop
-from splitledger.config.timing import ANSWER_S, CANDIDATES_APART_S, RETRY_S, timing
+from splitledger.concurrency import now_s, race, stop
+from splitledger.config.timing import ANSWER_S, CANDIDATES_APART_S, LOOK_S, RETRY_S, timing
 from splitledger.protocol.entries import Elect
 from splitledger.protocol.machines import FEWEST_ZONES
 from splitledger.protocol.messages import PreVote, PreVoted
@@ -30,6 +33,8 @@ from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers
 
 log = logging.getLogger(__name__)
+
+_SLOW_COMMITS = 3
 
 
 def strength(state: State, group: Collection[str]) -> tuple[int, int]:
@@ -61,7 +66,8 @@ class Election:
             elif self._attachment.is_led or state.coordinator == self._peers.name:
                 stand_at_s = now_s() + RETRY_S
             elif now_s() >= stand_at_s + CANDIDATES_APART_S * self._candidates_ahead():
-                if await self._others_agree() and state.elections == elections:
+                is_wanted = await self._could_do_better() and await self._others_agree()
+                if is_wanted and state.elections == elections:
                     log.warning(
                         "tries to become the coordinator, because %s no longer acts as one",
                         state.coordinator,
@@ -95,6 +101,25 @@ class Election:
             return False
         is_recent = is_new or now_s() - self._presided_s < timing().failover_s
         return is_recent and (said.zones, said.servers) >= strength(state, group)
+
+    async def _could_do_better(self) -> bool:
+        """Whether the coordinator is silent, or stays unfit while this server gets entries in."""
+        attachment, began_s = self._attachment, now_s()
+
+        async def until_silent() -> None:
+            while now_s() - attachment.beat_s < LOOK_S:
+                await asyncio.sleep(RETRY_S)
+
+        async def commit() -> None:
+            for _ in range(_SLOW_COMMITS):
+                asked_s = now_s()
+                if await self._reader.propose(None) and now_s() - asked_s < LOOK_S:
+                    return
+                await asyncio.sleep(LOOK_S)  # for a heartbeat to tell of the coordinator's commit
+
+        if attachment.beat_s > attachment.fit_s:
+            await race(until_silent(), commit())
+        return attachment.fit_s <= began_s
 
     async def _others_agree(self) -> bool:
         """Most of those that answer, or that answer soon after the first."""
