@@ -54,7 +54,8 @@ it shows only after the whole pass: 40 of those added more than 2 s with 3 of 20
 on a budget of nine. With [one room](bugs/slow-hospitals-add-up-at-servers-of-one-room.md) the server cannot keep up.
 
 We guessed that rooms crowd out the workspaces there, and kept a third of the workspaces free. That gave 1.2 s for the 100 downloads, but up to 9 s for
-24 sites, as no pass was refused for the workspaces' sake. d9f5d28 mends that (at most 1.0 s for 24 sites), but was not measured with 100, and so was left out.
+24 sites, as no pass was refused for the workspaces' sake. d9f5d28 mends that (at most 1.0 s for 24 sites), but was not measured with 100, and so was left out
+until [it had been](bugs/slow-downloads-crowd-out-the-workspaces.md).
 
 ## What a calm job pays
 

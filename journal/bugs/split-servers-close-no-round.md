@@ -8,5 +8,5 @@
 
 **Fix.** A server fetches such a replica by [a detour](../detours.md). The stronger group then trains on alone, as after any other split.
 
-**Test.** `test_training_goes_on_while_the_servers_are_split` in `tests/simulation/test_cut_links.py`. The older test of the elections
-in such a split now switches the detours off, and asserts what it did before.
+**Test.** `test_rounds_close_although_a_split_hides_every_replica_of_a_gradient` in `tests/simulation/test_cut_links.py`. The older test of the elections
+in such a split now switches the detours off and waits for such a gradient, which it had met by chance. It asserts what it did before.

@@ -296,3 +296,23 @@ def test_however_many_passes_are_late_one_workspace_stays_free() -> None:
         ask(budget, str(now_s)).awaited_since_s = now_s
         budget.grant(now_s)
     assert len(budget.held) == 5
+
+
+def test_a_slow_step_waits_at_the_wrong_server_only_until_the_scheduler_knows_of_it() -> None:
+    budget = for_passes(1, slow="a")
+    ask(budget).lease_s = 10
+    budget.grant(now_s=0)
+    assert budget.to_turn_away(now_s=timing().reclaim_s) == budget.waiting
+
+
+def test_the_rooms_of_many_late_sites_leave_a_third_of_the_workspaces() -> None:
+    """A slow download shows only once its pass is computed, so the search must compute too."""
+    budget = for_passes(9, room=13)
+    for site in range(40):
+        ask(budget, str(site))
+    for now_s in 0.0, 0.25, 0.5, 0.75:
+        budget.grant(now_s)
+        for claim in budget.held:
+            claim.awaited_since_s = claim.granted_s
+    assert len(budget.held) > 2 * 9
+    assert budget.limit_bytes - budget.held_bytes >= 3 * budget.workspace_bytes

@@ -14,7 +14,7 @@ from tests.simulation.machines import Alliance
 from tests.simulation.network import End
 from tests.simulation.shape import Shape
 from tests.simulation.test_crowding import longest_gap_s
-from tests.simulation.test_slow_nodes import KEPT
+from tests.simulation.test_slow_nodes import KEPT, until_saved_only_on
 from tests.simulation.world import World
 
 PROMISED_GAP_S = 5
@@ -103,7 +103,6 @@ def test_any_one_cut_link_costs_little(zones: str, links: list, are_rounds_due: 
 @pytest.mark.parametrize(
     ("zones", "group"),
     [
-        ("abcdef", (0, 4, 5)),  # each group is a whole team, with all replicas of its gradients
         ("aabb", (0, 1)),
         ("aabb", (0,)),
         *(
@@ -120,6 +119,17 @@ def test_training_goes_on_while_the_servers_are_split(zones: str, group: tuple[i
         near = [f"trunk-{number}" for number in group]
         far = [each.name for each in alliance.servers if each.name not in near]
         require_little_cost(alliance, between(near, far))
+
+
+def test_rounds_close_although_a_split_hides_every_replica_of_a_gradient() -> None:
+    near, far = (["trunk-" + number for number in team] for team in ("045", "123"))
+    with training("abcdef", studies=(320_000,) * 3) as alliance:
+        calm = speed(alliance, 5)
+        until_saved_only_on(alliance, {*far})
+        cut(alliance, between(near, far))
+        cut_s = alliance.world.now_s
+        assert gap_s(alliance, cut_s, cut_s + 15) <= PROMISED_GAP_S
+        assert speed(alliance, 8) >= KEPT * calm and alliance.world.seen["detour taken"]
 
 
 def test_a_full_server_does_not_stand_in_for_the_zone_that_the_coordinator_has_lost() -> None:

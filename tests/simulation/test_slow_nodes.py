@@ -102,6 +102,16 @@ class Scene:
         return lambda: self.patch.setattr(End, "receive_payload", receive_payload)
 
 
+def until_saved_only_on(alliance: Alliance, servers: set[str]) -> None:
+    """Runs until a step has just been saved whose gradient no other server has."""
+    world, steps = alliance.world, alliance.oracle.replay.steps
+    before, until_s = len(steps), world.now_s + 10
+    world.run(
+        lambda: any({*s.save.shard} <= servers for s in steps[before:]) or world.now_s > until_s
+    )
+    assert world.now_s <= until_s
+
+
 @pytest.fixture
 def scene(monkeypatch) -> Iterator[Scene]:
     with signing_by_hashes(), contextlib.ExitStack() as stack:
@@ -272,6 +282,7 @@ def test_the_weaker_group_takes_over_when_the_stronger_has_died(scene) -> None:
 def test_groups_that_each_lack_some_gradient_say_so_and_elect_ever_less_often(scene) -> None:
     """Each group is a whole team, and no member carries a detour, so no round can be closed."""
     scene.alliance.wires.carrier = lambda member: None
+    until_saved_only_on(scene.alliance, {"trunk-1", "trunk-2", "trunk-3"})
     mend = scene.split(0, 4, 5)
     scene.run_until(STRUCK_S + 60)
     assert 1 <= scene.elections <= 6

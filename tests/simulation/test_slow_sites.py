@@ -85,6 +85,17 @@ def test_three_sites_turn_slow_and_only_they_take_longer(monkeypatch, stage, ser
         assert all(history.saved_s[-1] > 12 for history in alliance.oracle.histories.values())
 
 
+@pytest.mark.drill
+@pytest.mark.parametrize("seed", range(1, 61))
+@pytest.mark.parametrize("stage", ["upload", "turn", "download"])
+def test_three_slow_sites_share_one_room_with_any_seed(monkeypatch, stage: str, seed: int) -> None:
+    job = Job(studies=(STUDIES,) * 4, trunk_servers=3)
+    with slowed(monkeypatch, job, 1, stage, all_but_the_first(4, from_s=6), seed) as alliance:
+        calm_s = longest_gap_s(alliance, QUICK, from_s=3, until_s=6)
+        assert longest_gap_s(alliance, QUICK, from_s=6, until_s=35) < calm_s + 2
+        assert all(longest_gap_s(alliance, site, 6, 35) < 20 for site in job.hospitals)
+
+
 @pytest.mark.parametrize(("servers", "passes"), [(2, 2), (3, 1)])
 def test_twelve_slow_sites_do_not_add_up(monkeypatch, servers: int, passes: int) -> None:
     job = Job(studies=(STUDIES,) * 13, trunk_servers=servers)
@@ -256,9 +267,34 @@ def test_many_sites_that_turn_slow_together_do_not_add_up(monkeypatch, stage: st
     assert added_gap_s(monkeypatch, stage, slow=24, servers=1, passes=9) < 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each must be given the only room")
-def test_nor_do_they_add_up_where_each_server_has_one_room(monkeypatch) -> None:
-    assert added_gap_s(monkeypatch, "download", slow=40, servers=3, passes=1) < 2
+@pytest.mark.drill
+@pytest.mark.parametrize(
+    ("stage", "seed"),
+    [*itertools.product(["download"], range(8)), *itertools.product(["upload", "turn"], [0])],
+)
+def test_nor_do_a_hundred_with_any_seed(monkeypatch, stage: str, seed: int) -> None:
+    make_rooms_large(monkeypatch)
+    assert added_gap_s(monkeypatch, stage, slow=100, servers=1, passes=9, seed=seed) < 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each must be given one of few rooms")
+@pytest.mark.parametrize(("slow", "servers", "passes"), [(40, 3, 1), (64, 1, 2)])
+def test_nor_do_they_add_up_where_servers_hold_one_or_two_steps(slow, servers, passes) -> None:
+    for seed in range(20):
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            make_rooms_large(monkeypatch)
+            assert added_gap_s(monkeypatch, "download", slow, servers, passes, seed) < 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the quick site has the only room")
+def test_a_slow_site_trains_beside_a_busy_one_on_the_last_server_of_one_step(monkeypatch) -> None:
+    job = Job(studies=(STUDIES,) * 2, trunk_servers=2)
+    with slowed(monkeypatch, job, 1, "upload", all_but_the_first(4)) as alliance:
+        alliance.world.run(lambda: alliance.world.now_s > 5)
+        alliance.servers[1].go_down(power=True)
+        alliance.log.land(encode(Retire("trunk-1")))
+        gaps_s = [longest_gap_s(alliance, site, from_s=15, until_s=60) for site in job.hospitals]
+        assert gaps_s[0] < 2 and gaps_s[1] < 30, gaps_s
 
 
 def test_steps_whose_graphs_are_dropped_are_saved_with_the_right_bits(monkeypatch) -> None:

@@ -20,7 +20,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from typing import NoReturn
 
 from splitledger.concurrency import Signal, every, now_s
-from splitledger.config.timing import ANSWER_S, AVOID_S, SLOW_PATH_S, timing
+from splitledger.config.timing import ANSWER_S, AVOID_S, HEARTBEAT_S, SLOW_PATH_S, timing
 from splitledger.protocol.ports import DeclinedError, LinkError, Network
 
 log = logging.getLogger(__name__)
@@ -37,6 +37,7 @@ class Servers:
         self._together: list[list[str]] = []
         self._heard_s = -math.inf
         self._failed_s: dict[str, float] = {}
+        self._was_full: dict[str, bool] = {}  # at its last failure
         self._unreached: set[str] = set()  # since they last answered
         self._is_trying, self._changed = False, Signal()  # those, in `keep_trying`
         self._were_slow = collections.defaultdict[str, collections.deque[tuple[bool, bool]]](
@@ -88,6 +89,7 @@ class Servers:
         if server in self._trusted():
             log.warning("avoids %s for a while: %s", server, why)
         self._failed_s[server] = now_s()
+        self._was_full[server] = isinstance(why, DeclinedError) and why.reason == "no-room"
         if self._is_trying and not isinstance(why, DeclinedError):
             self._unreached.add(server)
             self._changed.notify()
@@ -138,12 +140,17 @@ class Servers:
     def choose(self, named: str | None = None) -> str:
         wanted = named or (self._vacated.pop() if self._vacated else self._last)
         acceptable = self._trusted() if named else self._quick(self._apart() or self._trusted())
-        if wanted is not None and wanted in acceptable:
+        if wanted is not None and (wanted in acceptable or (named and self._has_room_again(named))):
             return wanted
         # Steps that spread over several servers would leave all their lanes too idle to get warm.
         if not self._has_lanes or self._refuge not in self._quick(self._apart() or self._trusted()):
             self._refuge = self._any()
         return self._refuge
+
+    def _has_room_again(self, named: str) -> bool:
+        """The scheduler has heard of that server's memory since, and it may be the only one."""
+        is_fresh = now_s() - self._last_failed_s(named) > HEARTBEAT_S
+        return is_fresh and self._was_full.get(named, False) and named in self._ready
 
     def in_turn(self, turn: int) -> str:
         """Returns the trusted server that comes so many after the home, in a ring."""

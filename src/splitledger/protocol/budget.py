@@ -254,9 +254,9 @@ class Budget:
     def to_turn_away(self, now_s: float) -> list[Claim]:
         """Those that wait at the wrong half of the servers.
 
-        A step that is turned away avoids this server, so it stays until its site could be on trial.
+        A step stays until the scheduler knows that its site is slow, and so sends it elsewhere.
         """
-        since_s, is_occupied = now_s - 3 * timing().reclaim_s, self.is_occupied
+        since_s, is_occupied = now_s - timing().reclaim_s, self.is_occupied
 
         def is_misplaced(claim: Claim) -> bool:
             if not self._is_slow(claim):
@@ -292,7 +292,9 @@ class Budget:
         """Returns the youngest slow passes, as far as quick ones lack the bytes for their rooms."""
         needy = [c for c in self.waiting if not self._is_slow(c) and self._is_within_share(c)]
         rooms_bytes = sum(claim.size_bytes for claim in self.held + needy)
-        short_bytes = rooms_bytes + self.workspace_bytes - self.limit_bytes
+        workspaces = self._fewest_workspaces(sum(not c.began_slow for c in self.held + needy))
+        short_bytes = rooms_bytes + (workspaces if needy else 1) * self.workspace_bytes
+        short_bytes -= self.limit_bytes
         spared, taken, suspect_s = self._spared(), [], math.inf
         if self._is_searching(now_s):  # to wait until each pass proves slow would add up
             suspect_s = max(self.late_s, 2 * self.slowness.quickest_s)
@@ -371,8 +373,13 @@ class Budget:
         in_time = hopeful - 2 * self._surprises(now_s)
         if self._is_searching(now_s, _MANY_SITES):
             in_time = 0
+        workspaces = max(in_time, self._fewest_workspaces(hopeful))
         rooms_bytes = sum(each.size_bytes for each in (*self.held, claim))
-        return rooms_bytes + max(1, in_time) * self.workspace_bytes <= self.limit_bytes
+        return rooms_bytes + workspaces * self.workspace_bytes <= self.limit_bytes
+
+    def _fewest_workspaces(self, passes: int) -> int:
+        """Returns how many the rooms must leave, as a slow download shows only after computing."""
+        return max(1, min(passes, self.limit_bytes // max(1, self.pass_bytes) // 3))
 
     def _surprises(self, now_s: float) -> int:
         """Counts the passes that are late although their sites were taken for quick."""
