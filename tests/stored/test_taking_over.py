@@ -8,6 +8,7 @@ from unittest import mock
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from splitledger.audit.disks import read_records
 from splitledger.config.folder import RunFolder
@@ -121,12 +122,21 @@ def test_servers_that_left_under_start_are_not_awaited(tmp_path: Path, have_left
     assert isinstance(found, Imported) if have_left else found.startswith("trunk-1, trunk-2,")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nobody tells it of the removal.")
 @pytest.mark.parametrize("others", [Found(), Found(Copy(FIRST_EPOCH, 1, 9, []), FIRST_EPOCH, True)])
 def test_a_member_that_missed_the_first_jobs_removal_holds_nobody_up(others: Found) -> None:
     late = Found(Copy(1, 1, 500, []), epoch=1, remembers=True, reached=500)
     disks = dict.fromkeys(MEMBERS, others) | {MEMBERS[-1]: late}
-    assert isinstance(decide(disks, FIRST_GENERATION), BootstrapFrom)
+    assert not isinstance(decide(disks, FIRST_GENERATION), BootstrapFrom)  # as after real losses
+    disks |= dict.fromkeys(MEMBERS[:-1], replace(others, saw_removal=True))
+    bootstrap, _ = decide(disks, FIRST_GENERATION)
+    assert bootstrap.epoch >= FIRST_EPOCH and bootstrap.position == (9 if others.copy else 0)
+
+
+def test_an_old_ledger_that_has_gone_on_after_the_removal_is_kept() -> None:
+    late = Found(Copy(2, 1, 500, []), epoch=2, remembers=True, reached=500)
+    emptied, absent = Found(reached=490, saw_removal=True), Found(saw_removal=True)
+    disks = dict(zip(MEMBERS, [late, late, emptied, absent], strict=True))
+    assert decide(disks, FIRST_GENERATION).bootstrap.position == 500
 
 
 def test_the_running_job_keeps_its_turn(tmp_path: Path) -> None:

@@ -24,7 +24,7 @@ from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.upgrade.old_queue import OldQueue, notice_files
 from splitledger.ledger.member.backup import Backup
-from splitledger.ledger.member.disk import Disk
+from splitledger.ledger.member.disk import SAW_REMOVAL, Disk
 from splitledger.ledger.member.rules import Found
 from splitledger.protocol.entries import encode
 from splitledger.protocol.generations import FIRST_GENERATION, Generation
@@ -163,7 +163,7 @@ def forget_a_removed_ledger(copy: Copy) -> None:
 
     The member's note of how far that ledger had come would otherwise make it wait for `recover`.
     """
-    run, done = copy.config.run, copy.credentials.folder / "one-ledger"
+    run, done = copy.config.run, copy.credentials.folder / SAW_REMOVAL
     if not done.exists() and OldQueue(copy, notice_files(copy.kit.queue)).was_deleted(run):
         for note in files_in(copy.credentials.folder, f"reached-{run}-*"):
             note.unlink()

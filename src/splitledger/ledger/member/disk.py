@@ -43,6 +43,8 @@ from splitledger.storage.files import (
 
 log = logging.getLogger(__name__)
 
+SAW_REMOVAL = "one-ledger"  # a note with the credentials: see `Found.saw_removal`
+
 # Field numbers in etcd's protocol buffers.
 _PUT, _DELETE, _TRANSACTION, _COMPACTION, _ALARM, _HEADER = 4, 5, 6, 7, 10, 100  # of a request
 _NEVER_OURS = (8, 9, 1000)  # likewise: a lease granted or revoked, and authentication
@@ -65,6 +67,7 @@ class Disk:
         self._epoch_path = self._state_dir / f"epoch-{ledger}"
         self._backup_path = self._state_dir / f"backup-{ledger}"
         self._reached_path = Path(config.credentials) / f"reached-{ledger}"
+        self._removal_path = Path(config.credentials) / SAW_REMOVAL
         self._ranks: dict[Path, tuple[int, ...]] = {}  # of the folders that have been read whole
         self._damaged: set[Path] = set()
 
@@ -76,7 +79,7 @@ class Disk:
         epoch = max(_number_in(self._epoch_path), best.epoch if best else 0)
         reached = _number_in(self._reached_path)  # which only a member that had a copy has noted
         remembers = not cut_short if best else epoch > 0 and not (self._damaged or reached)
-        found = Found(best, epoch, remembers, reached)
+        found = Found(best, epoch, remembers, reached, saw_removal=self._removal_path.exists())
         return kept.added_to(found) if (kept := self.backup()) else found
 
     def _read_folder(self, folder: Path) -> Copy | None:

@@ -22,6 +22,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from splitledger.config.job import MEMBERS
 from splitledger.config.zones import NO_ZONES, Zones, latest
@@ -72,6 +73,7 @@ class Found(msgspec.Struct, frozen=True):
     has_voted: bool = False  # since its process started, so the disk is not one that it found then
     zones: Zones = NO_ZONES  # of its node file
     sync_s: float = 0.0  # how long a sync has just taken there
+    saw_removal: bool = False  # of the first job's ledger, under release 0.2.0
 
     @property
     def is_blank(self) -> bool:
@@ -104,6 +106,7 @@ def decide(disks: Mapping[str, Found], generation: Generation) -> BootstrapFrom 
     if wait := awaited_beside(disks):
         return wait
     absent = " or ".join(member for member in MEMBERS if member not in disks)
+    disks = _without_a_removed_ledger(disks)
     copies = [disk.copy for disk in disks.values() if disk.copy]
     believed = [copy for copy in copies if sum(map(copy.contradicts, copies)) < _SOUND_DISKS]
     best = max([Copy(0, 0, generation.start, []), *believed], key=lambda copy: copy.rank)
@@ -126,6 +129,23 @@ def decide(disks: Mapping[str, Found], generation: Generation) -> BootstrapFrom 
         return BootstrapFrom(bootstrap, best.entries)
     awaited = AWAITED_RECOVERY_WITHOUT.format(absent) if absent else AWAITED_RECOVERY
     return Wait(f"{awaited}, because {loss}")
+
+
+def _without_a_removed_ledger(disks: Mapping[str, Found]) -> Mapping[str, Found]:
+    """A member that missed that removal still has the ledger, and a note of how far it had come.
+
+    Two members that saw the removal, and have not been in that ledger since, show that it is dead.
+    """
+
+    def is_afresh(disk: Found) -> bool:
+        return disk.is_blank or disk.epoch >= FIRST_EPOCH
+
+    def without_it(disk: Found) -> Found:
+        return replace(disk, reached=0) if is_afresh(disk) else Found(zones=disk.zones)
+
+    if sum(disk.saw_removal and is_afresh(disk) for disk in disks.values()) < _SOUND_DISKS:
+        return disks
+    return {name: disk if disk.saw_removal else without_it(disk) for name, disk in disks.items()}
 
 
 def _lost_together(disks: Mapping[str, Found]) -> list[str]:
