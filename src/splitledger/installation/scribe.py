@@ -190,6 +190,12 @@ class Scribe:
     def _note_failure(self, error: LedgerUnavailableError) -> None:
         self._loss = str(error) if isinstance(error, LedgerSpoiltError) else self._loss
 
+    async def release(self, run: str, through: int) -> None:
+        """Says that the ledger need not keep so much of a job's log, as its coordinator would."""
+        if self._ledger:
+            with contextlib.suppress(LedgerUnavailableError):
+                await self._ledger.append(labelled(ARCHIVED, encode((run, through))))
+
     async def carry(self, run: str, after: int, entries: list[bytes]) -> Turn:
         """Puts the last entries of a log in the ledger, for an `Imported` to name."""
         if not self._ledger:

@@ -45,6 +45,7 @@ from splitledger.protocol.generations import Generation
 from splitledger.protocol.messages import Done, Propose, Status
 from splitledger.protocol.notices import Close, Finished, Grown, Open
 from splitledger.protocol.queue import CANCELLED, NO_SITE, Queued
+from splitledger.trunk.log.reader import TRIM_ENTRIES
 
 if TYPE_CHECKING:  # as the desk imports the upgrade, which imports this module
     from splitledger.installation.desk import Desk
@@ -111,7 +112,8 @@ class Steward:
                 watch = _Watch(copy, operator, run, closes=not self._leaves_open(copy.job(run)))
                 with desk.waits.on(lambda: watch.awaited):
                     stalled = self._until_stalled(watch, patience_s), self._until_in_the_way(run)
-                    close = await race(self._keep_telling(watch), *stalled, watch.until_ended())
+                    telling = self._keep_telling(watch), self._keep_releasing(watch)
+                    close = await race(*telling, *stalled, watch.until_ended())
             is_counted = watch.last or close.has_final_snapshot
             saved = close.saved if is_counted else self._scribe.saved.get(run, 0)
             # If this does not count, the next watch decides anew.
@@ -155,6 +157,21 @@ class Steward:
             close = rulings.ended(job, status, "", has_final_snapshot=True)
             return Finished(job.run, job.attempt, status.position, close)
         return None
+
+    async def _keep_releasing(self, watch: "_Watch") -> Close:
+        """A job whose servers still build its network has no coordinator to free the ledger."""
+        released = self._copy.job(watch.run).end
+        while True:
+            await asyncio.sleep(LOOK_S)
+            job, last = self._copy.job(watch.run), watch.last
+            if watch.now or not (last and job.is_open and self._scribe.is_in_touch):
+                continue
+            through = job.turns[-1].in_log(self._scribe.position) - 2 * TRIM_ENTRIES
+            if released + TRIM_ENTRIES <= through <= last.durable:
+                released, generation = through, self._desk.generation_of(job)
+                is_safe = await is_kept(self._copy, job, generation, through)
+                if is_safe and generation == self._desk.generation_of(job):
+                    await self._scribe.release(job.run, through)
 
     async def _until_in_the_way(self, run: str) -> Close:
         """Returns once the job keeps the ledger from being trimmed, while others fill it.
@@ -201,9 +218,9 @@ class Steward:
         return any(is_full or job.excludes(other) for other in self._in_line())
 
 
-async def is_kept(copy: Copy, job: Queued, generation: Generation) -> bool:
-    """Says whether servers in two zones have a closed job's whole log on their disks."""
-    end = job.end
+async def is_kept(copy: Copy, job: Queued, generation: Generation, end: int = 0) -> bool:
+    """Says whether servers in two zones have the log on their disks, by default all of it."""
+    end = end or job.end
     with _asking(lay_out(copy, job)) as operator:
         statuses = (await operator.survey()).items()
         alike = {name: of for name, of in statuses if of and of.generation == generation}

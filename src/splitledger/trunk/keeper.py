@@ -46,6 +46,7 @@ from splitledger.protocol.ports import (
 from splitledger.protocol.rights import may_open
 from splitledger.protocol.rounds import KeptHistory
 from splitledger.protocol.sightings import Sightings
+from splitledger.protocol.steps import MOST_NUMBER
 from splitledger.trunk.aggregation.snapshots import Snapshots
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.feeds import Feeds
@@ -132,6 +133,21 @@ class Keeper:
             self._repair.readings.is_fresh,
         )
         self._budget = Budget(limit_bytes=0, site_share=1.0, in_flight=job.in_flight)
+
+    async def run_while_starting(self) -> None:
+        """Stores an open job's log until its network is built, so the ledger can be trimmed."""
+
+        async def answer(channel: Channel, opening: Message) -> None:
+            if not isinstance(opening, messages.Inspect | messages.FetchLog):
+                raise DeclinedError("not-ready")
+            await self._answer(channel, opening)
+
+        with self._ports.waits.on("the job's code to build its network"):
+            await race(
+                self._reader.read_the_rest(MOST_NUMBER),
+                self.archive.keep_writing(),
+                self._network.serve(answer),
+            )
 
     async def run_closed(self, closing: Closing) -> None:
         """Serves a closed job until this server holds all of it, and nobody needs it."""

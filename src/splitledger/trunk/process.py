@@ -53,6 +53,7 @@ from splitledger.trunk.capacity import (
 from splitledger.trunk.forks import ForkedTrunk, beside_a_pass, beside_the_rounds
 from splitledger.trunk.keeper import Keeper, ServerPorts
 from splitledger.trunk.log.comparing import BlankedLogError
+from splitledger.trunk.log.reader import TRIM_ENTRIES
 from splitledger.trunk.log.salvage import Found, keep_taking_back, start_again_for, take_back_if_due
 from splitledger.trunk.log.window import Window
 from splitledger.trunk.server import TrunkServer
@@ -142,6 +143,11 @@ async def run_server(config: NodeConfig, share: Share | None = None) -> None:
         log.warning("only keeps this job's log and replicas, until its code has built the network")
         return bool(await race(only_keep(wanted), until_needed()))
 
+    async def store_the_log(share: Share) -> None:
+        await _until_others_write(share)
+        make = functools.partial(Keeper, config.name, config.run, job, None)
+        await _live(config, job, make, Keeper.run_while_starting, is_open=False, share=share)
+
     async def compute(model: ForkedTrunk) -> None:
         terms = replace(
             model.terms(),
@@ -169,6 +175,8 @@ async def run_server(config: NodeConfig, share: Share | None = None) -> None:
         start = credentials.starting_weights()
         with contextlib.closing(ForkedTrunk(job, start, Path(config.state))) as model:
             del start  # which the fork server has now
+            if share and not (closing or is_measured):
+                await race(model.until_built(), store_the_log(share))
             if not (closing or is_measured) or await is_needed(model):
                 await compute(model)
     except (BadInputError, FatalError, ModelError, MemoryError) as error:
@@ -176,6 +184,17 @@ async def run_server(config: NodeConfig, share: Share | None = None) -> None:
             raise
         log.warning("only keeps this job's log and replicas, as it cannot compute: %s", error)
         await only_keep()
+
+
+async def _until_others_write(share: Share) -> None:
+    """Returns once other jobs have made this job's turn so long that the ledger should trim it."""
+    bookmarks = BookmarkFile(Path(share.queue))
+    while True:
+        await asyncio.sleep(CLOSED_BUILD_S)
+        with contextlib.suppress(OSError):
+            mark = bookmarks.read()
+            if len(mark.open) > 1 and mark.position > share.turns[-1].opened_at + TRIM_ENTRIES:
+                return
 
 
 async def _keep_sharing(server: TrunkServer, model: ForkedTrunk, share: Share) -> None:
