@@ -33,3 +33,7 @@ Each of these came from reading the code. Those that turned out to be real have 
 | A record of checks that was begun with a wrong secret makes `serve` repeat `evaluate` for ever, and in silence. | We read the code, and ran nothing. Only the command's output is discarded. Its error, which names the record and the fix, goes to the log of `serve` at each try. The tries end with the job, which waits two minutes for them at most. |
 | For a job whose own servers have all left, `recover` waits for none of the later servers as it begins a new generation. | It never succeeds with nobody to wait for. It asks again until the new ledger has enlisted a later server and that server is ready, and otherwise fails after a minute. `test_a_later_server_is_awaited_if_the_servers_of_the_log_have_left` shows both in virtual time. We ran no real processes. |
 | The fuzzer ran into its limit of ten minutes once, so a spoilt frame may hang a node. | The machine had three or four times as much work as cores. The fuzzer runs 61 hospitals and a server in one process, and when that gets too little of a core, nearly all of them wait in handshakes that time out. With so much load, 109 of 116 runs stalled for 30 s. In 18 runs that shared one core with one to three busy loops for a minute, each finished within half a minute after the loops had ended, on 66e7510 as on c7244f7. Accepting 16 callers at a time made it worse. So the test needs a core, and we left it as it is. |
+| A cancelled job may never close if a server's disk is full. | Any one server closes it within three times `STOPPING_S`, whether or not its process answers. `tests/installation/test_every_state.py` checks that in every state of a job. On real processes the job closed after 63 s. |
+| A hospital's rebuild of a closed job may lose each turn near its end. | A turn that is cut short doubles. In `tests/installation/test_every_state.py`, repairs of up to 30 turns' length all finish, even if each starts from nothing and another never ends. |
+| `drain` may never end while jobs begin and end. | It must look again after each, as a new job may have put replicas on the server. On real processes it ended within 18 to 34 s. It gives up after `--wait-s`, and says what is awaited. We did not reproduce the one wait of 250 s. |
+| One machine with two addresses, or with a name that cannot be looked up, counts as two. | `provision` cannot see that. But it gives the first server, and the first member, of each host the same port on all interfaces, so the second cannot start there. `test_a_machine_with_two_addresses_cannot_run_as_two` shows that. An operator who edits `listen`, or runs virtual machines on one host, must name the zones. |

@@ -116,6 +116,15 @@ def test_a_machine_that_is_spelt_in_two_ways_is_refused(project: Path, name: str
     provisioned(job_in(project), project / "alliance", is_trial=True, **hosts)
 
 
+@pytest.mark.parametrize("role", ["trunk", "ledger"])
+def test_a_machine_with_two_addresses_cannot_run_as_two(project: Path, role: str) -> None:
+    """No lookup shows that they are one, but both nodes ask for one port on all interfaces."""
+    hosts = {f"{role}-0": "127.0.0.101", f"{role}-1": "127.0.0.102"}
+    provisioned(job_in(project), project / "alliance", **hosts)
+    [listen] = {RunFolder(project / "alliance").kit(name).node(name).listen for name in hosts}
+    assert listen.startswith("0.0.0.0:")
+
+
 class Syncs:
     """What a power cut would leave: each file's and each folder's contents at its last sync."""
 
