@@ -12,9 +12,8 @@ an empty one if the log has no `Join` of that hospital. A hospital starts only f
 checkpoint that it read before the log.
 
 **Test.** `tests/audit/test_unchecked.py`, `test_a_replay_that_pruning_overtakes_begins_later` and
-`test_a_retired_hospital_cannot_replay_and_is_not_called_wrong`. `tests/audit/test_egress.py`,
+`test_a_retired_hospital_replays_its_kit`. `tests/audit/test_egress.py`,
 `test_only_the_log_shows_that_a_hospital_without_a_record_never_started`. `tests/audit/test_forgeries.py`,
 `test_a_live_replay_starts_from_no_snapshot_that_is_newer_than_what_it_has_read`.
 
-**Cost.** Scripts must expect exit status 3. A retired hospital still cannot replay its kit, as the servers compute
-nothing for it.
+**Cost.** Scripts must expect exit status 3. A retired hospital could replay its kit [only later](a-retired-hospital-was-not-helped.md).

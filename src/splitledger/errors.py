@@ -74,6 +74,10 @@ class ClosedError(FatalError):
     """The job has ended, and its log takes no more entries."""
 
 
+class PendingError(FatalError):
+    """The job has no result yet, but will have one if it goes on."""
+
+
 class UncheckedError(FatalError):
     """A check could not be made, so it has found nothing right and nothing wrong."""
 

@@ -105,14 +105,14 @@ def test_a_replay_that_pruning_overtakes_begins_later(kits: Kits, monkeypatch) -
     assert "because history is pruned" in result.unchecked[0]
 
 
-def test_a_retired_hospital_cannot_replay_and_is_not_called_wrong(tmp_path: Path) -> None:
+def test_a_retired_hospital_replays_its_kit(tmp_path: Path) -> None:
     with Kits(tmp_path, "studies = [8000, 8000]", *LIGHT) as kits:
         kits.provision("--trial")
         kits.start(*kits.job.members, *kits.job.servers, SITE)
         kits.until_more_saved(SITE)
         splitledger("retire", kits.root, SITE)
         kits.processes[SITE].wait(120)
-        assert "is retired" in splitledger("replay", kits.kit(SITE), status=3).stderr
+        assert "identical" in splitledger("replay", kits.kit(SITE)).stdout
 
 
 def test_a_log_that_may_be_stale_is_not_taken_for_the_whole(tmp_path: Path) -> None:

@@ -18,11 +18,12 @@ from splitledger.identity.credentials import Credentials
 from splitledger.installation import commands, consent
 from splitledger.installation.folders import folder_of, mirror_of
 from splitledger.protocol.accounts import Batches
-from splitledger.protocol.entries import encode
+from splitledger.protocol.entries import Saved, encode
 from splitledger.protocol.messages import Recompute
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.queue import Queued
-from splitledger.storage.files import make_folder, part_path
+from splitledger.protocol.snapshots import Snapshot
+from splitledger.storage.files import make_folder, part_path, settlement_path
 from splitledger.trunk.passes.serving import Passes
 from tests.clusters import splitledger, wait_until
 from tests.installation.lonely import (
@@ -55,6 +56,8 @@ def test_a_retired_hospital_needs_only_its_credentials_for_the_next_job(tmp_path
         kits.until("first", "finished")
         wait_until(lambda: any(mercy.credentials("mercy").glob("*.model-0")))
         backup = shutil.copytree(mercy.credentials("mercy"), tmp_path / "backup")
+        paths = (path_of(mercy.state("mercy"), 0) for path_of in (part_path, settlement_path))
+        firsts = {path: path.read_bytes() for path in paths}
         submitted = history.read_text().count('"submitted"')
 
         start = '[start]\nrun = "first"\nsnapshot = 0'
@@ -71,6 +74,8 @@ def test_a_retired_hospital_needs_only_its_credentials_for_the_next_job(tmp_path
         kits.serve("mercy")
         wait_until(part.exists)
         assert part.read_bytes() == model
+        wait_until(lambda: all(map(Path.exists, firsts)))  # which the servers help it to rebuild
+        assert firsts == {path: path.read_bytes() for path in firsts}
         assert history.read_text().count('"submitted"') == submitted
 
 
@@ -201,10 +206,15 @@ def test_a_site_needs_a_second_copy_to_approve_a_job_that_starts_from_its_model(
 
 
 @pytest.mark.parametrize("backward", [False, True])
-def test_a_retired_hospital_gets_no_pass_and_no_score(backward: bool) -> None:
-    state = mock.Mock(retired=["mercy"], batch_size=32)
+@pytest.mark.parametrize("version", [3, 5, 9])
+def test_a_retired_hospital_gets_only_the_passes_that_it_has_had(version, backward) -> None:
+    own, later = Snapshot(1, False, 5, [], settlements={"mercy": b"s"}), Snapshot(2, True, 9, [])
+    state = mock.Mock(retired=["mercy"], batch_size=32, snapshots=[own, later])
+    feed = [mock.Mock(fact=mock.Mock(Saved, save=mock.Mock(version=3)))]
+    log = mock.Mock(state=state, feed=lambda _, start, most: feed[start : start + most])
     parts = {field.name: mock.Mock() for field in dataclasses.fields(Passes)}
-    own = {"_log": mock.Mock(state=state), "_attachment": mock.Mock(is_in_touch=False)}
-    with pytest.raises(DeclinedError, match="fenced"):
-        asked = Recompute(0, 32, backward=backward)
-        asyncio.run(Passes(**parts | own).recompute(mock.Mock(peer="mercy"), asked))
+    passes = Passes(**parts | {"_log": log})
+    passes._require_caught_up = mock.AsyncMock(side_effect=DeclinedError("not-ready"))
+    has_had = (version, backward) in [(3, True), (5, False)]
+    with pytest.raises(DeclinedError, match="not-ready" if has_had else "fenced"):
+        asyncio.run(passes.recompute(mock.Mock(peer="mercy"), Recompute(version, 32, backward)))

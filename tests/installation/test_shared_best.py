@@ -64,7 +64,8 @@ def who_has_shared(kits: Served) -> set[str]:
 
 
 def test_a_hospital_that_has_scored_first_shares_the_best_epoch_too(kits: Served) -> None:
-    splitledger("evaluate", kits.folder("best", QUICK), "--once", status=None)  # as by `serve`
+    as_by_serve = splitledger("evaluate", kits.folder("best", QUICK), "--once", status=1)
+    assert "error" not in as_by_serve.stderr
     (kits.kit(SLOW) / "jobs/best/hold").unlink()
     assert who_has_shared(kits) == {QUICK, SLOW}
 

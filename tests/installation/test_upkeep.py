@@ -149,9 +149,9 @@ def test_a_hospital_asks_the_log_what_it_lacks_and_then_rebuilds(node, processes
         make_folder((history := node.copy.config.history_path).parent)
         history.touch()
         duty = site._keeping(job)._replace(is_closed=True)
-        asks = {"left out": ["--asks", "outcomes"], "declined": []}.get(ending, ["--asks", "parts"])
+        asks = [] if ending == "declined" else ["--asks"]
         assert site._arguments(duty) == ["--unfinished", *asks]
-        if "parts" in asks:
+        if asks:
             processes.side_effect = Outcome("lost part", 1), Outcome("done")
             assert (await site._run_once(duty)).kind == "done"
             assert "--rebuilds" in processes.call_args.args
@@ -177,9 +177,9 @@ def test_a_history_gets_its_last_lines_and_outcomes_after_a_loss_of_power(node, 
         await keep_unfinished(config)
         assert config.history_path.read_bytes() == told and not aftermath._read_feed.called
         with pytest.raises(LostPartError):
-            await keep_unfinished(config, "parts")
+            await keep_unfinished(config, asks=True)
         part_path(node.state, 0).write_bytes(b"part")
-        await keep_unfinished(config, "parts")
+        await keep_unfinished(config, asks=True)
         assert config.history_path.read_bytes().count(b"refused") == 1
 
 

@@ -23,6 +23,7 @@ from splitledger.errors import (
     BadInputError,
     ExpiredError,
     FatalError,
+    PendingError,
     UncheckedError,
 )
 from splitledger.monitoring import escaping, logs
@@ -53,6 +54,8 @@ def main() -> None:
     except UncheckedError as error:
         _fail(UNCHECKED_STATUS, str(error))
     except FatalError as error:
+        if isinstance(error, PendingError) and "--once" in sys.argv:  # so `serve` will ask again
+            sys.exit(1)
         _give_up(1, str(error))
     except KeyboardInterrupt:
         _fail(1, "Stopped.")

@@ -76,7 +76,7 @@ def hospital(
     # These are for `serve`, which knows how a job stands, and shows it that the hospital is there.
     ended: Annotated[bool, typer.Option("--ended", hidden=True)] = False,
     unfinished: Annotated[bool, typer.Option("--unfinished", hidden=True)] = False,
-    asks: Annotated[str | None, typer.Option("--asks", hidden=True)] = None,
+    asks: Annotated[bool, typer.Option("--asks", hidden=True)] = False,
     rebuilds: Annotated[bool, typer.Option("--rebuilds", hidden=True)] = False,
     served: Annotated[int | None, typer.Option("--served", hidden=True)] = None,
     checks_log: Annotated[bool, typer.Option("--checks-log", hidden=True)] = False,
@@ -89,10 +89,9 @@ def hospital(
         numerics.pin()
         keep_heap_small()
         if unfinished:
-            from splitledger.hospital.aftermath import Asked
             from splitledger.hospital.keeping import keep_unfinished
 
-            asyncio.run(keep_unfinished(config, msgspec.convert(asks, Asked | None)))
+            asyncio.run(keep_unfinished(config, asks))
             return
         if not (ended or rebuilds):
             _require_within_total(kit, config)

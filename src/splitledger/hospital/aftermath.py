@@ -9,7 +9,6 @@ import asyncio
 import random
 from contextlib import closing, suppress
 from pathlib import Path
-from typing import Literal
 
 from splitledger.concurrency import Waits, now_s, race
 from splitledger.config.node import NodeConfig
@@ -28,8 +27,6 @@ from splitledger.protocol.steps import StepId, first_chain_hash, private_digest
 from splitledger.storage.files import part_path, read_from_disk, settlement_path
 from splitledger.transport.network import TlsNetwork
 
-Asked = Literal["outcomes", "parts"]  # the latter as well as the former
-
 
 def mend_history(config: NodeConfig) -> None:
     """It makes none where there was none, as a history shows that the job has run here."""
@@ -38,10 +35,10 @@ def mend_history(config: NodeConfig) -> None:
             history.resume()
 
 
-async def ask_the_log(config: NodeConfig, asked: Asked) -> None:
+async def ask_the_log(config: NodeConfig) -> None:
     """Completes the history. Raises `LostPartError` if the log has a part that the disk lacks."""
     items = await _tell_outcomes(config) if _has_history(config) else None
-    if asked == "parts" and (lost := _lost(config, items or await _read_feed(config))):
+    if lost := _lost(config, items or await _read_feed(config)):
         raise LostPartError(
             f"This hospital lacks its part of these snapshots: {', '.join(map(str, lost))}. It "
             "will compute them again."

@@ -16,7 +16,7 @@ from splitledger.concurrency import Signal, Waits
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
-from splitledger.hospital.aftermath import Asked, ask_the_log, mend_history
+from splitledger.hospital.aftermath import ask_the_log, mend_history
 from splitledger.hospital.metrics import mend_scores
 from splitledger.hospital.mirror import Mirror
 from splitledger.hospital.papers import SCORES, PaperFiles, key_records
@@ -65,12 +65,12 @@ async def keep_model(config: NodeConfig) -> bool:
     return await _mend(config, Mirror.finish, PaperFiles(Path(config.credentials)))
 
 
-async def keep_unfinished(config: NodeConfig, asked: Asked | None = None) -> None:
-    """Mends the history too. It sends nothing, unless something is to be `asked` of the log."""
+async def keep_unfinished(config: NodeConfig, asks: bool = False) -> None:
+    """Mends the history too. It sends nothing, unless it `asks` the log what it lacks."""
     mend_history(config)
     await mend_with_mirror(config)
-    if asked:
-        await ask_the_log(config, asked)
+    if asks:
+        await ask_the_log(config)
 
 
 async def mend_with_mirror(config: NodeConfig, writes: bool = True) -> None:

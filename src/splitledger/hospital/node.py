@@ -223,12 +223,19 @@ class Hospital:
         self._require_every_part("This hospital has finished, but")
 
     async def rebuild(self) -> None:
-        """Follows the log of a job that has stopped unfinished to its end, and does not join."""
+        """Follows its feed of a job that is unfinished or has retired it, and does not join."""
 
         async def catch_up() -> None:
-            await self._mend_parts()
-            async with self._rebuilder:
-                await race(self._follow(), self._changed.until(lambda: self._is_caught_up))
+            try:
+                await self._mend_parts()
+                async with self._rebuilder:
+                    await race(self._follow(), self._changed.until(lambda: self._is_caught_up))
+            except RetiredError:
+                if not self._is_caught_up:
+                    raise LostPartError(
+                        "This hospital was retired, and the history from which it could rebuild "
+                        "its snapshots is pruned. Restore a copy of its mirror or its state folder."
+                    ) from None
             await self._checkpoint()
 
         await self._resume()
@@ -548,6 +555,8 @@ class Hospital:
                 log.info("the run stops early, after the steps that are in flight")
                 self.state.batches.cut_short(self._job.in_flight)
             case Retired():
+                await self._checkpoint()  # which has the settlements since the last one
+                self._is_caught_up = True
                 raise RetiredError
 
     async def _apply(self, saved: Saved) -> None:

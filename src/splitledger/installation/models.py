@@ -110,7 +110,7 @@ class Models:
     async def keep_all_of(self, job: Queued, has_left: bool = False) -> None:
         """Seals the models of a job in which the hospital trains no more, and mends their files.
 
-        No server computes for a hospital that `has_left`, so it then seals every snapshot.
+        No history is kept for a hospital that `has_left`, so it then seals every snapshot.
         """
         shelf = self._shelf(job)
         parts = await asyncio.to_thread(_parts_in, shelf.state)

@@ -230,7 +230,9 @@ class Site(Node):
         if self._ends_with(duty):  # whoever types `start` consents anew, so it waits for no server
             return await super()._prepare(duty)
         may_tell = not (job := self._job(duty)).is_over or policy_of(self._copy).share_scores
-        if may_tell and not (self._contacts.has_heard_all and self._takes_part_in(job)):
+        only_rebuilds = isinstance(duty.share, int) and self._name not in job.declined
+        consents = only_rebuilds or self._takes_part_in(job)
+        if may_tell and not (self._contacts.has_heard_all and consents):
             return (
                 f"{self._contacts.awaited}, which may know that this site has declined job "
                 f"{job.name}. Check this site's firewall, or tell the operator"
@@ -256,7 +258,8 @@ class Site(Node):
         if not (trouble := await self._hand_over(job)):
             return ""
         is_behind = not (earlier and earlier.ended)  # in its copy of the queue
-        is_rebuilt = earlier and earlier in self._kept() and self._name in earlier.hospitals
+        sites = {*earlier.hospitals, *start.parts.keys() - earlier.declined} if earlier else set()
+        is_rebuilt = earlier in self._kept() and self._name in sites
         may_help = is_rebuilt and not (was_refilled or self._is_failing(start.run))
         if is_behind or may_help:
             self._awaiting.add(duty.run)
@@ -347,7 +350,7 @@ class Site(Node):
         may_have_trained = job.saved or lay_out(self._copy, job).history_path.exists()
         if job.is_removed or self._name in job.declined or not may_have_trained:
             return []
-        return ["--asks", "parts" if self._takes_part_in(job) else "outcomes"]
+        return ["--asks"]
 
     async def _report(self, duty: Duty, error: str) -> None:
         """The error itself may name a study, and stays here."""

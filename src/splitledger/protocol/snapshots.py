@@ -8,7 +8,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from splitledger.errors import FatalError
+from splitledger.errors import FatalError, PendingError
 from splitledger.protocol.entries import TRUNK, WhyNoScore
 from splitledger.protocol.steps import Blob
 
@@ -98,7 +98,7 @@ def default_snapshot(
             f"`splitledger run`, or with `splitledger retry` in an alliance{instead}."
         )
     if is_usable and any(each.final and not each.complete for each in snapshots):
-        raise FatalError(
+        raise PendingError(
             "The final snapshot is pending, because some nodes have not stored their parts yet. "
             f"Let the run continue{instead}."
         )

@@ -21,7 +21,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import OPENING_S, RETRY_S
-from splitledger.errors import BadInputError, FatalError
+from splitledger.errors import BadInputError, FatalError, PendingError
 from splitledger.hospital.boundary import Boundary, Parcel
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.gate import Gate
@@ -75,7 +75,7 @@ def choose(snapshots: list[Snapshot], number: int | None) -> Chosen:
     if number >= len(snapshots):
         raise BadInputError(f"`--snapshot` cannot be {number}. Use 0 to {len(snapshots) - 1}.")
     if number not in complete:
-        raise FatalError(
+        raise PendingError(
             f"Snapshot {number} is pending and cannot be loaded: some nodes have not stored their "
             "parts yet. Let the run "
             f"continue{f', or use snapshot {complete[-1]}' if complete else ''}."

@@ -119,12 +119,8 @@ def _recompute(source: Source, workers: int, on_step: OnStep) -> tuple[int, dict
             except (Exception, KeyboardInterrupt) as error:
                 computed = (claim for claim in claims.in_log(log) if claim.value in digests)
                 source.findings.problems += claims.false_ones(computed, digests)
-                if isinstance(error, PrunedError):
+                if isinstance(error, PrunedError | FencedError):  # as a retired hospital is told
                     continue
-                if isinstance(error, FencedError):
-                    raise FatalError(
-                        "This hospital is retired, so the trunk servers compute nothing for it."
-                    ) from None
                 raise
             is_from_seed = not first or earlier.covers(source, first, own)
             if first:

@@ -24,7 +24,7 @@ from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
 from splitledger.data.opening import findings_of
 from splitledger.data.spreadsheets import write_rows
-from splitledger.errors import BadInputError, FatalError
+from splitledger.errors import BadInputError, FatalError, PendingError
 from splitledger.hospital import metrics
 from splitledger.hospital.gate import has_declined
 from splitledger.hospital.papers import SHARED_EVALUATION
@@ -70,7 +70,7 @@ async def of_hospitals(
         tell(f"evaluating {config.name}")
         async with open_model(folder, config, number, from_disks, log) as model:
             if is_once and isinstance(model.trunk, OverTheWire) and model.trunk.may_change_best:
-                raise FatalError("The best epoch is not known yet, as a hospital is still scoring.")
+                raise PendingError("The best epoch is not known yet.")
             is_silent = not log and has_declined(config)
             if is_silent and model.chosen.snapshot.final and (noted := _as_scored(config)):
                 return noted

@@ -81,6 +81,8 @@ class LogView(Protocol):
 
     def closed(self, version: int) -> Closed: ...
 
+    def feed(self, hospital: str, start: int, most: int) -> list[Item]: ...
+
 
 class Archive:
     def __init__(

@@ -14,6 +14,7 @@ then goes forward again, on the same version, which gives the same bits.
 
 import asyncio
 import contextlib
+import functools
 import logging
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -61,6 +62,7 @@ from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.passes.admission import Admission, Granted
 from splitledger.trunk.passes.proposals import Proposals
+from splitledger.trunk.passes.retired import RetiredHospitals
 from splitledger.trunk.passes.shares import Shares
 from splitledger.trunk.passes.statistics import Statistics
 from splitledger.trunk.passes.stripes import Stripes
@@ -246,7 +248,9 @@ class Passes:
 
     async def recompute(self, channel: Channel, request: Recompute) -> None:
         """It needs no credit, as it makes nothing stale, and no lease, as it saves nothing."""
-        self._require_unretired(channel.peer)
+        is_retired = channel.peer in self._log.state.retired
+        if is_retired and not await self._retired.may_have(channel.peer, request):
+            raise DeclinedError("fenced")
         if request.studies > self._log.state.batch_size:
             raise DeclinedError("forbidden")
         await self._require_caught_up(lambda: self._log.state.version >= request.version)
@@ -259,13 +263,14 @@ class Passes:
                     if not self._versions.would_queue(request.version, not request.backward):
                         return await self._recompute(granted, request, statistics)
                 await self._versions.until_remade()
-        except DeclinedError:
-            self._require_unretired(channel.peer)  # retiring lets its history be pruned
+        except DeclinedError as error:
+            if error.reason == "pruned" and channel.peer in self._log.state.retired:
+                raise DeclinedError("fenced") from None  # which has let its history be pruned
             raise
 
-    def _require_unretired(self, hospital: str) -> None:
-        if hospital in self._log.state.retired:
-            raise DeclinedError("fenced")
+    @functools.cached_property
+    def _retired(self) -> RetiredHospitals:
+        return RetiredHospitals(self._log)
 
     async def _recompute(self, granted: Granted, request: Recompute, statistics: bytes) -> None:
         """Its copy of the weights is a local, and so is gone before its grant is."""
