@@ -154,6 +154,7 @@ def members_in(world: World) -> Iterator[None]:
         },
         startup: {"secrets": chance},
         recovery_endpoint: {"secrets": chance, "peer_certificate": lambda asker: asker},
+        disk.Disk: {"time_a_sync": lambda _: 0.0},
         disk: {
             "secrets": chance,
             "Path": _Path,
@@ -234,6 +235,9 @@ class _Path(PurePosixPath):
 
     def glob(self, pattern: str) -> list["_Path"]:
         return [self / name for name in sorted(self.files) if fnmatch.fnmatchcase(name, pattern)]
+
+    def exists(self) -> bool:
+        return self.name in self.files
 
     def write(self, file: Folder | bytes) -> None:
         if _own().disk.failing:
