@@ -201,7 +201,9 @@ async def _running(_: None, flags: tuple["_Path", etcd.Cluster]) -> AsyncIterato
     world, own = member.log.world, asyncio.get_running_loop()
     member.etcd = child = Etcd(member.log, own, member.disk, folder.files[folder.name])
     world.note(member.host, "starts an etcd, to", "bootstrap" if cluster.token else "join")
-    starting = own.call_later(world.about(0.1), member.log.enter, child, *cluster)
+    starting = own.call_later(
+        world.about(0.1), member.log.enter, child, cluster.urls, cluster.token
+    )
     try:
         yield SimpleNamespace(wait=lambda: asyncio.shield(child.has_exited))
     finally:
