@@ -46,6 +46,21 @@ methods on 400 trials of each of six cohorts, with 120 resamples. The table has 
 A task's `Figure` now names its scale. We then measured the chosen methods on 1,000 new trials of the four cohorts in the command above. The slope was covered in
 96% to 99%, the Brier score in 94% to 97%, and observed to expected in 96% to 99%. So for a nearly perfect model the slope's interval is now somewhat too wide.
 
+### The size of errors
+
+The table has the coverage of the root mean squared error, the upper limit of agreement and the mean absolute error, from 1,000 trials
+with 400 resamples. The studentised interval divides each resample's deviation by that resample's own spread of errors.
+
+| errors | percentiles | studentised | **the wider ends of both** |
+|---|---|---|---|
+| normal, 10 patients | 86, 82, 93 | 93, 92, 94 | **96, 99, 97** |
+| normal, 20 patients | 89, 88, 93 | 92, 92, 93 | **96, 97, 97** |
+| normal, 100 patients | 94, 94, 94 | 94, 93, 94 | **95, 96, 95** |
+| Laplace, 20 patients | 84, 84, 93 | 88, 89, 94 | **93, 96, 96** |
+| Student's t with 5 degrees of freedom, 20 patients | 81, 81, 92 | 87, 90, 93 | **91, 94, 95** |
+
+The percentiles miss when the sample lacks large errors, and the studentised interval when it has too many.
+
 ## The alliance's table
 
 | option | why, or why not |

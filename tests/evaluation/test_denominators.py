@@ -6,7 +6,7 @@ from scipy.stats import binomtest
 
 from splitledger import Classes, Findings, Regression, Segmentation
 from splitledger.learning.intervals import Estimate
-from splitledger.results.evaluation import page
+from splitledger.results.evaluation import page, tables
 from tests.evaluation.cohorts import AtAThreshold, Cohort, coverage
 from tests.evaluation.test_figures import results
 
@@ -81,3 +81,19 @@ def test_the_page_names_each_figures_method() -> None:
 def test_a_mean_of_one_or_two_patients_has_no_interval(patients: int) -> None:
     found = results(Regression(0, 100), *Cohort(patients, 3).measurements(0))["it"].figures
     assert found["mae"].value and all(each.low is None for each in found.values())
+
+
+def test_the_size_of_the_errors_of_few_patients_is_covered() -> None:
+    shares = coverage(Regression(0, 100), Cohort(15).measurements, trials=200, resamples=150)
+    assert min(shares[name] for name in ("rmse", "lower_limit", "upper_limit")) >= 0.915, shares
+
+
+def test_no_figure_at_a_threshold_has_the_heading_of_one_at_a_specificity() -> None:
+    titles = [Findings().explain(name).title for name in ("sensitivity", "sensitivity_at_90")]
+    assert titles == ["Sensitivity", "Sensitivity at 90% specificity"]
+
+
+def test_one_patient_and_a_small_error_are_spelt_out() -> None:
+    found = results(task := Regression(0, 1), np.array([[4.2e-4]]), np.zeros((1, 1)), np.arange(1))
+    assert "1 study from 1 patient." in "".join(page._finding(task, "it", found["it"], []))
+    assert tables.spelt(found["it"].figures["mae"]) == "0.00042"

@@ -9,7 +9,9 @@ and each figure has its own: a predictive value rests only on those who were cal
 
 The middle 95% also fails for a figure that is biased or skewed in small samples, as the resamples
 repeat that fault. If the task names a scale on which the figure is symmetric, only the resamples'
-spread is used. journal/evaluating.md has the coverage of each method.
+spread is used. A sample that happens to lack large errors understates both their size and how much
+that size varies. So if the task names such a figure's `spread`, the interval also takes in the
+studentised one. journal/evaluating.md has the coverage of each method.
 """
 
 import collections
@@ -78,10 +80,17 @@ def estimate(
         if fewest < _FEWEST_TO_VARY and not figure.in_full:
             return Estimate(value)
         tail = 2.5 if figure.in_full else _tail_percent(fewest)  # a threshold is not a mean
-        return Estimate(value, *np.percentile(values, [tail, 100 - tail]).tolist())
+        ends = np.percentile(values, [tail, 100 - tail]).tolist()
+        if figure.spread:
+            own, theirs = (
+                figure.spread(_of(finding, each)) for each in (_measured(key, whole), drawn)
+            )
+            ends += _studentised(value, np.array(values), own, theirs, tail)
+        return Estimate(value, min(ends), max(ends))
 
+    whole = measuring(np.arange(len(groups)))
     patients, results = _Patients(key, measuring, groups), {}
-    for finding, measure in measuring(np.arange(len(groups))).items():
+    for finding, measure in whole.items():
         values = {key: measure.value, **measure.others}
         figures = {name: with_interval(finding, name, value) for name, value in values.items()}
         results[finding] = Result(figures, measure.counts, patients.by_kind(finding))
@@ -94,6 +103,8 @@ def method_of(figure: Figure) -> str:
         return "Wilson's interval, with the effective sample size that the resamples give"
     if figure.scale:
         return f"Student's t with the resamples' standard deviation, on a {figure.scale} scale"
+    if figure.spread:
+        return "The wider ends of the percentile interval and of the studentised interval"
     return "Percentiles of the resamples" + ("" if figure.in_full else ", widened for few patients")
 
 
@@ -112,6 +123,20 @@ def _measured(key: str, measures: Mapping[str, Measure]) -> dict[tuple[str, str]
         for name, value in {key: measure.value, **measure.others}.items()
         if value is not None and math.isfinite(value)
     }
+
+
+def _of(finding: str, figures: Mapping[tuple[str, str], object]) -> dict[str, np.ndarray]:
+    return {name: np.array(each) for (whose, name), each in figures.items() if whose == finding}
+
+
+def _studentised(
+    value: float, drawn: np.ndarray, spread: np.ndarray, spreads: np.ndarray, tail_percent: float
+) -> list[float]:
+    """Returns the interval's ends. A resample that has drawn one error alone has no spread."""
+    if not (has_spread := spreads > 1e-4 * spread).any():
+        return []
+    errors = (drawn - value)[has_spread] / spreads[has_spread]
+    return [*map(float, np.percentile(value - spread * errors, [tail_percent, 100 - tail_percent]))]
 
 
 class _Patients:

@@ -116,7 +116,7 @@ def add_thresholds(
 
 def explain(figure: str) -> Figure | None:
     kind, _, percent = figure.partition("_at_")
-    if kind in _AT_A_SPECIFICITY:
+    if percent and kind in _AT_A_SPECIFICITY:
         title = f"{kind.capitalize()} at {percent}% specificity"
         meaning = _AT_A_SPECIFICITY[kind]
         return Figure(title, meaning, is_share=kind == "sensitivity", in_full=kind == "threshold")

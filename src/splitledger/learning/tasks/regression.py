@@ -4,7 +4,8 @@ The task is told the range of each. So the head and the loss work with numbers f
 the unit, a site that writes 0.55 where others write 55 is noticed, and a label can be protected.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from operator import itemgetter
 
 import numpy as np
 from torch import Tensor
@@ -21,6 +22,10 @@ from splitledger.protocol.models import Measure
 Bound = float | Sequence[float]  # for all findings, or for each
 
 
+def _between_the_limits(figures: Mapping[str, np.ndarray]) -> np.ndarray:
+    return np.asarray(figures["upper_limit"] - figures["lower_limit"])
+
+
 class Regression(Task):
     """Regression: each finding is a number from `low` to `high`, in the finding's own unit.
 
@@ -35,19 +40,26 @@ class Regression(Task):
     higher_is_better = False
     prediction = "each finding's value, in the labels' unit"
     glossary = {
-        "mae": Figure("Mean absolute error", "How far off a prediction is, in the labels' unit."),
+        "mae": Figure(
+            "Mean absolute error",
+            "How far off a prediction is, in the labels' unit.",
+            spread=itemgetter("mae"),
+        ),
         "rmse": Figure(
-            "Root mean squared error", "Like the mean absolute error, but large errors count more."
+            "Root mean squared error",
+            "Like the mean absolute error, but large errors count more.",
+            spread=itemgetter("rmse"),
         ),
         "bias": Figure(
             "Bias", "The mean of prediction minus label. Above 0, predictions are too high."
         ),
         "r2": Figure("R²", "The share of the labels' variance that is explained. 1 is perfect."),
-        "lower_limit": Figure("Lower limit of agreement"),
+        "lower_limit": Figure("Lower limit of agreement", spread=_between_the_limits),
         "upper_limit": Figure(
             "Upper limit of agreement",
             "The bias, plus 1.96 standard deviations of the errors. About 95% of the errors lie "
             "between the lower and the upper limit.",
+            spread=_between_the_limits,
         ),
     }
 

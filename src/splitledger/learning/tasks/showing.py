@@ -1,6 +1,6 @@
 """How a task tells `splitledger evaluate` what its figures mean and what to draw, as plain data."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -19,6 +19,8 @@ class Figure(NamedTuple):
     in_full: bool = False  # it is never rounded, as a threshold would then be another
     # It is a share of all labelled studies, or compares one class with all the other classes.
     among: Literal["all", "classes"] | None = None
+    # Given all figures of a finding, a number to which this one's standard error is proportional.
+    spread: Callable[[Mapping[str, np.ndarray]], np.ndarray] | None = None
 
 
 class Plot(NamedTuple):

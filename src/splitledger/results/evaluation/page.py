@@ -4,6 +4,7 @@ nothing. It names no study and no patient, but has exact counts and may plot sin
 
 import base64
 import io
+import re
 from collections.abc import Iterator, Mapping
 from html import escape
 from importlib import resources
@@ -67,7 +68,8 @@ def _body(site: Evaluated, alliance: tables.Table | None) -> Iterator[str]:
     model, results, (predictions, labels, _) = site.model, site.results, site.held_out
     task, (number, snapshot) = model.network.task, model.chosen
     yield _paragraph(
-        f"{len(site.identities):,} held-out studies of {site.patients:,} patients. Network "
+        f"{_so_many(len(site.identities), 'held-out studies')} of "
+        f"{_so_many(site.patients, 'patients')}. Network "
         f"{model.job.network.build}, snapshot {number} of run {model.config.run}, after "
         f"{snapshot.steps:,} steps. This page has exact counts: keep it in the hospital.",
         "quiet",
@@ -106,7 +108,7 @@ def _glossary(task: Task, results: Mapping[str, Result]) -> Iterator[str]:
 def _finding(task: Task, finding: str, result: Result, plots: list[Plot]) -> Iterator[str]:
     yield f"<section><h2>{escape(finding)}</h2>"
     counts = (
-        f"{count:,} {kind} from {result.patients[kind]:,} patients"
+        f"{_so_many(count, kind)} from {_so_many(result.patients[kind], 'patients')}"
         for kind, count in result.counts.items()
     )
     yield _paragraph(f"{'; '.join(counts)}.", "quiet")
@@ -121,6 +123,10 @@ def _finding(task: Task, finding: str, result: Result, plots: list[Plot]) -> Ite
         rows = ([figure.title, tables.spelt(each, figure.in_full)] for figure, each in explained)
         yield _table([["Figure", "Value (95% interval)"], *rows])
     yield "</section>"
+
+
+def _so_many(count: int, plural: str) -> str:
+    return f"{count:,} {re.sub('ies$', 'y', plural).removesuffix('s') if count == 1 else plural}"
 
 
 def _paragraph(words: str, kind: str = "") -> str:

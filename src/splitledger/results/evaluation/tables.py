@@ -23,6 +23,8 @@ def spelt(estimate: Estimate, in_full: bool = False) -> str:
     if value is None:
         return _MISSING
     form = "" if in_full else ",.3f" if abs(value) < 10 else ",.1f"
+    if form and 0 < max(abs(each or 0) for each in estimate) < 0.01:  # as in a very large unit
+        form = ".2g"
     return f"{value:{form}}" + ("" if low is None else f" ({low:{form}} to {high:{form}})")
 
 
