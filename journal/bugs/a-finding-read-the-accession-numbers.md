@@ -12,5 +12,5 @@ every release. It also refuses `scans.other_columns`, and serial numbers under a
 **Test.** `test_a_known_identifier_is_no_finding` and `test_serial_numbers_are_no_finding_under_any_heading` in
 `tests/scans/test_doubtful_tables.py`.
 
-**Cost.** A measurement whose values are all different whole numbers of the same five or more digits needs a larger
-unit.
+**Cost.** A measurement whose values are all different whole numbers of the same five or more digits needs
+[the hospital's word](measurements-were-taken-for-identifiers.md).

@@ -272,7 +272,10 @@ def test_only_the_policy_accepts_pruning_without_a_mirror(
     [
         {"policy": Policy(answer_automatically=True)},
         *({key: "../elsewhere"} for key in ("mirror", "egress", "history", "state")),
-        *({"scans": Scans(folder="scans", **{key: True})} for key in RISKS_IN_SCANS),
+        *(
+            {"scans": Scans(folder="scans", **{key: usual is False or ("brain",)})}
+            for key, usual in RISKS_IN_SCANS.items()
+        ),
     ],
 )
 def test_a_new_kit_may_not_speak_for_the_hospital(real: Kits, tmp_path: Path, planted) -> None:

@@ -9,10 +9,13 @@ import pydicom
 import pytest
 from PIL import Image, ImageOps
 
+from splitledger import Findings
 from splitledger.config.job import Data, Job
 from splitledger.config.scans import Scans
 from splitledger.data import images
 from splitledger.data.decoders import attempt
+from splitledger.data.own_studies import OwnStudies
+from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
 from splitledger.results.describing import describe
 from tests.scans.test_volumes import BODY, SHAPE, WINDOW, write_nifti, write_series
@@ -147,11 +150,22 @@ def test_a_marker_is_told_from_a_tracer(tmp_path, marker):
     assert images.read_scan(tmp_path / "pet.png", FLAT).shape == FLAT
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells a CT without negative values from an MRI")
-def test_a_ct_that_is_stored_with_an_offset_needs_a_window(tmp_path):
-    (body := np.where(BODY % 3, 1064, 24))[0, 0] = np.linspace(1500, 4095, 8)  # an implant
-    with pytest.raises(BadInputError, match="window"):
-        images.read_scan(write_nifti(tmp_path / "a.nii", body), SHAPE)
+def site_of_volumes(home, tissues, outside, **keys):
+    for number, tissue in enumerate(tissues):
+        (body := np.where(BODY % 3, tissue + number, outside))[0, 0] = np.linspace(0, 4 * tissue, 8)
+        write_nifti(home / f"{number}.nii", body)
+    rows = "".join(f"\n{number}.nii,{number + 1},1" for number in range(len(tissues)))
+    (home / "labels.csv").write_text(f"file,patient,mass{rows}")
+    job, wanted = Job(studies=(4,)), Wanted(["mass"], Findings(), SHAPE)
+    return OwnStudies(job, "hospital-0", Scans(folder=str(home), **keys), wanted)
+
+
+@pytest.mark.parametrize(("tissue", "outside"), [(1064, 24), (30, 0)], ids=["offset", "cropped"])
+def test_ct_without_negative_values_needs_a_window(tmp_path, tissue, outside):
+    with pytest.raises(BadInputError, match=r"look like CT .* `scans.window`"):
+        site_of_volumes(tmp_path, [tissue] * 5, outside)
+    assert site_of_volumes(tmp_path, [tissue] * 5, outside, window="stretch").training
+    assert site_of_volumes(tmp_path, [tissue, 300, 600, 1800, 2500], outside).training  # as in MRI
 
 
 def test_a_spare_frame_is_the_problem_of_its_own_file(tmp_path):

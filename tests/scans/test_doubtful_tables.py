@@ -113,6 +113,11 @@ def test_columns_that_are_about_something_else_need_no_line(home):
     assert read(home, "file,label,smoker\n0,mass,1\n1,mass,0\n2,effusion,0", classes)
 
 
+@pytest.mark.parametrize("table", ["file,findings\n0,O\u0308dem", "file,o\u0308dem\n0,1"])
+def test_an_accent_may_be_a_character_of_its_own(home, table):
+    assert read(home, table, WANTED._replace(findings=("Ödem",)))[0].labels == [1]
+
+
 def test_rival_columns_of_labels(home):
     table = "file,findings,class\n0,mass,effusion\n1,effusion,mass"
     assert_labels(read(home, table, WANTED._replace(task=Classes())), [[1, 0], [0, 1]])
@@ -255,11 +260,15 @@ def test_serial_numbers_are_no_finding_under_any_heading(home):
     assert read(home, table(9001), wanted)
 
 
-@pytest.mark.xfail(strict=True, raises=BadInputError, reason="they look like serial numbers")
-def test_volumes_in_whole_cubic_millimetres_are_a_finding(home):
+def test_volumes_in_whole_cubic_millimetres_are_a_finding_on_the_hospitals_word(home):
     volumes = np.random.default_rng(0).normal(1.4e6, 1e5, 24)
     rows = "".join(f"\n{number},{each:.0f}" for number, each in enumerate(volumes))
-    assert read(home, f"file,brain{rows}", NUMBERS._replace(findings=("brain",)))
+    with pytest.raises(BadInputError, match=r'measurements = \["brain"\]$'):
+        read(home, f"file,brain{rows}", wanted := NUMBERS._replace(findings=("brain",)))
+    assert len(read(home, f"file,brain{rows}", wanted, measurements=["brain"])) == 24
+    known = wanted._replace(findings=("accession",))
+    with pytest.raises(BadInputError, match="identifies a study"):
+        read(home, f"file,accession{rows}", known, measurements=["accession"])
 
 
 PROTECTED = Job(studies=(3,), data=Data(findings=WANTED.findings), privacy=Privacy(label_epsilon=1))

@@ -3,6 +3,7 @@
 import json
 import random
 import shutil
+import sqlite3
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -109,8 +110,17 @@ class OneFile:
         return {"image": np.full((8, 8), self._position), "label": [1, 0], "patient": index}
 
 
-def test_a_dataset_need_not_be_thread_safe_when_the_cache_is_deleted(tmp_path: Path) -> None:
-    scans = Scans(dataset=f"{__name__}:OneFile", cache=str(tmp_path / "cache"))
+class InADatabase(OneFile):
+    def __init__(self, hospital: str) -> None:
+        self._connection = sqlite3.connect(":memory:")
+
+    def __getitem__(self, index: int) -> dict[str, object]:
+        return super().__getitem__(*self._connection.execute("select ?", [index]).fetchone())
+
+
+@pytest.mark.parametrize("name", ["OneFile", "InADatabase"])
+def test_a_dataset_need_not_be_thread_safe_when_the_cache_is_deleted(tmp_path, name) -> None:
+    scans = Scans(dataset=f"{__name__}:{name}", cache=str(tmp_path / "cache"))
     job = Job(studies=(7,), data=Data(findings=sites.FINDINGS), scans=scans)
     studies = open_studies(job, "hospital-0")
     places = np.arange(studies.training_count)

@@ -37,6 +37,7 @@ class Scans(Section, frozen=True, kw_only=True):
     other_findings: tuple[str, ...] = ()  # names in it that say nothing of the job's findings
     unread: tuple[str, ...] = ()  # what a label says if nobody has read its study
     other_columns: tuple[str, ...] = ()  # which say nothing of labels or sides, and no job may read
+    measurements: tuple[str, ...] = ()  # findings whose numbers only look like identifiers
     mask_column: str | None = None
     study_column: str | None = None  # which the views of one study share
     patient_column: str | None = None  # or the key in a dataset's items

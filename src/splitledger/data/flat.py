@@ -34,6 +34,11 @@ def is_picture(path: Path) -> bool:
     return any((accepts := Image.OPEN[each][1]) and accepts(start) for each in _FORMATS)
 
 
+def deep_values(path: Path) -> NDArray[Any] | None:
+    """Returns the stored numbers, if they have more than 8 bits."""
+    return _open(path)[1]
+
+
 def read(path: Path, window: Window, arithmetic: int, mends: bool) -> Picture:
     """From 0 to 1. What is transparent is black."""
     picture, deep, exif = _open(path, mends)

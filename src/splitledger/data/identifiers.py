@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 
-from splitledger.config.scans import Scans
+from splitledger.config.scans import Scans, line_for
 from splitledger.data import cells
 from splitledger.data.headings import USUAL
 from splitledger.errors import BadInputError
@@ -28,12 +28,15 @@ def require_none(origin: object, findings: Sequence[str], scans: Scans, *columns
 
 
 def require_no_serial_numbers(
-    origin: object, finding: str, said: Iterable[tuple[str, str]]
+    origin: object, finding: str, said: Iterable[tuple[str, str]], scans: Scans
 ) -> None:
     """Refuses an identifier under any heading, given each row's label and its patient or file.
 
-    Such numbers are long and equally long, and hardly any belongs to two patients.
+    Such numbers are long and equally long, and hardly any belongs to two patients. So are volumes
+    in cubic millimetres. Identifiers may have any distribution, so only the hospital can tell.
     """
+    if cells.bare(finding) in map(cells.bare, scans.measurements):
+        return
     owned = {(cell, whose) for cell, whose in said if not cells.is_blank(cell, 2)}
     numbers = {cell.removesuffix(".0") for cell, _ in owned}
     if len(numbers) < max(_FEWEST_NUMBERS, 0.95 * len(owned)):
@@ -43,6 +46,6 @@ def require_no_serial_numbers(
         raise BadInputError(
             f"{origin}: the job's finding `{finding}` has another number of {min(lengths)} digits "
             "for each patient or study, as an identifier has, and so must not leave the hospital. "
-            "Ask for a job without it in `data.findings`. If it is a measurement, give it in a "
-            "larger unit."
+            "Ask for a job without it in `data.findings`. If it is a measurement, put this line "
+            f"under `[scans]`: {line_for('measurements', [*scans.measurements, finding])}"
         )

@@ -158,6 +158,16 @@ def has_separate_channels(path: Path) -> bool:
     return nifti.is_nifti(path) and nifti.channels_in(path) > 1
 
 
+def may_be_unsigned_ct(path: Path) -> bool:
+    """Of a file that can be read. DICOM says what it holds, and 8 bits are never stretched."""
+    if nifti.is_nifti(path):
+        picture = nifti.read(path)
+        is_ct = any(map(contrast.looks_like_unsigned_ct, picture.values))
+        return is_ct and not nifti.whole_range(path, picture)
+    deep = None if path.is_dir() or dicom.may_be_dicom(path) else flat.deep_values(path)
+    return deep is not None and contrast.looks_like_unsigned_ct(deep)
+
+
 def _upright(picture: Picture, arithmetic: int) -> Turn:
     """Returns how a flat picture is turned for the network. A volume has been turned already."""
     if arithmetic >= 3 and picture.is_bare:  # back, as its affine served only to fit a mask to it

@@ -10,6 +10,7 @@ import difflib
 import functools
 import math
 import re
+import unicodedata
 from collections.abc import Sequence
 
 import numpy as np
@@ -43,6 +44,11 @@ class Names:
         self._are_classes = isinstance(wanted.task, Classes)
         numbered = findings if self._arithmetic >= 3 else ()  # as pandas writes the class 1 as 1.0
         self._numbered = {f"{each}.0": each for each in numbered if f"{each}.0" not in findings}
+        # macOS may write an accent as a character of its own.
+        own = (*findings, *scans.other_findings) if self._arithmetic >= 3 else ()
+        self._accented = {
+            plain(unicodedata.normalize("NFC", each)): each for each in own if not each.isascii()
+        }
         self._known = set(map(plain, (*findings, *scans.other_findings)))
         self._met: set[str] = set()
         self._not_understood: set[str] = set()
@@ -54,6 +60,7 @@ class Names:
 
     def _labels(self, cell: str) -> list[float]:
         names = {self._numbered.get(name, name) for name in map(str.strip, cell.split("|"))} - {""}
+        names = {self._accented.get(plain(unicodedata.normalize("NFC", n)), n) for n in names}
         others = {name for name in names if plain(name) not in self._known}
         unread = {n for n in others if cells.is_unread(n, self._scans.unread, self._arithmetic)}
         if self._arithmetic < 2:

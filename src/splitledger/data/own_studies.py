@@ -15,9 +15,10 @@ from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.scans import Scans
-from splitledger.data import channels, patients, sources, split
+from splitledger.data import channels, contrast, patients, sources, split
 from splitledger.data.cache import Cache, Known
 from splitledger.data.decoders import attempt, from_decoders, raise_if_passing, why
+from splitledger.data.pictures import evenly
 from splitledger.data.sides import Past, Sides
 from splitledger.data.sources import Study
 from splitledger.data.wanted import Wanted
@@ -31,6 +32,7 @@ log = logging.getLogger(__name__)
 _SAY_EVERY_S = 10
 _OVERRULE = "If headers or paths do not tell patients apart, add a column `patient` to the labels."
 _MOST_PROBLEMS_LISTED = 100
+_TRIED_FOR_CT = 11
 _TRAINS_ON = (
     "To refuse this job would tell the operator something about the labels. So each label that is "
     "not understood counts as unknown, in training and in the scores."
@@ -72,6 +74,8 @@ class OwnStudies:
             heading = f"{self.origin}: {len(problems):,} of {hospital}'s studies cannot be used."
             raise BadInputError("\n  ".join([heading, *some_of(problems, scans)]))
         own, inherited, secret = past or Past()
+        if wanted.arithmetic >= 3 and not scans.window and own == Sides():  # so only at first
+            self._check_for_ct(listed)
         self._listed, self._past = listed, Past(own.keyed(secret), inherited.keyed(secret), secret)
         self._takes_nameless = scans.one_study_per_patient
         if wanted.arithmetic >= 2 and (nameless := self.patients_warning()):
@@ -260,6 +264,16 @@ class OwnStudies:
                 # A warning, so that `preflight` and `run`, which keep no log, show it too.
                 log.warning("read %d of %d scans", len(self.known), len(listed))
         next(scans, None)  # which ends the decoders
+
+    def _check_for_ct(self, listed: list[Study]) -> None:
+        """Any one MRI may look like a CT by chance, but not most of a hospital's."""
+        tried = [listed[place] for place in evenly(min(_TRIED_FOR_CT, len(listed)), len(listed))]
+        alike = [study.name for study in tried if study.may_be_unsigned_ct()]
+        if 2 * len(alike) > len(tried):
+            raise contrast.needs_window(
+                f"{self.origin}: most scans, such as {alike[0]}, look like CT that is stored with "
+                "an offset or cropped to the brain. Such a scan would be stretched"
+            )
 
     def _check_overlap(self, is_folder: bool) -> None:
         if overlaps := list(self._relations.overlaps(self._division)):

@@ -3,6 +3,7 @@
 import csv
 import io
 import re
+import unicodedata
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -32,23 +33,29 @@ class Sheet:
 
     def find(self, names: Sequence[str]) -> str:
         """Returns the heading that matches the earliest of these names, or an empty string."""
-        alike = ([each for each in self.columns if plain(each) == plain(name)] for name in names)
+        alike = (
+            [each for each in self.columns if self._plain(each) == self._plain(name)]
+            for name in names
+        )
         first = next(filter(None, alike), [""])
         found = next((each for each in first if each in names), first[0])
         if found and (count := self.columns.count(found)) > 1:
             raise BadInputError(
                 f"{self.path}: its first line has {count} columns called `{found}`. Keep one."
             )
-        if found and plain(found) in self._unlike:
+        if found and self._plain(found) in self._unlike:
             raise BadInputError(
                 f"{self.path}: `{first[0]}` and `{first[1]}` are the same heading, but their cells "
                 "differ. Remove or rename the column that does not count."
             )
         return found
 
+    def _plain(self, heading: str) -> str:
+        return plain(unicodedata.normalize("NFC", heading) if self._arithmetic >= 3 else heading)
+
     def _unlike_twins(self) -> set[str]:
         """Returns the headings that stand, in two spellings, above different cells."""
-        headings, unlike = [*map(plain, self.columns)], set()
+        headings, unlike = [*map(self._plain, self.columns)], set()
         for place, heading in enumerate(headings):
             if (first := headings.index(heading)) < place and any(
                 cells[first] != cells[place] for _, cells in self._lines if place < len(cells)

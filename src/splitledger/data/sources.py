@@ -51,6 +51,7 @@ _WHOSE_STUDY = (
 # Several steps may read at once if the cache is gone, and a `Dataset` may share a file's position.
 _reading_an_item = threading.RLock()
 _after_import = weakref.WeakKeyDictionary[ModuleType, Callable[[], None]]()
+_BySide = dict[bool | None, Any]  # each `Dataset`, by whether it is held out
 
 
 class Study(NamedTuple):
@@ -69,6 +70,7 @@ class Study(NamedTuple):
     further: tuple["Study", ...] = ()  # its views after the first, which the fields above describe
     variables: tuple[float, ...] = ()  # as `variables.values_of` gives them
     as_listed: bytes | None = None  # the digest that decoding an item must give again
+    may_be_unsigned_ct: Callable[[], bool] = lambda: False
 
     @property
     def views(self) -> tuple["Study", ...]:
@@ -249,6 +251,7 @@ def _study_in(
         functools.partial(dicom.patient_id, path),
         functools.partial(_digest_file, path),
         has_separate_channels=functools.partial(images.has_separate_channels, path),
+        may_be_unsigned_ct=functools.partial(images.may_be_unsigned_ct, path),
         subgroups=tuple(row[column] for column in table.subgroup_columns),
         variables=table.variables(row),
     )
@@ -310,7 +313,7 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
     for place, finding in enumerate(wanted.findings if wanted.may_reveal_numbers else ()):
         whole = (each for each in studies if each.labels.shape == (len(wanted.findings),))
         said = ((str(float(each.labels[place])), each.patient or each.name) for each in whole)
-        identifiers.require_no_serial_numbers(origin, finding, said)
+        identifiers.require_no_serial_numbers(origin, finding, said, scans)
     return Listing(origin, studies, problems, names, doubts=doubts.noted)
 
 
@@ -364,18 +367,12 @@ def _variables(item: Any, wanted: Wanted, doubts: Doubts) -> tuple[float, ...]:
 
 def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool | None, Any]]:
     """Each comes after what its items are called, and whether they are held out."""
-    module, _, function = str(scans.dataset).partition(":")
     try:
-        with own_modules(scans.path), _seeded():
-            # A module may seed or draw as it is imported, which only a process's first call sees.
-            code = imported(module, scans.path)
-            _after_import.setdefault(code, _generators_now())()
-            made = getattr(code, function)(hospital)
-        found: list[tuple[str, bool | None, Any]] = [("item", None, made)]
-        if isinstance(made, tuple) or _is_a_list_of_two(made):
-            training, held_out = made
-            found = [("item", False, training), ("held-out item", True, held_out)]
-        found = [(kind, side, _AtHome(dataset, scans.path)) for kind, side, dataset in found]
+        make = functools.partial(_made, scans, hospital)
+        found = [
+            ("held-out item" if side else "item", side, _AtHome(dataset, scans.path, make, side))
+            for side, dataset in make().items()
+        ]
         for _, _, dataset in found:
             len(dataset)  # one without a length fails here, where the fix is said
         return found
@@ -386,6 +383,19 @@ def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool |
             "function must take the hospital's name, and return a `Dataset` with a length, or two: "
             "one to train on and one to hold out."
         ) from error
+
+
+def _made(scans: Scans, hospital: str) -> _BySide:
+    module, _, function = str(scans.dataset).partition(":")
+    with own_modules(scans.path), _seeded():
+        # A module may seed or draw as it is imported, which only a process's first call sees.
+        code = imported(module, scans.path)
+        _after_import.setdefault(code, _generators_now())()
+        made = getattr(code, function)(hospital)
+    if isinstance(made, tuple) or _is_a_list_of_two(made):
+        training, held_out = made
+        return {False: training, True: held_out}
+    return {None: made}
 
 
 @contextlib.contextmanager
@@ -427,8 +437,12 @@ def _is_a_list_of_two(made: Any) -> bool:
 class _AtHome:
     """A `Dataset`, which may import a module of its folder only as it reads an item."""
 
-    def __init__(self, dataset: Any, folder: str | None) -> None:
-        self._dataset, self._folder = dataset, folder
+    def __init__(
+        self, dataset: Any, folder: str | None, make: Callable[[], _BySide], side: bool | None
+    ) -> None:
+        self._dataset, self._folder, self._make, self._side = dataset, folder, make, side
+        self._threads = threading.local()
+        self._threads.own = dataset
 
     def __len__(self) -> int:
         with own_modules(self._folder):
@@ -436,7 +450,13 @@ class _AtHome:
 
     def __getitem__(self, index: int) -> Any:
         with _reading_an_item, own_modules(self._folder):
-            return self._dataset[index]
+            if not hasattr(self._threads, "own"):
+                try:
+                    return self._dataset[index]
+                except Exception as error:  # only its own thread may use an SQLite connection
+                    raise_if_passing(error)
+                self._threads.own = self._make()[self._side]
+            return self._threads.own[index]
 
 
 def scan_of(dataset: Any, index: int, shape: Shape) -> Floats:

@@ -81,7 +81,7 @@ class Table:
             whose = self.patient_column or self.file_column
             for column in self._own_columns:
                 said = ((row[column], row[whose]) for row in self._cells)
-                identifiers.require_no_serial_numbers(self.path, column, said)
+                identifiers.require_no_serial_numbers(self.path, column, said, scans)
         if findings and isinstance(scans.uncertain, dict) and not self._names_column:
             # A node file serves many jobs, so it may name findings that this job does not have.
             for name in (name for name in scans.uncertain if not self._sheet.find([name])):

@@ -20,8 +20,12 @@ from splitledger.identity.credentials import Credentials
 from splitledger.storage.records import records_path
 
 _MOST_NAMED = 8
-# Each switch of `[scans]` turns a check off, which only the hospital may do.
-RISKS_IN_SCANS = tuple(each.name for each in fields(Scans) if each.default is False)
+# These keys of `[scans]` turn a check off, which only the hospital may do. Each has its default.
+RISKS_IN_SCANS = {
+    each.name: each.default
+    for each in fields(Scans)
+    if each.default is False or each.name == "measurements"
+}
 
 
 def require_as_provisioned(kit: RunFolder, name: str) -> None:

@@ -14,7 +14,6 @@ import shutil
 import time
 from collections.abc import Collection
 from pathlib import Path
-from typing import Any
 
 from msgspec.structs import replace
 
@@ -217,8 +216,7 @@ def _in_kit(job: Job, hospital: str, root: Path, is_trial: bool) -> Scans:
     folder = str(RunFolder(root).scans(hospital))
     if job.scans is None:
         return Scans(folder=folder)
-    unset: dict[str, Any] = dict.fromkeys(RISKS_IN_SCANS, False)
-    scans = job.scans if is_trial else replace(job.scans, **unset)
+    scans = job.scans if is_trial else replace(job.scans, **RISKS_IN_SCANS)
     return replace(scans, folder=folder, labels=None, dataset=None, path=None, cache=None)
 
 

@@ -1,0 +1,19 @@
+# CT without negative values was stretched like an MRI
+
+**Found by** a review of the known gaps.
+
+**How it showed.** An implant set the shade of every tissue, in files that were stored with an offset or cropped to the
+brain.
+
+**Cause.** Outside DICOM, CT was known only by its negative values.
+
+**Fix.** Before a new job first trains, a hospital without a window looks at up to 11 of its scans for CT's air, soft
+tissue and bone. If most have them, it asks for `scans.window`. The first version judged each file alone, by a narrow
+peak. It found two of the four real CT pictures among pydicom's samples, and refused real MRI at about one brightness in
+300, which would stop most large collections. The rule that we kept finds all four, and mistakes one MRI at 4
+brightnesses of 300 at worst, which the vote absorbs. We had no real scan that was cropped to the brain.
+
+**Test.** `test_ct_without_negative_values_needs_a_window` in `tests/scans/test_doubtful_pictures.py`.
+
+**Cost.** Eleven scans are decoded twice. MRI that was scaled to a tissue value near 1,000 may need `window =
+"stretch"`. CT that was rescaled in any other way is still not recognised.
