@@ -1,8 +1,8 @@
 """A run with `[start]` begins with the earlier run's whole model, and with its secrets."""
 
+import json
 import shutil
 from pathlib import Path
-from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -22,7 +22,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.learning.network.building import as_defined, network_of
 from splitledger.learning.network.constants import require_same_constants
 from splitledger.learning.network.lacking_files import listing_files
-from splitledger.learning.terms import own_terms
+from splitledger.learning.terms import own_terms, require_same_draws
 from splitledger.operations import orders
 from splitledger.storage.files import part_path
 from tests.clusters import splitledger
@@ -32,6 +32,14 @@ from tests.scans.test_sides import NAME, job_file, write_scans
 from tests.scans.test_sides import home as home
 from tests.scans.test_sides import trained as trained
 
+ANOTHER_PYTORCH = """
+import importlib.metadata
+from splitledger.learning import draws
+
+version, words = importlib.metadata.version, draws.words
+importlib.metadata.version = lambda name: "9.0.0" if name == "torch" else version(name)
+draws.words = lambda *key: words(*key, "otherwise")
+"""
 PROJECTING = """
 import torch
 from torch import nn
@@ -152,12 +160,11 @@ def test_so_is_an_edit_that_draws_a_plain_number_or_a_closures_tensor_anew(tmp_p
 def test_another_pytorch_must_draw_the_same_constants(tmp_path, place, bits) -> None:
     own = own_terms(job := projecting(tmp_path, place=place))
     terms = replace(own, numerics=own.numerics.replace(own.torch, "torch-1.0.0") + bits)
-    log = SimpleNamespace(job=job, state=SimpleNamespace(terms=terms))
     if (place, bits) == ("trunk", "other"):
         with pytest.raises(BadInputError, match="random constants differently"):
-            from_snapshot._require_same_draws(job, log, tmp_path)
+            require_same_draws(job, job, lambda: terms, tmp_path)
     else:
-        from_snapshot._require_same_draws(job, log, tmp_path)
+        require_same_draws(job, job, lambda: terms, tmp_path)
 
 
 def test_so_is_an_edit_of_a_module_that_the_network_imports(tmp_path: Path) -> None:
@@ -181,7 +188,7 @@ def test_running_statistics_are_no_constants(tmp_path: Path) -> None:
     require_same_constants(jobs[1], jobs[0], tmp_path)
 
 
-def test_run_and_submit_compare_with_the_code_that_the_earlier_job_had(tmp_path: Path) -> None:
+def test_run_and_submit_compare_with_the_code_that_the_earlier_job_had(tmp_path, monkeypatch):
     lines, job = ("studies = [32]", "trunk_servers = 1"), tmp_path / "next.toml"
     with Served(tmp_path, *lines) as kits:
         kits.serve()
@@ -203,6 +210,14 @@ def test_run_and_submit_compare_with_the_code_that_the_earlier_job_had(tmp_path:
         shutil.rmtree(kits.root / "jobs/second")  # as at another operator
         said = splitledger("submit", kits.root, job, "--name", "third", status=2).stderr
         assert "draws other constants" in said
+
+        code.write_text(PROJECTING)
+        splitledger("submit", kits.root, job, "--name", "third")
+        (tmp_path / "other").mkdir()
+        (tmp_path / "other/sitecustomize.py").write_text(ANOTHER_PYTORCH)
+        monkeypatch.setenv("PYTHONPATH", str(tmp_path / "other"), prepend=":")
+        said = splitledger("submit", kits.root, job, "--name", "fourth", status=2).stderr
+        assert "random constants differently" in said
 
 
 def test_run_refuses_a_seed_that_would_change_the_starting_model(home: Path) -> None:
@@ -303,3 +318,11 @@ def test_a_hospital_that_is_admitted_later_has_its_secret_and_its_part(home: Pat
     Authorities(second.authorities).issue(NAME, second.credentials(NAME))  # as `admit` has it done
     assert own(second.root).secret() == own(first.root).secret()
     assert own(second.root).starting_weights() == part_path(first.state(NAME), 0).read_bytes()
+
+
+def test_the_baseline_is_scored_on_the_studies_that_the_run_would_hold_out(home: Path) -> None:
+    job = job_file(home, "held_out_share = 0.6", start="first")
+    said = splitledger("baseline", job, "--pooled", "--json").stdout
+    listed = splitledger("held-out", job).stdout.splitlines()[1:]
+    counts = json.loads(said)["auroc"]["counts"][NAME]["effusion"]
+    assert counts["positives"] + counts["negatives"] == len(listed)

@@ -5,6 +5,7 @@ computed side by side on the same weights, which makes it one large batch and us
 """
 
 import math
+from collections.abc import Callable
 from concurrent.futures import Executor, ThreadPoolExecutor
 from itertools import repeat
 from typing import Any
@@ -17,6 +18,7 @@ from splitledger.config.job import Job
 from splitledger.config.names import as_choices
 from splitledger.config.training import Training
 from splitledger.data.opening import open_studies
+from splitledger.data.sides import Past
 from splitledger.errors import BadInputError
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
@@ -30,11 +32,16 @@ from splitledger.protocol.models import RoundFacts
 THREADS = 4  # more only queue for the interpreter's lock, and are slower
 
 
-def baseline(job: Job, alone: str | None = None) -> dict[str, Any]:
-    """Trains on all sites' studies, or those of `alone`, and sums the scores up."""
+def baseline(
+    job: Job, alone: str | None = None, past_of: Callable[[str], Past | None] = lambda _: None
+) -> dict[str, Any]:
+    """Trains on all sites' studies, or those of `alone`, and sums the scores up.
+
+    With `[start]`, each site's past decides which studies the run itself would hold out.
+    """
     check_hospital(job, alone, "--alone")
     names = [alone] if alone else job.hospitals
-    sites = {name: open_studies(job, name) for name in names}
+    sites = {name: open_studies(job, name, past_of(name)) for name in names}
     sizes = [sites[name].training_count or job.studies_of(name) for name in names]
     central = _for_a_pool(_unsplit(job), sum(sizes))
     trunk = Trunk(central)

@@ -60,7 +60,7 @@ def verify(
         typer.Option("--history-lost", help="Check a hospital that has lost its history file."),
     ] = False,
 ) -> None:
-    """Check the run's records against every promise that splitledger makes."""
+    """Check the log, the histories, the snapshots and the replicas. `replay` checks the weights."""
     numerics.pin()
     from splitledger.audit.verify.command import verify
 
@@ -145,11 +145,15 @@ def baseline(
         raise BadInputError("Give either `--pooled` or `--alone HOSPITAL`.")
     numerics.pin()
     from splitledger.audit import baseline
+    from splitledger.data.opening import inherited_sides
     from splitledger.learning.network.building import network_of
     from splitledger.learning.scores import describe
+    from splitledger.results.records import first_past
 
+    inherited = inherited_sides(job) if job.data.findings else {}
+    pasts = {name: first_past(job, name, inherited) for name in job.hospitals if inherited}
     with prints_aside():
-        summary, metric = baseline.baseline(job, alone), network_of(job).task.metric
+        summary, metric = baseline.baseline(job, alone, pasts.get), network_of(job).task.metric
     if as_json:
         print(json.dumps({metric.lower(): summary}))
         return

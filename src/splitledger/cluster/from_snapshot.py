@@ -46,9 +46,10 @@ def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, b
         raise BadInputError(f"{job_file}: `start`: {error}") from None
     require_same_outputs(job, log.job, job_file)
     from splitledger.learning.network.constants import require_same_constants  # needs PyTorch
+    from splitledger.learning.terms import require_same_draws
 
     require_same_constants(job, log.job, job_file)
-    _require_same_draws(job, log, job_file)
+    require_same_draws(job, log.job, lambda: log.state.terms, job_file)
     files = {Credentials(folder.credentials(name)).start: parts[TRUNK] for name in job.servers}
     for name in parts.keys() - {TRUNK}:
         files[Credentials(folder.credentials(name)).start] = parts[name]
@@ -60,26 +61,6 @@ def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, b
         files[sides.inherited_path(folder.credentials(name))] = keyed.encoded()
     files[heirs_path(folder)] = "\n".join(trained).encode()
     return files
-
-
-def _require_same_draws(job: Job, log: Log, job_file: Path) -> None:
-    """Another PyTorch may draw other constants from the same seed. The fingerprint shows it."""
-    from splitledger.learning.network.constants import has_drawn_constants
-    from splitledger.learning.network.user_code import own_modules
-    from splitledger.learning.terms import own_terms
-
-    if not (then := log.state.terms) or not has_drawn_constants(job):
-        return
-    if own_terms(job).torch == then.torch:
-        return
-    with own_modules(log.job.network.path):
-        now = own_terms(log.job)
-    if now.numerics.replace(now.torch, then.torch) != then.numerics:
-        raise BadInputError(
-            f"{job_file}: `start.run` was trained with {then.torch}, and {now.torch} may draw its "
-            "network's random constants differently. They are in no snapshot, so the earlier "
-            f"weights might not fit them. Install {then.torch}."
-        )
 
 
 def _parts_of_the_retired(earlier: RunFolder, log: Log, number: int) -> dict[str, bytes]:

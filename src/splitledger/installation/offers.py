@@ -26,7 +26,7 @@ from splitledger.learning.network.user_code import code_digest, copy_code, is_co
 from splitledger.operations.operator import Operator
 from splitledger.operations.provision import tried
 from splitledger.operations.sizing import as_begun
-from splitledger.protocol.entries import TRUNK
+from splitledger.protocol.entries import TRUNK, Begin
 from splitledger.protocol.notices import JOB_NAME, Inheritance, Plan
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.retries import doubt_about_survey
@@ -161,9 +161,25 @@ def _require_same_constants(copy: Copy, job: Job, earlier: Queued, path: Path) -
     if job.network.build != STAND_IN:  # which has none, so that `submit` needs no PyTorch
         from splitledger.learning.network.constants import require_same_constants
 
-        network = replace(job.network, path=load_job(path).network.path)
-        as_kept = load_job(Path(lay_out(copy, earlier).job))  # which leads to its code
-        require_same_constants(replace(job, network=network), as_kept, path)
+        require_same_constants(*_with_their_code(copy, job, earlier, path), path)
+
+
+def _require_same_draws(copy: Copy, job: Job, earlier: Queued, path: Path) -> None:
+    """It needs a thread of its own, and servers that have opened the earlier job."""
+    from splitledger.audit.findings import Findings
+    from splitledger.audit.sources.servers import TrunkServers
+    from splitledger.learning.terms import require_same_draws
+
+    def read_terms() -> Begin | None:
+        with TrunkServers(lay_out(copy, earlier)) as servers:
+            return servers.read_log(Findings()).state.terms
+
+    require_same_draws(*_with_their_code(copy, job, earlier, path), read_terms, path)
+
+
+def _with_their_code(copy: Copy, job: Job, earlier: Queued, path: Path) -> tuple[Job, Job]:
+    network = replace(job.network, path=load_job(path).network.path)
+    return replace(job, network=network), load_job(Path(lay_out(copy, earlier).job))
 
 
 async def _inheritance(copy: Copy, path: Path, job: Job, start: Start) -> tuple[str, Inheritance]:
@@ -194,6 +210,8 @@ async def _inheritance(copy: Copy, path: Path, job: Job, start: Start) -> tuple[
                     "servers, or set `start.snapshot`."
                 )
             final = max([final, *filter(None, statuses.values())], key=lambda each: each.position)
+        if job.network.build != STAND_IN:
+            await asyncio.to_thread(_require_same_draws, copy, job, earlier, path)
     snapshots = final.snapshots
     number = usual_snapshot(snapshots) if start.snapshot is None else start.snapshot
     if number >= len(snapshots) or not (trunk := snapshots[number].trunk_blob):

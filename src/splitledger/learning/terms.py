@@ -11,8 +11,9 @@ longer, and on a full batch, as kernels and their division among threads are cho
 """
 
 import functools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from importlib.metadata import version
+from pathlib import Path
 
 import numpy as np
 import torch
@@ -21,10 +22,12 @@ from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.versions import FIRST
+from splitledger.errors import BadInputError
 from splitledger.learning import draws, muon
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import BuiltNetwork, blamed, network_of
-from splitledger.learning.network.user_code import code_digest
+from splitledger.learning.network.constants import has_drawn_constants
+from splitledger.learning.network.user_code import code_digest, own_modules
 from splitledger.learning.studies import Batch, Indices, Studies
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import Begin
@@ -40,6 +43,27 @@ def own_terms(job: Job, trunk_digest: bytes = b"") -> Begin:
     numerics, task = fingerprint(job), network_of(job).task
     terms = Begin(job.identity(), numerics, trunk_digest, code_digest(job.network))
     return replace(terms, metric=task.metric, higher_is_better=task.higher_is_better)
+
+
+def require_same_draws(
+    job: Job, earlier: Job, read_terms: Callable[[], Begin | None], job_file: Path
+) -> None:
+    """Another PyTorch may draw other constants from the same seed. The fingerprint shows it.
+
+    `read_terms` reads the earlier job's log, which only a network with such constants needs.
+    """
+    if not (has_drawn_constants(job) and (then := read_terms())):
+        return
+    if own_terms(job).torch == then.torch:
+        return
+    with own_modules(earlier.network.path):
+        now = own_terms(earlier)
+    if now.numerics.replace(now.torch, then.torch) != then.numerics:
+        raise BadInputError(
+            f"{job_file}: `start.run` was trained with {then.torch}, and {now.torch} may draw its "
+            "network's random constants differently. They are in no snapshot, so the earlier "
+            f"weights might not fit them. Install {then.torch}."
+        )
 
 
 def fingerprint(job: Job) -> str:
