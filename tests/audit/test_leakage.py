@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from benchmarks.staleness import Simulation, Timing
 from splitledger.audit.baseline import baseline, central_job
 from splitledger.audit.leakage.labels import FROM_SCANS, _windows, attack_labels
-from splitledger.audit.leakage.scans import attack_scans
+from splitledger.audit.leakage.scans import _compare, attack_scans
 from splitledger.audit.leakage.wiretap import Victim, rehearse
 from splitledger.audit.models import train_step
 from splitledger.config.job import Data, Job, Privacy, load_job
@@ -148,3 +148,8 @@ def test_batches_of_one_study_leak_as_larger_ones_do(patches) -> None:
     assert attack_scans(victim).recoveries["known_bottom"].likeness > 0.5
     as_sent, shuffled = next(_windows(victim))
     assert not torch.equal(as_sent[0], shuffled[0])
+
+
+def test_a_negative_of_a_scan_is_a_perfect_reconstruction() -> None:
+    scans = torch.rand(8, 1, 16, 16, generator=torch.Generator().manual_seed(0))
+    assert _compare(-scans[:4], scans) == pytest.approx((1, 1, 1), abs=1e-4)

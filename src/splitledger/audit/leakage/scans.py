@@ -235,9 +235,14 @@ def _relative(own: Tensor, wanted: Tensor) -> Tensor:
 
 
 def _compare(made: Tensor, truth: Tensor) -> Recovery:
-    """The first of the true scans are those that `made` should show."""
+    """The first of the true scans are those that `made` should show.
+
+    A negative shows as much as the scan does, and a secret bottom's sign cannot be guessed.
+    """
     count = len(made)
     made, truth = made - made.mean(0), truth - truth[:count].mean(0)
+    if (_unit(made) * _unit(truth[:count])).sum() < 0:
+        made = -made
     likeness = _unit(made) @ _unit(truth).T
     detail = (_unit(_fine(made)) * _unit(_fine(truth[:count]))).sum(1)
     # By value, since a later epoch may have brought the same scan again.
