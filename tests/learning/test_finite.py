@@ -15,7 +15,28 @@ from splitledger.learning.network.building import network_of
 from splitledger.learning.tensors import decode, encode
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import NonFiniteError, RoundFacts
+from tests.clusters import splitledger
 
+FAILING_AT_LAST = """
+import torch
+from torch import nn
+from splitledger import SplitNetwork
+
+class Failing(torch.optim.Adam):
+    def step(self):
+        super().step()
+        for weight, state in self.state.items():
+            weight.data /= state["step"] < 9
+
+def build(setting):
+    return SplitNetwork(
+        bottom=nn.Conv2d(1, 4, 4, 4),
+        trunk=nn.Sequential(nn.Flatten(), nn.Linear(64, 8)),
+        head=nn.Linear(8, setting.findings),
+        input_shape=(1, 16, 16),
+        optimisers={"trunk": Failing},
+    )
+"""
 PLAIN = Job(studies=(64,), training=Training(round_steps=1, schedule="constant"))
 BATCH_NORM = replace(
     PLAIN, network=NetworkChoice(build="tests.learning.networks:build"), data=Data(held_out=32)
@@ -109,3 +130,13 @@ def test_a_step_with_enormous_activations_spoils_no_other_hospitals_scores() -> 
     untouched = Rounds(BATCH_NORM)
     scores = [evaluate(each.hospital, own, each.trunk, each.served) for each in (run, untouched)]
     assert scores[0].loss == pytest.approx(scores[1].loss, rel=1e-3)
+
+
+def test_a_run_fails_if_its_trunk_skips_the_last_round(tmp_path) -> None:
+    (tmp_path / "net.py").write_text(FAILING_AT_LAST)
+    keys = "studies = [288]", "trunk_servers = 1", "training.round_steps = 1"
+    (job := tmp_path / "job.toml").write_text(
+        "\n".join([*keys, 'network = { build = "net:build", path = "." }'])
+    )
+    ended = splitledger("run", job, "--dir", tmp_path / "run", status=1)
+    assert "Saved 9 steps" in ended.stdout and "skipped one of its last rounds" in ended.stderr

@@ -44,6 +44,7 @@ def run(
     from splitledger.console.report.figures import summary, write_report
     from splitledger.console.terminal.progress import Printer
     from splitledger.console.web.page import write_page
+    from splitledger.results.halting import require_every_round
 
     logging.basicConfig(level=logging.INFO, handlers=[Printer()])
     try:
@@ -61,6 +62,7 @@ def run(
     )
     if losses:
         raise losses[0]
+    require_every_round(folder)
 
 
 @app.command(rich_help_panel=_PANEL)
