@@ -9,3 +9,8 @@ afterwards.
 
 **Fix.** Both commands cut that layer off the loaded graph, and apply the task in float64. The file itself is unchanged, so whoever loads
 it with PyTorch or as ONNX still gets float32.
+
+**Why the file keeps float32.** No float32 lies between 1 - 6e-8 and 1, so only an output in float64 can tell such scores apart. The
+file now gives what the user's own model and `sigmoid` give in plain PyTorch. With float64, `torch.allclose` and `binary_cross_entropy`
+raise an error beside a float32 tensor, and a second output would break every caller that unpacks one. That would break far more
+programs than the ties harm.

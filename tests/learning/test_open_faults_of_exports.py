@@ -30,8 +30,8 @@ def exported():
 
 
 @expected
-def test_the_one_model_takes_no_grey_scan_unless_it_has_trained_on_one():
-    assert not export.described(exported()[0])["takes_grey"]
+def test_an_operators_export_knows_whether_the_one_model_has_trained_on_a_grey_scan():
+    assert export.described(exported()[0])["takes_grey"] is False
 
 
 @expected

@@ -30,7 +30,10 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 Place = Annotated[
-    Path, typer.Argument(help="A hospital's kit, or the folder of a `run`.", metavar="KIT|DIR")
+    Path,
+    typer.Argument(
+        help="A hospital's kit, an operator's folder, or the folder of a `run`.", metavar="KIT|DIR"
+    ),
 ]
 PlaceOrModel = Annotated[
     Path,
@@ -54,6 +57,10 @@ _PANEL = "Use the result"
 _OTHER_SCALE = (
     "This model was trained from a Dataset, but files are scaled to the range -2 to 2. Check that "
     "the Dataset used the same scale."
+)
+_UNKNOWN_SCANS = (
+    "An operator exported this model, so it does not say how the hospitals prepared their scans. "
+    "Check that they trained from files, and with the same channels as yours."
 )
 
 
@@ -131,7 +138,9 @@ def predict(
         typer.Argument(help="Files or folders, or a Dataset's module:function.", metavar="SCANS"),
     ],
     snapshot: Number = None,
-    hospital: Whose = None,
+    hospital: Annotated[
+        str | None, typer.Option(help="In a run's folder, the hospital whose model to use.")
+    ] = None,
     out: Annotated[
         Path | None, typer.Option(help="Write the CSV to this file, not to the screen.")
     ] = None,
@@ -149,8 +158,8 @@ def predict(
 
     async def score() -> int:
         async with _model_at(place, snapshot, hospital) as model:
-            if model.reading.from_dataset and not is_dataset:
-                _say(_OTHER_SCALE)
+            if not is_dataset:
+                _doubt_the_scale(model)
             if masks and model.network.task.label_kind != "mask":
                 raise BadInputError("This network does not predict masks. Leave `--masks` out.")
             if masks and scoring.are_listed(scans):
@@ -322,8 +331,8 @@ def calibrate(
 
     model, is_dataset = ExportedModel(model_file), _is_dataset(scans)
     prevalences = calibrating.prevalences_in(prevalence, model)
-    if model.reading.from_dataset and not is_dataset:
-        _say(_OTHER_SCALE)
+    if not is_dataset:
+        _doubt_the_scale(model)
     with prints_aside():
         new = (
             scoring.in_dataset(str(scans[0]), model)
@@ -454,8 +463,8 @@ def _test(
 
     from splitledger.results.evaluation import command, external, site, subgroups
 
-    if model.reading.from_dataset and scans.folder:
-        _say(_OTHER_SCALE)
+    if scans.folder:
+        _doubt_the_scale(model)
     asked = [*map(subgroups.Grouping.of, by)], external.thresholds_in(thresholds, model)
     with prints_aside(), Console(stderr=True).status("reading the scans") as status:
         tested = external.evaluate(model, scans, *asked, specificities, status.update)
@@ -523,6 +532,11 @@ def _write_model(
 
 def _is_dataset(scans: Sequence[Path]) -> bool:
     return len(scans) == 1 and bool(re.fullmatch(r"[\w.]+:\w+", str(scans[0])))
+
+
+def _doubt_the_scale(model: "Model") -> None:
+    if model.reading.from_dataset is not False:
+        _say(_OTHER_SCALE if model.reading.from_dataset else _UNKNOWN_SCANS)
 
 
 def _hand_out_trunk(

@@ -78,10 +78,17 @@ def as_taught(outputs: Tensor, network: BuiltNetwork) -> Tensors:
     return {_FINDINGS: outputs if is_one_each else outputs.amax().repeat(network.findings)}
 
 
-def of_one_model(outputs: Tensor, network: BuiltNetwork) -> Tensors:
-    """Returns a whole record. No hospital says what it has seen, so only colours may be grey."""
-    takes_grey = network.packing.view_shape(network.input_shape)[0] in (1, 3)
-    return as_taught(outputs, network) | {_GREY: torch.tensor([float(takes_grey)])}
+def of_one_model(outputs: Tensor, network: BuiltNetwork, states: Sequence[bytes]) -> Tensors:
+    """Returns a whole record, given the states of all hospitals or of none.
+
+    Without them, it is not known whether three channels have ever been grey, and that flag is NaN.
+    """
+    channels = network.packing.view_shape(network.input_shape)[0]
+    grey = torch.tensor([torch.nan if channels == 3 else float(channels == 1)])
+    if states:
+        flags = [record_in(decode_unaligned(state)).get(_GREY, grey) for state in states]
+        grey = torch.stack(flags).amax(0)
+    return as_taught(outputs, network) | {_GREY: grey}
 
 
 def note(state: Tensors, gradients: Tensors) -> None:
@@ -120,7 +127,8 @@ class Untrained:
         record = record_in(decode_unaligned(state)) if state else {}
         self._flags = record.get(_FINDINGS, torch.tensor([f not in named for f in findings])) == 0
         self.findings = list(itertools.compress(findings, self._flags.tolist()))
-        self.takes_grey = bool(record.get(_GREY, True))
+        grey = record.get(_GREY, torch.ones(1))
+        self.takes_grey = None if grey.isnan() else bool(grey)  # None if it is not known
         self._network, self._every = network, findings
         self._withheld = self._probe().isnan() if self.findings else torch.tensor(False)
         self.is_wholly = bool(self._withheld.all())  # so that the model predicts nothing

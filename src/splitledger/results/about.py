@@ -39,7 +39,7 @@ class Reading(msgspec.Struct, frozen=True):
 
     version: int = NEWEST.arithmetic  # of the rules for pictures
     window: Window = None
-    from_dataset: bool = False  # whose own code has scaled them
+    from_dataset: bool | None = False  # whose own code has scaled them. None if it is not known.
 
 
 class About(msgspec.Struct, frozen=True):
@@ -50,7 +50,7 @@ class About(msgspec.Struct, frozen=True):
     reading: Reading
     task: str | None  # the name of a built-in task, or None for a user's own
     task_options: dict[str, Any]
-    takes_grey: bool
+    takes_grey: bool | None  # None if it is not known
     untrained: tuple[str, ...] = ()
     packing_keys: dict[str, Any] = msgspec.field(default_factory=dict, name="packing")
 
@@ -104,7 +104,7 @@ def read_scans(
             str(file): functools.partial(read_scan, Path(file), *how, True) for file in views
         }
         scans.append(packed(reading, values, packing, how[0]))
-        if not about.takes_grey and packing.has_grey_view(scans[-1]):
+        if about.takes_grey is False and packing.has_grey_view(scans[-1]):
             raise BadInputError(f"{' or '.join(reading)}: {ONLY_GREY}")
     return np.array(scans, np.float32).reshape(-1, *about.input_shape)
 

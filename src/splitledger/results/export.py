@@ -40,6 +40,7 @@ from splitledger.learning.network.joined import (
     withholding,
 )
 from splitledger.learning.network.one_model import as_one_model
+from splitledger.learning.network.recording import tensors_in
 from splitledger.learning.network.user_code import folder_of, load_function, sources
 from splitledger.learning.offsets import shifted
 from splitledger.learning.packing import Packing
@@ -149,7 +150,7 @@ def _last_bias(built: BuiltNetwork, network: SplitNetwork) -> str | None:
     """
     scans, given = built.made_up_scans(3), built.ending.in_scoring
     before = _logits(whole := _of_the_parts(built, network), scans)
-    outputs = before.shape[1]
+    outputs, head = before.shape[1], network.parts["head"]
     # Probabilities show only those logits that are not too sure, so they need shorter moves too.
     lengths = (100, -100) if given.kind == "logits" else (100, -100, 30, -30, 3, -3)
     moves = [length * (1 + torch.arange(outputs) / outputs) for length in lengths]
@@ -164,8 +165,17 @@ def _last_bias(built: BuiltNetwork, network: SplitNetwork) -> str | None:
         bias.copy_(kept)
         return torch.allclose(shown(after), shown(shifted(before, by)), atol=1e-3)
 
-    for name, bias in network.parts["head"].named_parameters():
-        if bias.shape == (outputs,) and all(moves_the_logits(bias.detach(), by) for by in moves):
+    def is_pooled_later(bias: str) -> bool:
+        """A mean of probabilities follows the bias only where they are alike, as for noise."""
+        layer, made = head.get_submodule(bias.rpartition(".")[0]), list[Tensor]()
+        with layer.register_forward_hook(lambda _, __, output: made.extend(tensors_in(output))):
+            _logits(whole, scans)
+        return given.kind != "logits" and sum(map(torch.numel, made)) != before.numel()
+
+    for name, bias in head.named_parameters():
+        if bias.shape != (outputs,) or is_pooled_later(name):
+            continue
+        if all(moves_the_logits(bias.detach(), by) for by in moves):
             return name
     return None
 

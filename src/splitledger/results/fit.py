@@ -64,7 +64,10 @@ def last_trunk(source: Path) -> bytes:
 
 def trunk_in(path: Path, job: Job) -> bytes:
     """From the file that an operator's `export` wrote."""
-    part, _ = own_statistics.apart(disks.read_file(path) or b"")
+    part, _ = own_statistics.apart(file := disks.read_file(path) or b"")
+    origin = own_statistics.origin_of(file)
+    if origin and origin.snapshot.parts.get(TRUNK) != digest(part):
+        raise BadInputError(f"{path} is damaged. Have the operator send it again.")
     wanted = network_of(job).trunk.initial
     try:
         given = optimisers.weights_of(decode(part))
@@ -91,14 +94,15 @@ def fit(
     if job.start:  # a rate of 0 kept the earlier run's weights, which this hospital has not got
         bottom, head = training.bottom_learning_rate or None, training.head_learning_rate or None
         training = replace(training, bottom_learning_rate=bottom, head_learning_rate=head)
+    findings = findings_of(job, job.hospitals[0])
     alone = Job(
         studies=(_ANY_STUDIES,),
         seed=job.seed,
         epochs=epochs,
         batch_size=job.batch_size,
         network=replace(job.network, cut="float32"),
-        data=Data(findings=findings_of(job, job.hospitals[0])),
-        scans=scans,
+        data=Data(findings=findings),
+        scans=replace(scans, measurements=findings),  # as no gradient leaves this process
         privacy=Privacy(common_start=job.privacy.common_start),
         training=replace(training, round_steps=1, staleness_steps=None),
         versions=NEWEST,  # even for an old trunk, which never sees a scan or a label

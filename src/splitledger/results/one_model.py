@@ -1,27 +1,43 @@
 """The one model of a run with `network.one_model`: the public bottom, and a snapshot's trunk.
 
-The bottom follows from the job, and the offsets are zero, so no hospital's state is read.
+The bottom follows from the job, and the offsets are zero, so no hospital's weights are needed. But
+only the hospitals know what scans they gave it. An operator's export says that this is not known.
 """
 
-from collections.abc import Mapping
+import contextlib
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
-from splitledger.audit.log import read_facts
+from msgspec.structs import replace
+
+from splitledger.audit.log import Log, read_facts
 from splitledger.audit.snapshots import load_part
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.data import medmnist
 from splitledger.data.opening import findings_of
+from splitledger.errors import FatalError
 from splitledger.learning import untrained
 from splitledger.learning.network.approval import require_code_in
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.one_model import TAUGHT
 from splitledger.learning.tensors import decode_unaligned, encode
 from splitledger.protocol.entries import TRUNK
+from splitledger.results.about import Reading
 from splitledger.results.model import OwnModel, require_usable
 from splitledger.results.places import has_several_nodes, snapshot_at_servers
 from splitledger.results.trunks import Chosen, choose_in
+
+
+@dataclass(frozen=True)
+class _OneModel(OwnModel):
+    from_dataset: bool | None
+
+    @property
+    def reading(self) -> Reading:
+        return replace(super().reading, from_dataset=self.from_dataset)
 
 
 def operator_of_one_model(place: Path) -> NodeConfig | None:
@@ -41,22 +57,42 @@ def open_one_model(
     if has_several_nodes(folder):
         chosen = choose_in(log := read_facts(folder), number)
         part = load_part(folder, log, chosen.number, TRUNK)
+        names = sorted(chosen.snapshot.parts.keys() - {TRUNK})
+        nodes, states = [*map(folder.node, names)], _states(folder, log, chosen.number, names)
     else:
+        nodes, states = [], []
         with snapshot_at_servers(operator, number) as (servers, log, chosen):
             assert chosen.snapshot.trunk_blob is not None
             part = servers.fetch(chosen.snapshot.trunk_blob)
     assert log.state.terms, "a run with a snapshot has begun"
     require_usable(log.state.terms, job)  # which shows that this machine builds the same bottom
-    return one_model(job, part, {"run": operator.run, "snapshot": chosen.number}), part, chosen
+    origin = {"run": operator.run, "snapshot": chosen.number}
+    return one_model(job, part, origin, nodes, states), part, chosen
 
 
-def one_model(job: Job, trunk_part: bytes, origin: Mapping[str, object]) -> OwnModel:
+def _states(folder: RunFolder, log: Log, number: int, hospitals: list[str]) -> list[bytes]:
+    with contextlib.suppress(FatalError):  # the one model outlasts a hospital's lost part
+        return [load_part(folder, log, number, name) for name in hospitals]
+    return []
+
+
+def one_model(
+    job: Job,
+    trunk_part: bytes,
+    origin: Mapping[str, object],
+    hospitals: Sequence[NodeConfig] = (),
+    their_states: Sequence[bytes] = (),
+) -> OwnModel:
     """Returns what must be joined to the trunk's part to make the one model."""
     if job.data.npz:  # which only the hospitals have
         findings = medmnist.findings(job.data.npz_findings)
     else:
         findings = findings_of(job, job.hospitals[0])
     network = network_of(job, len(findings))
-    record = untrained.of_one_model(decode_unaligned(trunk_part)[TAUGHT], network)
+    record = untrained.of_one_model(decode_unaligned(trunk_part)[TAUGHT], network, their_states)
     public = encode(network.bottom.initial | network.head.initial | record)
-    return OwnModel(job, b"", findings, network, public, origin)
+    is_known = hospitals or not job.data.findings
+    from_dataset = (
+        any(each.scans and each.scans.dataset for each in hospitals) if is_known else None
+    )
+    return _OneModel(job, b"", findings, network, public, origin, from_dataset)

@@ -133,7 +133,7 @@ async def predict(
     assert not as_logits or isinstance(model, ExportedModel)
 
     def checked(scan: Floats | str) -> Floats | str:
-        if isinstance(scan, str) or model.untrained.takes_grey:
+        if isinstance(scan, str) or model.untrained.takes_grey is not False:
             return scan
         return ONLY_GREY if untrained.is_grey(scan, model.network) else scan
 

@@ -163,7 +163,7 @@ def _scored(
             if not views:
                 continue
             pairs.append(pair := wanted.pair(study, views))
-            if not model.untrained.takes_grey and is_grey(pair[0], model.network):
+            if model.untrained.takes_grey is False and is_grey(pair[0], model.network):
                 problems.append(f"{study.name}: {ONLY_GREY}")
         if not problems:
             pictures, labels = map(np.stack, zip(*pairs, strict=True))
