@@ -10,7 +10,8 @@ from torch import nn
 from torch.utils.checkpoint import checkpoint
 
 from splitledger import Regression, SplitNetwork, load_model
-from splitledger.config.job import Data, require_same_outputs
+from splitledger.config.job import Data, Privacy, require_same_outputs
+from splitledger.config.versions import SECOND
 from splitledger.errors import BadInputError
 from splitledger.learning.augmentation import augmented
 from splitledger.learning.network.check import check_network
@@ -234,6 +235,12 @@ class Traced(nn.Sequential):
     def forward(self, scans):
         is_flipped = torch.rand(()) < 0.001 if self.habit == "shares a draw" else 0
         maps = self[0](scans + is_flipped)
+        if self.habit == "rewinds":
+            with torch.random.fork_rng():
+                maps = maps + torch.rand(())
+        if self.habit == "keeps float32":
+            with torch.autocast("cpu", enabled=False):
+                return self[2](self[1](maps))
         if self.habit == "clips" and maps.requires_grad:
             maps.register_hook(lambda gradient: gradient.clamp(-10, 10))
         return self[2](self[1](maps)) - 1.0 * is_flipped
@@ -246,11 +253,28 @@ def build_traced(setting, habit):
 
 
 @pytest.mark.parametrize(
-    ("habit", "words"), [("shares a draw", "same random number"), ("clips", "other gradients")]
+    ("habit", "words"),
+    [
+        ("shares a draw", "same random number"),
+        ("clips", "other gradients"),
+        ("rewinds", "rewinds torch"),
+    ],
 )
 def test_what_a_traced_forward_would_lose_only_now_and_then_is_refused(habit, words):
     with pytest.raises(BadInputError, match=words):
         check_network(job_of(build_traced, {"habit": habit}, {"cut_after": ("0", "1")}))
+
+
+def test_a_traced_forward_keeps_its_autocast_in_a_new_job():
+    job = job_of(build_traced, {"habit": "keeps float32"}, {"cut_after": ("0", "1")})
+
+    def stays_in_float32(job):
+        own = OneSite(job, np.ones((128, 1, 8, 8)), np.ones((128, 3)))
+        sent = own.site.begin(own.state, 0).activations
+        trunks = own.trunk, Trunk(job, in_bfloat16=True)
+        return len({each.forward(own.served, sent).features for each in trunks}) == 1
+
+    assert stays_in_float32(job) and not stays_in_float32(job.with_versions(SECOND))
 
 
 def test_no_program_is_exported_that_forgets_a_branch_above_the_jobs_batch_size():
@@ -266,10 +290,24 @@ def test_a_job_does_not_start_from_the_output_of_a_finding_that_it_replaces(tmp_
         require_same_outputs(job, job_of(build), tmp_path)
 
 
-def build_measuring(setting, high):
+def build_measuring(setting, high, loss="MSELoss"):
     return SplitNetwork(
-        **build(setting, by_hand=True).parts, input_shape=(1, 8, 8), task=Regression(0, high)
+        **build(setting, by_hand=True).parts,
+        input_shape=(1, 8, 8),
+        task=Regression(0, high),
+        loss=getattr(nn, loss)(),
     )
+
+
+def test_a_protected_measurement_needs_a_loss_that_seeks_the_mean():
+    def check(loss, epsilon):
+        options = {"high": [9, 9, 18], "loss": loss}
+        check_network(job_of(build_measuring, options, privacy=Privacy(label_epsilon=epsilon)))
+
+    check("MSELoss", 2)
+    check("SmoothL1Loss", None)
+    with pytest.raises(BadInputError, match="does not seek the labels' mean"):
+        check("SmoothL1Loss", 2)
 
 
 def test_nor_from_a_measurement_of_another_range(tmp_path):

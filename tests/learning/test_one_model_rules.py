@@ -20,7 +20,19 @@ class Clipping(torch.optim.SGD):
         return super().step()
 
 
-def build(setting, has_masks=False, clips=False):
+LOSSES = {
+    "smoothed": nn.CrossEntropyLoss(label_smoothing=0.2),
+    "weighted": nn.CrossEntropyLoss(torch.tensor([1.0, 9, 9])),
+    "dice": lambda logits, masks: dice(logits.softmax(1), masks),
+}
+
+
+def dice(chances, masks):
+    truth = masks == torch.arange(3).view(3, 1, 1)
+    return -((chances * truth).sum((0, 2, 3)) / (chances + truth).sum((0, 2, 3))).mean()
+
+
+def build(setting, has_masks=False, clips=False, loss=None, biases=None):
     last = () if has_masks else (nn.AdaptiveAvgPool2d(1), nn.Flatten())
     parts = {
         "bottom": nn.Conv2d(1, 4, 3, padding=1),
@@ -30,18 +42,24 @@ def build(setting, has_masks=False, clips=False):
     as_if_loaded = torch.Generator().manual_seed(0)
     for weight in nn.ModuleDict(parts).parameters():
         weight.data.normal_(0, 0.2, generator=as_if_loaded)
+    if biases:
+        parts["head"][0].bias.data = torch.tensor(biases)
     optimisers = {"head": lambda weights: Clipping(weights, lr=1)} if clips else {}
     task = Segmentation() if has_masks else Classes()
-    return SplitNetwork(**parts, input_shape=(1, 8, 8), task=task, optimisers=optimisers)
+    return SplitNetwork(
+        **parts, input_shape=(1, 8, 8), task=task, optimisers=optimisers, loss=LOSSES.get(loss)
+    )
 
 
-def after_a_round(has_masks=False, **keys):
+def after_a_round(has_masks=False, options=None, **keys):
     """No study has the third class."""
     draws = np.random.default_rng(0)
     scans = draws.normal(size=(128, 1, 8, 8))
     labels = scans > 1 if has_masks else draws.multinomial(1, [0.9, 0.1, 0], 128)
     own = OneSite(
-        job_of(build, {"has_masks": has_masks}, {"one_model": True}, **keys), scans, labels
+        job_of(build, {"has_masks": has_masks, **(options or {})}, {"one_model": True}, **keys),
+        scans,
+        labels,
     )
     total = own.trunk.add(None, [(1.0, own.step()[1])])
     after = own.trunk.advance(own.trunk_part, total, RoundFacts(1, 1, 1.0, 0.0, 0.5))
@@ -57,6 +75,20 @@ def test_a_rate_of_zero_freezes_the_one_models_pretrained_head():
 @pytest.mark.parametrize("has_masks", [False, True])
 def test_a_class_that_no_study_had_is_not_taught_to_the_one_model(has_masks):
     assert after_a_round(has_masks)[1][TAUGHT].tolist() == [1, 1, 0]
+
+
+@pytest.mark.parametrize(
+    ("loss", "biases", "taught"),
+    [
+        ("smoothed", [9.0, 3, 0], [0, 0, 0]),
+        ("smoothed", [0.0, 0, 0], [1, 1, 0]),
+        ("weighted", [9.0, 3, 0], [1, 1, 0]),
+        ("dice", [3.0, -3, 3], [1, 0, 0]),
+    ],
+)
+def test_nor_by_a_loss_that_pulls_up_other_classes(loss, biases, taught):
+    after = after_a_round(loss == "dice", {"loss": loss, "biases": biases})[1]
+    assert after[TAUGHT].tolist() == taught
 
 
 def test_an_optimiser_that_clips_does_not_pass_the_variables_on_to_the_trunk():

@@ -26,17 +26,26 @@ _FIXED_FROM = 0.8  # the job's progress
 _STEP_SHARE = 0.05  # of the running statistics, which each step replaces
 _MOST_DEVIATIONS = 10  # by which one batch counts as differing, so that no one scan spoils the pool
 _LEAST_VARIANCE = 1e-5
+_NEARLY = 0.5  # a difference of probabilities. It suits label smoothing of up to one half.
 
 
-def taught_by(logit_gradient: Tensor, are_exclusive: bool) -> Tensor:
+def taught_by(logit_gradient: Tensor, are_exclusive: bool, logits: Tensor | None = None) -> Tensor:
     """Returns for each output whether a label is behind this gradient. A server sees no label.
 
     A softmax gives every class a gradient. The labelled class is the one that is pulled up most.
+    Some losses break that rule, and for those the `logits` must be given. Label smoothing pulls up
+    the other classes once the model is sure, so only a class that is nearly the likeliest counts. A
+    Dice loss pulls in proportion to a class's probability, so the class must lead without that too.
     """
     by_output = logit_gradient.movedim(1, 0).flatten(1)
     if not are_exclusive:
         return by_output.any(1)
-    return ((by_output == by_output.amin(0)) & (by_output < 0)).any(1)
+    is_labelled = (by_output == by_output.amin(0)) & (by_output < 0)
+    if logits is not None:
+        chances = logits.softmax(1).movedim(1, 0).flatten(1).clamp(min=1e-30)
+        relative = by_output / chances
+        is_labelled &= (relative == relative.amin(0)) & (chances > chances.amax(0) - _NEARLY)
+    return is_labelled.any(1)
 
 
 def report(trunk: Part, weights: Tensors, measured: Tensors, has_label: Tensor) -> Tensors:

@@ -139,6 +139,10 @@ class Trunk:
         """Begins a pass. If it `may_overwrite` the activations, their gradient may replace them."""
         if HALTED in (weights := self._weights(served)):
             raise NonFiniteError("the trunk has skipped a round, whose result was not finite")
+        network, as_logits = self._network, None
+        shapes = network.logit_shape, network.label_shape
+        if network.choice.one_model and network.ending.pulls_other_classes(*shapes):
+            as_logits = network.ending.in_training.as_logits
         with self._precision():
             return _Pass(
                 self._network,
@@ -147,6 +151,7 @@ class Trunk:
                 self._centring,
                 self._pack,
                 may_overwrite,
+                as_logits,
             )
 
     @_users_code()
@@ -339,6 +344,7 @@ class _Pass:
         centring: float,
         pack_gradient: Callable[[Arrays, Allocate], memoryview],
         may_overwrite: bool,
+        as_logits: Callable[[torch.Tensor], torch.Tensor] | None,  # if `taught_by` needs them
     ) -> None:
         received = network.wire.unpack(activations).requires_grad_(network.cut.has_gradient)
         spare = giving_up(received if may_overwrite else None)
@@ -348,7 +354,7 @@ class _Pass:
         require_finite("the activations or the trunk's features are", [forward.output])
         self._held = [(received, forward, network.wire.bitmaps_in(activations), spare, weights)]
         self._network, self._centring, self._pack = network, centring, pack_gradient
-        self.gradient_norm = 0.0
+        self._as_logits, self.gradient_norm = as_logits, 0.0
         self.features = bytes(to_wire(forward.output))
 
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
@@ -366,7 +372,8 @@ class _Pass:
         pulled = from_wire(feature_gradient, network.feature_shape)
         if network.choice.one_model:
             chooses = network.ending.are_exclusive and network.arithmetic > SECOND.arithmetic
-            taught = pooling.taught_by(pulled, bool(chooses))
+            logits = self._as_logits(forward.output.detach()) if self._as_logits else None
+            taught = pooling.taught_by(pulled, bool(chooses), logits)
             reported = pooling.report(network.trunk, weights, forward.statistics, taught)
         if self._centring and not is_missing(pulled):
             pulled = pulled.sub(pulled.mean(0), alpha=self._centring)

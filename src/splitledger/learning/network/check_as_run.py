@@ -79,7 +79,14 @@ def _check_draws_apart(network: BuiltNetwork) -> None:
     if not network.choice.cut_after:
         return
     modules = nn.ModuleDict(as_cut(network.choice, network.setting).parts).modules()
-    drawn = [node for each in modules if isinstance(each, Piece) for node in each.draws]
+    pieces = [each for each in modules if isinstance(each, Piece)]
+    if rewinding := {layer for each in pieces for layer in each.rewinding}:
+        whose = f"`{layer}`" if (layer := min(rewinding)) else "the model"
+        raise CutError(
+            f"the `forward` of {whose} seeds or rewinds torch's generator, which a trace loses",
+            "Move that code, with the draws that depend on it, into a layer of its own.",
+        )
+    drawn = [node for each in pieces for node in each.draws]
     if len(set(drawn)) < len(drawn):
         raise CutError(
             "two parts use the same random number, which each would draw anew",

@@ -17,6 +17,8 @@ from splitledger.learning.augmentation import augmented, state_of
 from splitledger.learning.network.building import BuiltNetwork, blamed, fault
 from splitledger.learning.network.definition import Augment, Schedule
 from splitledger.learning.studies import Batch
+from splitledger.learning.tasks.regression import Regression
+from splitledger.learning.tensors import pull_back
 from splitledger.protocol.models import Measure
 from splitledger.protocol.steps import digest
 
@@ -95,6 +97,14 @@ def _check_answers(
             raise ValueError("its answers differ the second time")
         network.ending.training_loss(epsilon)(logits.clone(), torch.tensor(first))
         is_biased = network.ending.weighs_both_answers and not _adds_up_over_labels(network)
+        misses_the_mean = _stretches_answers(network) and not _seeks_the_mean(network)
+    if misses_the_mean:
+        raise fault(
+            network.choice,
+            "the loss does not seek the labels' mean, which is all that `privacy.label_epsilon` "
+            "keeps of a measurement. An absolute or a Huber loss would learn values near `low` or "
+            "`high`. Use a squared error, or remove `loss`.",
+        )
     if is_biased:
         raise fault(
             network.choice,
@@ -102,6 +112,30 @@ def _check_answers(
             "noise of `privacy.label_epsilon`. Use such a loss, as a weighted or a focal "
             "cross-entropy is, or remove `loss`.",
         )
+
+
+def _stretches_answers(network: BuiltNetwork) -> bool:
+    is_new = network.arithmetic > SECOND.arithmetic  # a stored job must still resume
+    return is_new and type(network.task).loss_of_answers is Regression.loss_of_answers
+
+
+def _seeks_the_mean(network: BuiltNetwork) -> bool:
+    """If it does, a label pulls as the two ends of its range do on average."""
+    task = network.task
+    assert isinstance(task, Regression)
+    shape = (_MADE_UP_STUDIES, *network.logit_shape)
+    logits = torch.tensor(4 * draws.uniform(shape, "logits") - 2).requires_grad_()
+    low, high = (
+        torch.tensor(end).expand(len(logits), *network.label_shape) for end in task.ranges.values()
+    )
+
+    def pull(share: float) -> Tensor:
+        with torch.enable_grad():
+            loss = network.loss(logits.clone(), low.lerp(high, share))
+            return pull_back([(loss, torch.ones(()))], {"": logits})[""]
+
+    ends = pull(0), pull(1)
+    return not pull(0.3).dist(ends[0].lerp(ends[1], 0.3)) > 0.01 * ends[0].dist(ends[1])
 
 
 def _adds_up_over_labels(network: BuiltNetwork) -> bool:

@@ -9,10 +9,12 @@ positions, is computed by the part that uses it, and so crosses nothing.
 The result is three ordinary modules, which hold the model's own layers under their own names.
 """
 
+import contextlib
 import difflib
 import math
 import operator
-from collections.abc import Iterable
+import threading
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -26,6 +28,7 @@ from splitledger.learning.network.recording import (
     Source,
     UntraceableError,
     ancestors,
+    autocast_now,
     mapped,
     record,
     tensors_in,
@@ -33,6 +36,23 @@ from splitledger.learning.network.recording import (
 
 LISTING = "`splitledger cuts JOB.toml` lists the layers after which the model can be cut."
 _PARTS = ("bottom", "trunk", "head")
+
+
+class _Thread(threading.local):
+    keeps_autocast = True
+
+
+_this_thread = _Thread()
+
+
+@contextlib.contextmanager
+def keeping_autocast(is_wanted: bool) -> Iterator[None]:
+    """Until release 0.3.0, the parts ignored any `torch.autocast` in a recorded `forward`."""
+    before, _this_thread.keeps_autocast = _this_thread.keeps_autocast, is_wanted
+    try:
+        yield
+    finally:
+        _this_thread.keeps_autocast = before
 
 
 class CutError(BadInputError):
@@ -126,6 +146,12 @@ class Piece(nn.Module):
         """Those of its calls that drew random numbers when the model was recorded."""
         nodes = (node for program in self._programs.values() for node in program.nodes)
         return {node for node in nodes if node.meta.get("draws")}
+
+    @property
+    def rewinding(self) -> set[str]:
+        """The opened modules that set the random generator, in a mode in which this part draws."""
+        drawing = (each for each in self._programs.values() if self.draws.intersection(each.nodes))
+        return {layer for program in drawing for layer in program.recording.rewinding}
 
     def tensors_in(self, payload: Tensor) -> list[Tensor]:
         """Those of which it has made this output."""
@@ -325,9 +351,15 @@ def _computed(node: fx.Node, layers: nn.Module, values: dict[fx.Node, Any]) -> A
         return target
     call = node.args, node.kwargs
     args, kwargs = mapped(lambda each: values[each] if isinstance(each, fx.Node) else each, call)
-    if node.meta["grad"]:
-        return target(*args, **kwargs)
-    with torch.no_grad():
+    with contextlib.ExitStack() as modes:
+        if not node.meta["grad"]:
+            modes.enter_context(torch.no_grad())
+        if (
+            "autocast" in node.meta
+            and _this_thread.keeps_autocast
+            and (kind := node.meta["autocast"]) != autocast_now()
+        ):
+            modes.enter_context(torch.autocast("cpu", kind, enabled=kind is not None))
         return target(*args, **kwargs)
 
 

@@ -10,23 +10,25 @@ from torch import Tensor
 from splitledger.config.network import OutputKind
 from splitledger.config.versions import SECOND
 from splitledger.errors import is_passing
-from splitledger.learning import draws
+from splitledger.learning import draws, pooling
 from splitledger.learning.losses import Loss, loss_of_known_labels
 from splitledger.learning.network.isolation import isolated
 from splitledger.learning.network.one_model import OF_THE_HEAD
 from splitledger.learning.network.parts import Part, Skips
 from splitledger.learning.network.views import REGRESSION
 from splitledger.learning.outputs import AS_THEY_ARE, Outputs, told_from
+from splitledger.learning.studies import Shape
 from splitledger.learning.tasks.classes import Classes
 from splitledger.learning.tasks.findings import Findings, unbiased
 from splitledger.learning.tasks.regression import Regression
 from splitledger.learning.tasks.segmentation import Segmentation
 from splitledger.learning.tasks.task import Task
+from splitledger.learning.tensors import pull_back
 
 _OF_PROBABILITIES = Findings, Classes, Segmentation
 _SPREADS = 10.0, 1.0, 100.0, 0.1  # of the noise in a trial. A deep head overflows with the wider.
 _MOST_TRIALS = 48
-_ENOUGH_VALUES = 4096
+_ENOUGH_VALUES, _MOST_STUDIES = 4096, 64
 
 
 class Ending:
@@ -52,6 +54,7 @@ class Ending:
         has_probabilities = isinstance(task, _OF_PROBABILITIES)
         self.are_exclusive = not isinstance(task, Findings) if has_probabilities else None
         self._told = functools.cache(self._tell)
+        self.pulls_other_classes = functools.cache(self._pulls_other_classes)
         self._has_users_loss = bool(loss) or type(task) not in (*_OF_PROBABILITIES, Regression)
 
     @property
@@ -105,6 +108,35 @@ class Ending:
         if not self._has_users_loss:
             return loss
         return isolated(loss, keys_draws=self._arithmetic > SECOND.arithmetic)
+
+    def _pulls_other_classes(self, logit_shape: Shape, label_shape: Shape) -> bool:
+        """Whether the loss can make a class that no label has look labelled to a trunk server."""
+        if (
+            not (self.are_exclusive and self._has_users_loss)
+            or self._arithmetic <= SECOND.arithmetic
+        ):
+            return False
+        studies = max(2, min(_MOST_STUDIES, _ENOUGH_VALUES // math.prod(logit_shape)))
+        drawn = draws.uniform((studies, 1, *label_shape[1:]), "made-up classes")
+        labels = torch.tensor(drawn * (logit_shape[0] - 1)).floor()  # any class but the last
+        labels[0] = 0
+        if self._task.label_kind != "mask":
+            labels = (labels == torch.arange(logit_shape[0])).float()
+        for trial in range(len(_SPREADS)):
+            logits = _with_noise(torch.zeros(studies, *logit_shape), "logits", trial)
+            logits[0, 0] += 3 * _SPREADS[0]  # so that one study is sure, and right
+            outputs = self.in_training.of_logits(logits).requires_grad_()
+            try:
+                with torch.enable_grad():
+                    loss = self.training_loss()(outputs.clone(), labels.clone())
+                    pulled = pull_back([(loss, torch.ones(()))], {"": outputs})[""]
+            except Exception as error:  # it need not take such values, or so many studies
+                if is_passing(error):
+                    raise
+                return True
+            if pooling.taught_by(pulled, True)[-1]:
+                return True
+        return False
 
     def _tell(self, training: bool) -> Outputs | None:
         if self._made_up is None:

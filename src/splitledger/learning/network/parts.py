@@ -37,7 +37,7 @@ from splitledger.errors import BadInputError
 from splitledger.learning import draws
 from splitledger.learning.chains.rectified import join_first_layers
 from splitledger.learning.chains.routing import using_chains
-from splitledger.learning.network.cutting import Piece
+from splitledger.learning.network.cutting import Piece, keeping_autocast
 from splitledger.learning.network.definition import PartName
 from splitledger.learning.network.isolation import alone
 from splitledger.learning.network.torch_draws import NoDraws, draws_of
@@ -212,7 +212,12 @@ class Part:
 
 @contextlib.contextmanager
 def _kernels_of(arithmetic: int) -> Iterator[None]:
-    with using_chains(arithmetic > FIRST.arithmetic), mending_norms(arithmetic > SECOND.arithmetic):
+    is_new = arithmetic > SECOND.arithmetic
+    with (
+        using_chains(arithmetic > FIRST.arithmetic),
+        mending_norms(is_new),
+        keeping_autocast(is_new),
+    ):
         yield
 
 

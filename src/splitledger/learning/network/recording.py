@@ -23,7 +23,7 @@ import torch
 from torch import Tensor, fx, nn
 from torch.overrides import TorchFunctionMode
 
-from splitledger.learning.network.torch_draws import KeyedDraws
+from splitledger.learning.network.torch_draws import AsTheDefault, rewinds_so_far
 from splitledger.learning.tensors import tensors_of
 
 BATCHES = (2, 3)  # BatchNorm may need more than one study
@@ -58,6 +58,7 @@ class Recording(NamedTuple):
     output: fx.Node
     returns: dict[str, list[int]]  # each time that a layer returned: the `place` of the next node
     training: dict[str, bool]  # each module's mode, as a model may keep some in `eval`
+    rewinding: set[str]  # the opened modules that set the random generator, which no node does
 
 
 def record(
@@ -71,7 +72,8 @@ def record(
     needed = ancestors([output])
     nodes = [node for node in first.graph.nodes if node in needed]
     modes = {name: module.training for name, module in first.model.named_modules()}
-    return Recording(nodes, first.scans, first.studies, output, dict(first.returns), modes)
+    ends = first.scans, first.studies, output
+    return Recording(nodes, *ends, dict(first.returns), modes, first.rewinding)
 
 
 def ancestors(nodes: Collection[fx.Node], known: Collection[fx.Node] = ()) -> set[fx.Node]:
@@ -112,7 +114,9 @@ class _Recorder(TorchFunctionMode):
         super().__init__()
         self.model = copy.deepcopy(model)  # weights too, which `train` or `forward` may write to
         self.model.train(training)
-        self.graph, self._chance = fx.Graph(), KeyedDraws("recording")
+        self.graph, self._chance = fx.Graph(), AsTheDefault("recording")
+        self.rewinding, self._rewinds = set[str](), rewinds_so_far()
+        self._outer_autocasts = _autocasts_entered()
         self.returns: dict[str, list[int]] = collections.defaultdict(list)
         self._opened = {"", *opened}
         self._running = [""]  # the modules that have been called and have yet to return
@@ -137,6 +141,7 @@ class _Recorder(TorchFunctionMode):
             self._sources[_memory(scans)] = Source.SCANS
             with self:
                 result = self.model(scans)
+        self._note_rewinding()
         output = self._argument(next(iter(tensors_in(result)), None))
         if not isinstance(output, fx.Node):
             raise UntraceableError("", f"returns a {type(result).__name__}, and not its logits")
@@ -173,6 +178,7 @@ class _Recorder(TorchFunctionMode):
             self._sources[memory] = max(self._sources.get(memory, Source.CONSTANTS), *sources)
 
     def _enter(self, name: str, _: nn.Module, args: Any, kwargs: Any) -> None:
+        self._note_rewinding()
         self._running.append(name)
         if not self._closed_call and name not in self._opened:
             with torch._C.DisableTorchFunction():
@@ -181,6 +187,7 @@ class _Recorder(TorchFunctionMode):
             self._closed_depth = len(self._running)
 
     def _leave(self, name: str, _: nn.Module, __: Any, result: Any) -> Any:
+        self._note_rewinding()
         if self._closed_call and len(self._running) == self._closed_depth:
             with torch._C.DisableTorchFunction():
                 result = self._note("call_module", name, *self._closed_call, result)
@@ -189,6 +196,11 @@ class _Recorder(TorchFunctionMode):
         if not self._closed_call:
             self.returns[name].append(len(self.graph.nodes))
         return result
+
+    def _note_rewinding(self) -> None:
+        before, self._rewinds = self._rewinds, rewinds_so_far()
+        if self._rewinds > before and not self._closed_call:
+            self.rewinding.add(self._running[-1])
 
     def _note(self, op: str, target: Any, call: Any, versions: dict[int, int], result: Any) -> Any:
         written = {_memory(t) for t in tensors_in(call) if t._version != versions[id(t)]}
@@ -221,6 +233,8 @@ class _Recorder(TorchFunctionMode):
         node = self.graph.create_node(op, target, args, kwargs, name=f"node_{place}")
         caller = self._running[-2 if self._closed_call else -1]
         node.meta |= {"place": place, "caller": caller, "grad": torch.is_grad_enabled()}
+        if _autocasts_entered() > self._outer_autocasts:
+            node.meta["autocast"] = autocast_now()
         node.meta["draws"], self._chance.has_drawn = self._chance.has_drawn, False
         return node
 
@@ -231,6 +245,16 @@ class _Recorder(TorchFunctionMode):
 
     def _source(self, tensor: Tensor) -> Source:
         return self._sources.get(_memory(tensor), self._from_outside)
+
+
+def autocast_now() -> torch.dtype | None:
+    return torch.get_autocast_dtype("cpu") if torch.is_autocast_enabled("cpu") else None
+
+
+def _autocasts_entered() -> int:
+    """One that turns autocast off changes nothing here, but does in a trunk of bfloat16."""
+    torch.autocast_increment_nesting()
+    return torch.autocast_decrement_nesting()
 
 
 def _merge(node: fx.Node, other: fx.Node, studies: fx.Node) -> None:

@@ -62,13 +62,19 @@ class AsTheDefault(KeyedDraws):  # type: ignore[no-untyped-call]
 
 
 class _Default(threading.local):
-    generator = torch.default_generator
+    generator, rewinds = torch.default_generator, 0
 
     def __getattr__(self, name: str) -> Any:
+        self.rewinds += name in ("set_state", "manual_seed")
         return getattr(self.generator, name)
 
 
 _default = _Default()
+
+
+def rewinds_so_far() -> int:
+    """Counts how often this thread has set the generator of an `AsTheDefault`."""
+    return _default.rewinds
 
 
 def draws_of(arithmetic: int) -> type[KeyedDraws]:
