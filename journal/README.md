@@ -62,6 +62,7 @@ Other pages have [the targets that we missed](missed-targets.md), [how long the 
 | [A step's processor time](processor-time.md) | all those changes, timed together | the same job on 0.2.0 |
 | [Gradients](gradients.md) | chunks, teams of three, and awaited forks | two copies; direct writes for every copy |
 | [Busy cores](busy-cores.md) | settings chosen from the network and the machines | fixed defaults |
+| [What privacy leaves open](what-privacy-leaves-open.md) | four caveats stay | scores on randomised labels; a sealed node file |
 | [Detours](detours.md) | a member carries a connection round a cut link, if training would otherwise stop | electing another coordinator; gradients in the ledger |
 | [Slow nodes](slow-nodes.md) | one comparison of the chores that all peers do | a node that judges itself |
 | [Rooms and workspaces](rooms-and-workspaces.md) | a late pass holds only its activations | holding its graph too |

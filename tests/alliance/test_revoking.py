@@ -43,7 +43,7 @@ from splitledger.transport.door import Door
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import watch
 from tests.alliance.kits import Kits
-from tests.clusters import splitledger
+from tests.clusters import splitledger, wait_until
 from tests.installation.lonely import extend
 
 THIEF, SERVERS = "operator-two", ("trunk-0", "trunk-1")
@@ -408,8 +408,7 @@ def test_a_second_signature_does_not_make_the_newest_certificate_an_older_one(tm
     copy = Copy(folder.node_file("operator"))
     said = Serving(copy.config.run, 1, bytes(16), (), False, bytes(16))
     asyncio.run(extend(folder, copy, signed(said, twin, read_key(own.key))))
-    issued = issuers.issued("hospital-0")
-    assert copy.queue.servings and not commands._also_doomed(folder, "hospital-0", issued, True)
+    assert copy.queue.servings and not commands._also_doomed(folder, "hospital-0", issuers, True)
 
 
 @pytest.mark.parametrize("is_renewed", [False, True])
@@ -437,3 +436,17 @@ def test_a_backup_with_one_certificate_revokes_it_if_the_queue_has_a_newer(
         commands.revoke(kits.root, "trunk-2", keep_newest=True)
     revoked = [each.serial_number for each in x509.load_der_x509_crl(own.revoked().core)]
     assert revoked == [own.issued("trunk-2")[0].serial] * is_renewed
+
+
+def test_revoke_finds_at_the_servers_a_members_certificate_that_the_folder_lacks(tmp_path) -> None:
+    with Kits(tmp_path, "studies = [64]", "trunk_servers = 2") as kits:
+        kits.provision("--trial")
+        own, member = Authorities(kits.root / "authorities"), "ledger-0"
+        renewed = own.issue(member, kits.credentials(member).folder, [kits.hosts[member]])
+        (kits.root / f"authorities/issued/{member}.1.pem").unlink()
+        kits.start(*kits.job.servers, *kits.job.members, command="serve")
+        wait_until(lambda: not splitledger("status", kits.root, status=None).returncode)
+        wait_until(lambda: member in (kits.status()["trunk-0"] or {}).get("releases", ()))
+        splitledger("certificate", "revoke", kits.root, member)
+    revoked = {each.serial_number for each in x509.load_der_x509_crl(own.revoked().core)}
+    assert Certificate.read(renewed.certificate).serial in revoked and len(revoked) == 2

@@ -216,7 +216,7 @@ def revoke(
     with authorities.changing:  # so that an older list overtakes no newer one
         has_heard, servers = revoke_all(doomed)
         # Only now is the queue up to date. To ask for it first would let a thief hold this up.
-        if more := _also_doomed(folder, node, authorities.issued(node), keep_newest):
+        if more := _also_doomed(folder, node, authorities, keep_newest):
             doomed += more
             has_heard, servers = revoke_all(more)
     if not doomed:
@@ -265,21 +265,30 @@ def list_(root: Home) -> None:
 
 
 def _also_doomed(
-    folder: RunFolder, node: str, issued: "list[Certificate]", keep_newest: bool
+    folder: RunFolder, node: str, authorities: "Authorities", keep_newest: bool
 ) -> "list[Certificate]":
-    """The folder may be an old copy, but each notice in the queue has its signer's certificate."""
-    from splitledger.identity.certificates import Certificate
+    """The folder may be an old copy, but the queue and the servers have seen later certificates."""
     from splitledger.installation.commands import open_copy
+    from splitledger.operations.operator import Operator
+    from splitledger.protocol.messages import Revoked
+    from splitledger.protocol.release import QUEUE
     from splitledger.storage.queue_log import loose_notices, notices_in
+
+    async def shown_to_servers() -> set[bytes]:
+        with contextlib.closing(Operator(folder.node(OPERATOR), QUEUE)) as operator:
+            operator.network.learn(copy.servers)
+            asking = (operator.ask(each, authorities.revoked(), Revoked) for each in copy.servers)
+            told = filter(None, await asyncio.gather(*asking))
+            return {each for answer in told for each in answer.certificates}
 
     if folder.is_on_one_machine:
         return []
     copy = open_copy(folder.root)
     notices = *notices_in(copy.queue), *loose_notices(copy.kit.queue)
     signers = {each.certificate for each in notices if copy.queue.signer_of(each)}
-    own = {each for each in signers if Certificate.from_der(each).name == node}
+    seen, issued = signers | asyncio.run(shown_to_servers()), authorities.issued(node)
     # By serial number, as anybody can give a certificate a second valid signature.
-    found = {each.serial: each for each in map(Certificate.from_der, own)}
+    found = {each.serial: each for each in authorities.own_among(seen, node)}
     unknown = [found[serial] for serial in found.keys() - {each.serial for each in issued}]
     if not keep_newest:
         return unknown

@@ -12,15 +12,17 @@ ledger, and whose certificates are no good for a server.
     issued/NAME.N.pem           every certificate ever signed, so that it can be revoked
 """
 
+import contextlib
 import datetime
 import ipaddress
 import itertools
 import secrets
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 
 import filelock
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID
@@ -129,6 +131,15 @@ class Authorities:
                 f"replaced. Have {name} run `splitledger certificate request KIT --used-kit`, and "
                 "sign the file that it writes."
             )
+
+    def own_among(self, contents: Iterable[bytes], name: str) -> Iterator[Certificate]:
+        """Yields those that are certificates of that name, and that its authority has signed."""
+        issuer = self._certificate(_kind(name)).signed
+        for content in contents:
+            with contextlib.suppress(ValueError, x509.InvalidVersion, InvalidSignature):
+                (found := Certificate.from_der(content)).signed.verify_directly_issued_by(issuer)
+                if found.name == name:
+                    yield found
 
     def superseded(self, name: str) -> list[Certificate]:
         """Returns those for other keys than the newest. One request may have been signed twice."""

@@ -99,6 +99,7 @@ class Revocations:
         self._unsaved: dict[RevokedList | Succession, int] = {}  # with the failed writes
         self.told_by: dict[str, float] = {}  # when this process last took each node's lists
         self._nonces: dict[str, bytes] = {}  # of the servers and members that have called
+        self.shown: dict[int, Certificate] = {}  # by this process's peers, by serial number
         self._summons = b""  # the operator's last, for those
 
     @property
@@ -183,7 +184,9 @@ class Revocations:
 
     def _answer_to(self, opening: AskRevoked | SwapRevoked | Revoked) -> Revoked:
         if isinstance(opening, Revoked):
-            return replace(self.lists, nonces=[self.succession.nonce, *self._nonces.values()])
+            nonces = [self.succession.nonce, *self._nonces.values()]
+            shown = [each.der for each in self.shown.values()]
+            return replace(self.lists, nonces=nonces, certificates=shown)
         return replace(self.lists, summons=self._summons * isinstance(opening, SwapRevoked))
 
     def guard(self, context: ssl.SSLContext) -> ssl.SSLContext:

@@ -35,7 +35,7 @@ class Trust:
 
     def admit(self, channel: TlsChannel, shown: Certificate) -> bool:
         """Notes the certificate that a new connection's peer has shown. Returns `holds`."""
-        self._peers[channel] = shown
+        self._peers[channel] = self.revocations.shown[shown.serial] = shown
         return self.holds(channel)
 
     def holds(self, channel: TlsChannel) -> bool:
