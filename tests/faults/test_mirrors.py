@@ -111,7 +111,7 @@ def test_a_run_ends_only_after_its_last_pruning(tmp_path: Path) -> None:
     old_sum = blob_path(folder.state("trunk-0"), Blob("sum", "1", bytes(16)))
     old_sum.parent.mkdir(parents=True)
     old_sum.touch()
-    statuses = {"trunk-0": mock.Mock(position=9, to_be_pruned=16, retired=[])}
+    statuses = {"trunk-0": mock.Mock(position=9, spared=[], to_be_pruned=16, retired=[])}
     operator = mock.Mock(survey=mock.AsyncMock(return_value=statuses))
 
     async def finish() -> None:

@@ -18,8 +18,7 @@ from splitledger.protocol.disk_needs import DiskNeeds
 from splitledger.trunk.aggregation import pruning
 from splitledger.trunk.membership import room
 from tests.simulation.machines import Alliance, Machine
-from tests.simulation.run import simulate
-from tests.simulation.shape import MIRRORED_SEEDS
+from tests.simulation.run import MIRRORED_SEEDS, simulate
 from tests.simulation.test_mirror_losses import restart
 from tests.simulation.test_recoveries import run_for
 from tests.simulation.test_snapshot_losses import serving

@@ -21,6 +21,7 @@ from splitledger.protocol.budget import Budget, bytes_for_passes, most_shares, r
 from splitledger.protocol.entries import (
     Add,
     Begin,
+    Join,
     NoScore,
     Order,
     Part,
@@ -352,9 +353,11 @@ class TrunkServer(Keeper):
         if request.seen:
             await self._require_log_with(*request.seen)
         is_wanted = role_of(channel.peer) != "hospital" or await self._screen(channel.peer, entry)
-        if is_wanted and (no := await self._room.objection_to(request)):
-            await channel.send(no)
-            return
+        if is_wanted and isinstance(entry, Join):
+            objection = await self._room.objection_to(entry, request.does_without)
+            if objection:
+                await channel.send(objection)
+                return
         if is_wanted and isinstance(entry, Part) and entry.statistics:
             await self._statistics.keep_for_good(entry.party, entry.snapshot, entry.statistics)
         is_able = self._reader.ready or isinstance(entry, Add)  # all the others may have left

@@ -20,7 +20,7 @@ from splitledger.config.timing import ANSWER_S, ROOM_EVERY_S
 from splitledger.config.versions import FIRST
 from splitledger.protocol.disk_needs import DiskNeeds, reserve_bytes, spelt
 from splitledger.protocol.entries import Join
-from splitledger.protocol.messages import Disk, Examine, Examined, NoRoom, Propose
+from splitledger.protocol.messages import Disk, Examine, Examined, NoRoom
 from splitledger.protocol.ports import DeclinedError, LinkError, Network
 from splitledger.protocol.rounds import rounds_within
 from splitledger.protocol.state import State
@@ -94,12 +94,10 @@ class Room:
         self._has_had_room |= 2 * held <= fitting or self._state.pruned > 0
         return fitting if self._has_had_room or self._lately.is_complete else None
 
-    async def objection_to(self, request: Propose) -> NoRoom | None:
+    async def objection_to(self, join: Join, does_without: bool) -> NoRoom | None:
         """Says why the history could not fit if this hospital took part."""
-        state, join = self._state, request.entry
-        if not isinstance(join, Join):
-            return None
-        is_pruned = join.has_mirror or bool(request.does_without and self._job.disks.history_mib)
+        state = self._state
+        is_pruned = join.has_mirror or bool(does_without and self._job.disks.history_mib)
         if state.rules == FIRST.rules or join.incarnation > 1 or self._needs.is_small:
             return None
         await self._survey()

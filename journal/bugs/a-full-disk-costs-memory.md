@@ -1,0 +1,9 @@
+# Open: a server can exceed its memory budget by more than a quarter
+
+**How it shows.** With a budget under 128 MiB, that was [measured](../missed-targets.md). With a full disk it follows from the code: old versions and
+fetched sums of over 6 MiB cannot be set aside on the disk, and so lie in memory that the budget does not count.
+
+**Why it is open.** No fix was tried. To wait for room would stop the snapshot by which the disk is freed. To count those buffers would refuse
+budgets that work well while the disk has room.
+
+**Test.** `test_what_a_full_disk_cannot_take_stays_out_of_uncounted_memory` in `tests/trunk/test_open_limits.py`, which is expected to fail.
