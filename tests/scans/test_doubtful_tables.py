@@ -198,6 +198,14 @@ def test_a_study_keeps_the_labels_of_a_view_that_is_left_out(home):
     assert_labels(read(home, table, VIEWS, only={"view": "PA"}, blank="absent"), [[0, 1]])
 
 
+@pytest.mark.parametrize(("blank", "draft"), [("NA", ""), ("", "\n1,P,1,PA,draft,1,0,0")])
+def test_it_keeps_that_views_side_too_also_beside_a_draft_or_words_for_no_value(home, blank, draft):
+    table = "file,patient,study,view,report,effusion,mass,held_out\n0,P,1,LL,final,0,1,1"
+    table += f"\n1,P,1,PA,final,{blank},{blank},{blank}{draft}"
+    [study] = read(home, table, VIEWS, only={"view": "PA", "report": "final"}, blank="absent")
+    assert study.labels.tolist() == [0, 1] and study.is_held_out
+
+
 def test_neither_a_draft_nor_another_patient_lends_a_label(home, monkeypatch):
     monkeypatch.setattr(sources.dicom, "patient_id", lambda path: path.stem)
     for left_out in "01":

@@ -37,6 +37,18 @@ def chosen(
     return rows
 
 
+def among_reports(
+    sheet: Sheet, rows: list[tuple[int, Row]], only: Mapping[str, Choices], file_column: str
+) -> dict[str, Choices]:
+    """Returns the choices among a file's rows, such as its drafts. The others choose files."""
+    files = {row[file_column] for _, row in rows}
+
+    def varies_within_a_file(column: str) -> bool:
+        return len({(row[file_column], cells.folded(row[column])) for _, row in rows}) > len(files)
+
+    return {name: each for name, each in only.items() if varies_within_a_file(sheet.find([name]))}
+
+
 def _fill_in(rows: list[Row], column: str, file_column: str) -> None:
     """Gives an empty cell the value of its file's other rows, so that no finding is lost."""
     is_blank = functools.cache(functools.partial(cells.is_blank, arithmetic=2))

@@ -96,8 +96,7 @@ class Table:
         for name in (name for name, found in self._variable_columns.items() if not found):
             fix = "Give each of the job's `network.variables` a column, which may be empty."
             raise self._sheet.lacks(f"`{name}`", fix)
-        chosen = {line for line, _ in self.rows}
-        self._left_out = [row for line, row in every if line not in chosen]
+        self._every = every
         self._held_out_column = ""
         if not wanted.is_for_a_test:  # which scores every row
             self._find_sides()
@@ -224,21 +223,30 @@ class Table:
         return merged
 
     def keep_labels_of_views_left_out(self, key_of: Callable[[Row], object]) -> None:
-        """`scans.only` may have left out the one view whose row has the study's labels."""
-        chosen = {row[self.file_column] for row in self._cells}
-        if not self._left_out or any(row[self.file_column] in chosen for row in self._left_out):
-            return  # it chooses among a file's reports, and the others must not count
+        """`scans.only` may have left out the one view whose row has the study's labels or side."""
+        if not self.unchosen_rows:
+            return
+        table, chosen = (self._sheet, self._every), {line for line, _ in self.rows}
+        reports = filters.among_reports(*table, self._scans.only or {}, self.file_column)
+        counting = filters.chosen(*table, reports, self.file_column, self._arithmetic)  # no drafts
+        left_out = [row for line, row in counting if line not in chosen]
         labels = [*filter(None, [self._names_column] if self._names_column else self._own_columns)]
         by_study = defaultdict[object, tuple[list[Row], list[Row]]](lambda: ([], []))
-        for side, rows in enumerate((self._cells, self._left_out)):
+        for side, rows in enumerate((self._cells, left_out)):
             for row in rows:
                 with contextlib.suppress(ValueError):  # which is raised again for a chosen row
                     by_study[key_of(row)][side].append(row)
-        columns = *labels, *self._variable_columns.values()
+        sides = [*filter(None, (self._held_out_column, self._split_column))]
+        columns = *labels, *self._variable_columns.values(), *sides
         for (own, others), column in itertools.product(by_study.values(), columns):
-            if own and not any(row[column] for row in own):
-                said = {row[column] for row in others} - {""}
-                own[0][column] = _UNKNOWN if len(said) > 1 else "".join(said)
+            if own and (said := self._said(others, column)) and not self._said(own, column):
+                if column in sides:
+                    said = {max(said, key=lambda cell: (self._is_marked(cell) is not False, cell))}
+                own[0][column] = _UNKNOWN if len(said) > 1 else said.pop()
+
+    def _said(self, rows: list[Row], column: str) -> set[str]:
+        given = {row[column] for row in rows}
+        return {cell for cell in given if self._has_a_value(cell, column) or self._is_unread(cell)}
 
     def require_names_mean_presence(self, files: list[list[Row]]) -> None:
         """Refuses rows such as `1.png,mass,0`, where another column says if a finding is there."""
