@@ -2,9 +2,9 @@
 
 import numpy as np
 import pytest
-from scipy.stats import binomtest
+from scipy.stats import binomtest, pearsonr
 
-from splitledger import Classes, Findings, Regression, Segmentation
+from splitledger import Classes, Findings, Measure, Regression, Segmentation
 from splitledger.learning.intervals import Estimate
 from splitledger.results.evaluation import page, tables
 from tests.evaluation.cohorts import AtAThreshold, Cohort, coverage
@@ -97,3 +97,17 @@ def test_one_patient_and_a_small_error_are_spelt_out() -> None:
     found = results(task := Regression(0, 1), np.array([[4.2e-4]]), np.zeros((1, 1)), np.arange(1))
     assert "1 study from 1 patient." in "".join(page._finding(task, "it", found["it"], []))
     assert tables.spelt(found["it"].figures["mae"]) == "0.00042"
+
+
+class Correlated(Regression):
+    metric = "pearson"
+
+    def measure(self, predictions, labels, findings):
+        value = pearsonr(predictions[:, 0], labels[:, 0]).statistic  # which raises for one study
+        return {"it": Measure(float(value), {"studies": len(labels)})}
+
+
+def test_a_metric_need_not_be_measurable_for_one_patient() -> None:
+    found = results(Correlated(0, 100), *Cohort(40).measurements(0))["it"]
+    value, low, high = found.figures["pearson"]
+    assert found.patients == {"studies": 40} and 0.6 < low < value < high < 1

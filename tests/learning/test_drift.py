@@ -109,3 +109,15 @@ def test_a_loss_of_any_scale_leaves_a_rare_finding_alone_and_cures_a_drift(optio
     batches = list(map(Scored, logits.split(32), labels.split(32)))
     found = checked_offsets(Metric(Findings(), FINDINGS), nn.BCEWithLogitsLoss(**option), batches)
     assert found[0] == 0 and found[2] == pytest.approx(-2.2, abs=0.2)
+
+
+def test_a_drift_is_cured_although_a_users_metric_fails_on_half_of_the_studies():
+    class Fussy(Classes):
+        def measure(self, predictions, labels, findings):
+            assert labels.any(0).all(), "a class is missing"
+            return super().measure(predictions, labels, findings)
+
+    labels = torch.eye(3)[[2, *[0, 0, 1] * 40]]
+    scored = [Scored(2 * labels + DRIFT, labels)]
+    offsets = checked_offsets(Metric(task := Fussy(), FINDINGS), task.loss, scored)
+    assert offsets[1] - offsets[0] > 4

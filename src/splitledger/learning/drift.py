@@ -22,7 +22,7 @@ from splitledger.learning.losses import Loss
 from splitledger.learning.offsets import Scored, fit_offsets, shifted, slopes_by_study, total_loss
 from splitledger.learning.tasks.classes import Classes
 from splitledger.learning.tasks.segmentation import Segmentation
-from splitledger.learning.tasks.task import Task
+from splitledger.learning.tasks.task import Task, if_measurable
 
 FEWEST_STUDIES = 8
 _FEWEST_SHOWING = 4  # studies that show a structure, for it to get an offset of its own
@@ -53,7 +53,7 @@ class Metric(NamedTuple):
             for logits, labels in batches
         ]
         predictions, labels = (torch.cat(each).numpy() for each in zip(*kept, strict=True))
-        measures = self.task.measure(predictions, labels, self.findings)
+        measures = if_measurable(self.task.measure, predictions, labels, self.findings)
         values = ((name, each.value) for name, each in measures.items())
         return {name: value for name, value in values if value is not None and math.isfinite(value)}
 

@@ -25,7 +25,7 @@ import numpy as np
 
 from splitledger.learning.studies import Indices
 from splitledger.learning.tasks.showing import Figure
-from splitledger.learning.tasks.task import Task
+from splitledger.learning.tasks.task import Task, if_measurable
 from splitledger.protocol.models import Measure
 
 RESAMPLES = 1000
@@ -55,6 +55,10 @@ def estimate(
 ) -> dict[str, Result]:
     """`groups` has a number for each study, which a patient's studies share."""
     key, (_, groups) = task.metric.lower(), np.unique(groups, return_inverse=True)
+    whole, measuring = (
+        measuring(np.arange(len(groups))),
+        functools.partial(if_measurable, measuring),
+    )
     drawn = collections.defaultdict[tuple[str, str], list[float]](list)
     for rows in _resamples(groups, resamples):
         for place, value in _measured(key, measuring(rows)).items():
@@ -88,8 +92,7 @@ def estimate(
             ends += _studentised(value, np.array(values), own, theirs, tail)
         return Estimate(value, min(ends), max(ends))
 
-    whole = measuring(np.arange(len(groups)))
-    patients, results = _Patients(key, measuring, groups), {}
+    patients, results = _Patients(key, measuring, groups, whole), {}
     for finding, measure in whole.items():
         values = {key: measure.value, **measure.others}
         figures = {name: with_interval(finding, name, value) for name, value in values.items()}
@@ -142,7 +145,10 @@ def _studentised(
 class _Patients:
     """Finds out whom each count and figure rests on, by measuring every patient alone."""
 
-    def __init__(self, key: str, measuring: Measuring, groups: Indices) -> None:
+    def __init__(
+        self, key: str, measuring: Measuring, groups: Indices, whole: Mapping[str, Measure]
+    ) -> None:
+        self._whole, self._most_studies = whole, np.sort(np.bincount(groups))[::-1].cumsum()
         self._key, self._measuring, self._groups = key, measuring, groups
         self._nobody = functools.partial(np.zeros, groups.max() + 1, bool)
         self._counted = collections.defaultdict[str, dict[str, np.ndarray]](
@@ -158,7 +164,12 @@ class _Patients:
                 self._measurable[place][patient] = True
 
     def by_kind(self, finding: str) -> dict[str, int]:
-        return {kind: int(has.sum()) for kind, has in self._counted[finding].items()}
+        """If no patient can be measured alone, it gives the fewest who could have the studies."""
+        fewest = {
+            kind: min(count, 1 + int(np.searchsorted(self._most_studies[:-1], count)))
+            for kind, count in self._whole[finding].counts.items()
+        }
+        return fewest | {kind: int(has.sum()) for kind, has in self._counted[finding].items()}
 
     def behind(self, finding: str, name: str, figure: Figure) -> int:
         """Counts the patients of a figure's denominator, or of the smallest group it compares."""

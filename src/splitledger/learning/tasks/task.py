@@ -8,14 +8,14 @@ for what is unknown. *Logits* are what the head gives, and *predictions* are wha
 """
 
 import abc
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import ClassVar, Literal
 
 import numpy as np
 import torch
 from torch import Tensor, nn
 
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, is_passing
 from splitledger.learning.losses import Loss
 from splitledger.learning.studies import Batch, Floats, Shape
 from splitledger.learning.tasks.showing import Figure, Plot
@@ -163,6 +163,18 @@ class Task(abc.ABC):
     def loss_of_answers(self, loss: Loss, epsilon: float) -> Loss:
         """Returns the loss for the noisy labels, given the `loss` for true labels."""
         return loss
+
+
+def if_measurable(
+    measure: Callable[..., Mapping[str, Measure]], *given: object
+) -> Mapping[str, Measure]:
+    """For a part of the studies. A user's metric may raise if that is small, or lacks a class."""
+    try:
+        return measure(*given)
+    except Exception as error:
+        if is_passing(error):
+            raise
+        return {}
 
 
 class Predicting(nn.Module):
