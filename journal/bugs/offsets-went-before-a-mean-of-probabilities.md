@@ -1,6 +1,6 @@
 # An export added the offsets before a mean of probabilities
 
-**Found by** a review of the export.
+**Found by** a review of the export, and by an independent test of a model with two views, whose mean is such a pooling.
 
 **How it showed.** If a head pooled after its sigmoid, the exported model's scores could differ from those of `predict`.
 

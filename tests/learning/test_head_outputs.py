@@ -139,6 +139,23 @@ def test_outputs_that_cannot_be_told_need_the_key():
     assert abs(own.predictions(own.state).mean() - 0.5) < 0.03
 
 
+def test_the_key_is_not_applied_to_the_logits_of_a_model_that_ends_otherwise_in_eval():
+    ending = network_of(site_of("sigmoid in eval", {"outputs": "probabilities"}).job).ending
+    assert (ending.in_training.kind, ending.in_scoring.kind) == ("logits", "probabilities")
+
+
+def build_headless(setting, ending):
+    model = build(setting, ending).model
+    return SplitNetwork(bottom=model[0], trunk=model[1:], head=nn.Identity(), input_shape=(1, 8, 8))
+
+
+@pytest.mark.parametrize("network", [{}, {"one_model": True}, {"views": 2}], ids=str)
+@pytest.mark.parametrize(("ending", "kind"), [("sigmoid", "probabilities"), ("findings", "logits")])
+def test_its_kind_is_told_if_the_trunk_has_the_last_layer(network, ending, kind):
+    job = job_of(build_headless, {"ending": ending}, network)
+    assert network_of(job, 3).ending.in_scoring.kind == kind
+
+
 class Ordinal(nn.Linear):
     def __init__(self):
         super().__init__(8, 1)

@@ -9,7 +9,7 @@ from splitledger import Classes, Segmentation, SplitNetwork
 from splitledger.config.training import Training
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.one_model import OF_THE_HEAD, TAUGHT
-from splitledger.learning.tensors import decode
+from splitledger.learning.tensors import decode, encode
 from splitledger.protocol.models import RoundFacts
 from tests.learning.one_site import OneSite, job_of
 
@@ -89,6 +89,18 @@ def test_a_class_that_no_study_had_is_not_taught_to_the_one_model(has_masks):
 def test_nor_by_a_loss_that_pulls_up_other_classes(loss, biases, taught):
     after = after_a_round(loss == "dice", {"loss": loss, "biases": biases})[1]
     assert after[TAUGHT].tolist() == taught
+
+
+@pytest.mark.parametrize("has_masks", [False, True])
+def test_a_hospital_scores_with_the_true_logit_of_a_class_that_no_study_had(has_masks):
+    job = job_of(build, {"has_masks": has_masks, "biases": [-5.0, -5, -9]}, {"one_model": True})
+    scans = np.random.default_rng(0).normal(size=(128, 1, 8, 8))
+    own, found = OneSite(job, scans, scans > 1 if has_masks else np.eye(3)[[0, 1] * 64]), []
+    for taught in [1.0, 1, 1], [1.0, 1, 0]:
+        own.served = encode(decode(own.served) | {TAUGHT: torch.tensor(taught)})
+        found.append(own.predictions(own.state))
+    np.testing.assert_allclose(*found, rtol=1e-5)
+    assert own.model(own.settled()).untrained.findings == ["c"]
 
 
 def test_an_optimiser_that_clips_does_not_pass_the_variables_on_to_the_trunk():

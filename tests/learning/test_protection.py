@@ -94,7 +94,6 @@ def test_a_hospital_trains_on_those_answers() -> None:
         (Classes(), [[1, 0], *[[0, 1]] * 4, *[[NAN, NAN]] * 5]),
     ],
 )
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_a_users_loss_sees_only_plain_labels_and_still_finds_the_truth(task, rows) -> None:
     def own_loss(logits, labels):
         assert {*labels.unique().tolist()} <= {0, 1}

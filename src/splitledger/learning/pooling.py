@@ -26,6 +26,7 @@ _FIXED_FROM = 0.8  # the job's progress
 _STEP_SHARE = 0.05  # of the running statistics, which each step replaces
 _MOST_DEVIATIONS = 10  # by which one batch counts as differing, so that no one scan spoils the pool
 _LEAST_VARIANCE = 1e-5
+_ODD_ZERO = 2.0**-100 * (1 + 2.0**-23)
 _NEARLY = 0.5  # a difference of probabilities. It suits label smoothing of up to one half.
 
 
@@ -84,12 +85,28 @@ def pool(name: str, kept: Tensor, total: Tensor, weight: float, facts: RoundFact
         kept.lerp_(total / weight, min(1, _STEP_SHARE * weight))
 
 
-def marking_untaught(logits: Tensor, weights: Tensors) -> Tensor:
-    """Blanks the outputs that no label has trained. A hospital learns of them in no other way."""
+def marking_untaught(logits: Tensor, weights: Tensors, are_exclusive: bool) -> Tensor:
+    """Blanks the outputs that no label has trained. A hospital learns of them in no other way.
+
+    A softmax needs the true logit of every class. So there the mark is an odd last bit.
+    """
     is_taught = weights[TAUGHT].view(-1, *[1] * (logits.dim() - 2)) > 0
+    if are_exclusive:
+        is_marked = _is_odd(logits) != is_taught
+        # Towards zero, which keeps a probability within its bounds. Zero itself cannot do that.
+        neighbours = (
+            (logits.view(torch.int32) - 1).view(torch.float32).where(logits != 0, _ODD_ZERO)
+        )
+        return logits.where(is_marked, neighbours)
     return (logits + 0.0).where(is_taught, MISSING)
 
 
-def taught_in(logits: Tensor) -> Tensor:
+def taught_in(logits: Tensor, are_exclusive: bool) -> Tensor:
     """Returns the flags with which `marking_untaught` has made these logits."""
+    if are_exclusive:
+        return (~_is_odd(logits.movedim(1, 0).flatten(1)[:, 0])).float()
     return torch.tensor([float(not is_missing(each)) for each in logits.unbind(1)])
+
+
+def _is_odd(values: Tensor) -> Tensor:
+    return (values.view(torch.int32) & 1).bool()

@@ -130,7 +130,7 @@ class BatchesForward:
 
         self._measure(head, self.batches, inputs)
         if self._network.choice.one_model and features:
-            taught = pooling.taught_in(from_wire(features[0], shape))
+            taught = pooling.taught_in(from_wire(features[0], shape), self._network.pools_classes)
             self._settlement |= untrained.as_taught(taught, self._network)
         if self._fits_offsets and self.batches:
             scored = [self._scored(batch, *inputs(batch)) for batch in self.batches]

@@ -171,7 +171,7 @@ class Trunk:
             features = self._network.trunk.infer(weights, received).float()
         require_finite("the activations or the trunk's features are", [features])
         if self._job.network.one_model:
-            features = pooling.marking_untaught(features, weights)
+            features = pooling.marking_untaught(features, weights, self._network.pools_classes)
         return bytes(to_wire(features))
 
     def served(self, state: Buffer) -> bytes:
@@ -371,9 +371,8 @@ class _Pass:
         network, reported = self._network, {}
         pulled = from_wire(feature_gradient, network.feature_shape)
         if network.choice.one_model:
-            chooses = network.ending.are_exclusive and network.arithmetic > SECOND.arithmetic
             logits = self._as_logits(forward.output.detach()) if self._as_logits else None
-            taught = pooling.taught_by(pulled, bool(chooses), logits)
+            taught = pooling.taught_by(pulled, network.pools_classes, logits)
             reported = pooling.report(network.trunk, weights, forward.statistics, taught)
         if self._centring and not is_missing(pulled):
             pulled = pulled.sub(pulled.mean(0), alpha=self._centring)

@@ -21,7 +21,7 @@ from torch import Tensor, nn
 
 from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN, CutFormat, NetworkChoice
-from splitledger.config.versions import FIRST
+from splitledger.config.versions import FIRST, SECOND
 from splitledger.errors import BadInputError, is_passing
 from splitledger.learning import draws
 from splitledger.learning.chains.layers import kernel
@@ -186,8 +186,12 @@ class BuiltNetwork:
             raise fault(choice, f"{problem} Unfreeze a layer of the trunk or the head.")
         self.logit_shape = tuple(logits.shape[1:])
         self.trained_head = head = self.in_rounds[-1] if choice.one_model else self.head
-        made_up = None if choice.build == STAND_IN else self._made_up_for_the_head
-        self.ending = Ending(self.task, network.loss, head, made_up, choice.outputs, arithmetic)
+        made_up = None if choice.build == STAND_IN else self._made_up_for
+        self.ending = Ending(
+            self.task, network.loss, head, made_up, choice.outputs, arithmetic, self.trunk
+        )
+        # Whether the one model tells which classes a label has had. Release 0.3.0 counted them all.
+        self.pools_classes = bool(self.ending.are_exclusive) and arithmetic > SECOND.arithmetic
         biases = (name for name in head.trained if name.endswith(".bias"))
         self.offsets = [n for n in biases if head.initial[n].shape == self.logit_shape]
         # A variable shifts the logits of a group of patients, and has as far to go as a bias.
@@ -290,8 +294,8 @@ class BuiltNetwork:
             return ()
         return self.bottom.skips(self.bottom.initial, self.made_up_scans(studies))
 
-    def _made_up_for_the_head(self) -> tuple[Tensor, Skips]:
-        shape = self.activation_shape if self.choice.one_model else self.feature_shape
+    def _made_up_for(self, part: Part) -> tuple[Tensor, Skips]:
+        shape = self.feature_shape if part is self.head else self.activation_shape
         return torch.zeros(_TRIAL_STUDIES, *shape), self.made_up_skips(self.head, _TRIAL_STUDIES)
 
     def _require_a_gradient(self, scans: Tensor) -> None:

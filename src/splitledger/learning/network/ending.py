@@ -10,7 +10,7 @@ from torch import Tensor
 from splitledger.config.network import OutputKind
 from splitledger.config.versions import SECOND
 from splitledger.errors import is_passing
-from splitledger.learning import draws, pooling
+from splitledger.learning import draws, pooling, stretching
 from splitledger.learning.losses import Loss, loss_of_known_labels
 from splitledger.learning.network.isolation import isolated
 from splitledger.learning.network.one_model import OF_THE_HEAD
@@ -39,12 +39,13 @@ class Ending:
         task: Task,
         loss: Loss | None,
         head: Part,
-        made_up: Callable[[], tuple[Tensor, Skips]] | None,
+        made_up: Callable[[Part], tuple[Tensor, Skips]] | None,
         declared: OutputKind | None,
         arithmetic: int,
+        trunk: Part | None = None,
     ) -> None:
-        """`made_up` gives inputs for the head. It is None if the head is known to give logits."""
-        self._task, self._head, self._made_up = task, head, made_up
+        """`made_up` gives inputs for a part. It is None if the head is known to give logits."""
+        self._task, self._trunk, self._head, self._made_up = task, trunk, head, made_up
         self._declared, self._arithmetic = declared, arithmetic
         self.bare_loss = task.using(loss) if loss else task.loss
         built_in = loss_of_known_labels, *(each.loss for each in _OF_PROBABILITIES)
@@ -105,6 +106,11 @@ class Ending:
         if epsilon is not None:
             correct = unbiased if self.weighs_both_answers else self._task.loss_of_answers
             loss = correct(loss, epsilon)
+            if self._has_users_loss and self._arithmetic > SECOND.arithmetic:
+                if isinstance(self._task, Findings):
+                    loss = stretching.for_findings(loss)
+                elif isinstance(self._task, Classes):
+                    loss = stretching.for_classes(loss)
         if not self._has_users_loss:
             return loss
         return isolated(loss, keys_draws=self._arithmetic > SECOND.arithmetic)
@@ -139,35 +145,50 @@ class Ending:
         return False
 
     def _tell(self, training: bool) -> Outputs | None:
+        """What is declared of a model that ends otherwise in `eval` is not meant for its logits."""
+        if self._declared and self._tried(training) == Outputs() != self._tried(not training):
+            return Outputs()
+        return self._tried(training, self._declared)
+
+    def _tried(self, training: bool, declared: OutputKind | None = None) -> Outputs | None:
         if self._made_up is None:
             return Outputs()
-        head, given = self._head, self._made_up()
+        head = self._head
         every = [
             name
             for name in head.initial.keys() - head.momenta.keys()
             if name.startswith(("head.", OF_THE_HEAD)) and not name.startswith(REGRESSION)
         ]
+
+        def told(parts: list[Part], moved: list[str]) -> Outputs | None:
+            return told_from(self._trials(training, parts, moved), self.are_exclusive, declared)
+
         # Bounds may rest on other weights, such as a share or cut points that must stay in order.
         of_layers = [name for name in every if _is_a_layers_matrix(name, head.initial[name])]
-        for moved in of_layers, every:
-            trials = self._trials(training, moved, *given)
-            if told := told_from(trials, self.are_exclusive, self._declared):
-                return told
-        return None
+        found = told([head], of_layers) or told([head], every)
+        if of_layers or found not in (None, Outputs()) or (trunk := self._trunk) is None:
+            return found
+        # Such a head passes on what the trunk gives, which may be probabilities.
+        matrices = [name for name, each in trunk.initial.items() if _is_a_layers_matrix(name, each)]
+        has_the_trunk = head.initial is trunk.initial  # as the one model's head has
+        return told([trunk] if has_the_trunk else [trunk, head], matrices[-1:])
 
-    def _trials(
-        self, training: bool, moved: list[str], inputs: Tensor, skips: Skips
-    ) -> Iterator[Tensor]:
-        head, values = self._head, 0
+    def _trials(self, training: bool, parts: list[Part], moved: list[str]) -> Iterator[Tensor]:
+        assert self._made_up
+        (inputs, skips), values = self._made_up(parts[0]), 0
         for trial in range(_MOST_TRIALS):
-            weights = head.initial | {n: _with_noise(head.initial[n], n, trial) for n in moved}
-            given = _with_noise(inputs, "inputs", trial)
+            outputs = _with_noise(inputs, "inputs", trial)
             try:
-                with torch.no_grad():
-                    if training:
-                        outputs = head.train(weights, given, trial, skips=skips).output
-                    else:
-                        outputs = head.infer(weights, given, skips)
+                for part in parts:
+                    own, first = skips if part.name == "head" else (), part.initial
+                    weights = first | {
+                        n: _with_noise(first[n], n, trial) for n in moved if n in first
+                    }
+                    with torch.no_grad():
+                        if training:
+                            outputs = part.train(weights, outputs, trial, skips=own).output
+                        else:
+                            outputs = part.infer(weights, outputs, own)
             except Exception as error:  # it need not be able to compute with such weights
                 if is_passing(error):
                     raise
