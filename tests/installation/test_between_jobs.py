@@ -4,22 +4,34 @@ import asyncio
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger.cli import operate
 from splitledger.config.folder import OPERATOR
+from splitledger.console.terminal.status import describe
 from splitledger.installation.server import Server
 from splitledger.operations.operator import Operator
 from splitledger.protocol.generations import Generation
 from splitledger.protocol.messages import Inspect, Status
 from splitledger.protocol.notices import Removed
 from splitledger.protocol.ports import LinkError
-from splitledger.protocol.roster import Roster
+from splitledger.protocol.roster import Place, Roster
 from splitledger.transport.network import TlsNetwork
 from tests.alliance.test_revoking import Alliance
 from tests.installation.lonely import SITE, alliance, lonely, played
 from tests.installation.test_server import server_of
 
 __all__ = ["alliance", "lonely"]  # fixtures
+
+CLOSED = Status(
+    position=0,
+    generation=Generation(),
+    ready=True,
+    closed=True,
+    roster=Roster({name: Place() for name in ("trunk-0", "trunk-1")}, 2),
+    durable=0,
+    waiting={},
+)
 
 
 def test_status_knows_the_releases_of_the_nodes_that_call_serve(
@@ -30,16 +42,7 @@ def test_status_knows_the_releases_of_the_nodes_that_call_serve(
         node.contacts.network.sightings.note(SITE, (9, 8, 7), 0)
         return await server._desk._status(Inspect())
 
-    closed = Status(
-        position=0,
-        generation=Generation(),
-        ready=True,
-        closed=True,
-        roster=Roster({}, 0),
-        durable=0,
-        waiting={},
-    )
-    surveys = [{"trunk-0": each} for each in (closed, asyncio.run(of_serve()))]
+    surveys = [{"trunk-0": each} for each in (CLOSED, asyncio.run(of_serve()))]
     monkeypatch.setattr(Operator, "survey", mock.AsyncMock(side_effect=surveys))
     monkeypatch.setattr(Operator, "ask", mock.AsyncMock(return_value=None))
     operate.status(alliance.root, as_json=True)
@@ -56,3 +59,9 @@ def test_a_server_says_that_a_job_has_been_removed(lonely, tmp_path):
             with pytest.raises(LinkError, match="the operator has removed"):
                 async with TlsNetwork(real.own[OPERATOR], real.servers).dial("trunk-0"):
                     pass
+
+
+@pytest.mark.parametrize("is_ready", [False, True])
+def test_a_server_that_still_reads_the_log_is_not_said_to_run_the_job(alliance, is_ready):
+    statuses = {"trunk-0": CLOSED, "trunk-1": replace(CLOSED, closed=False, ready=is_ready)}
+    assert ("other servers run it" in "".join(describe(alliance, statuses, None))) == is_ready

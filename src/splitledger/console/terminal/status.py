@@ -55,7 +55,7 @@ def describe(
         yield from _describe_sharing(newest)
     if why := doubt_about_survey(statuses):
         yield f"this may be out of date: {why}"
-    is_open = any(each and not each.closed for each in statuses.values())
+    is_open = any(each and each.ready and not each.closed for each in statuses.values())
     for name, place in newest.roster.places.items():
         stage = "" if place.stage == "serving" else f"{place.stage}, "
         if name in newest.retired:
