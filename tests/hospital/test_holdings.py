@@ -15,7 +15,6 @@ from splitledger.config.files import write_toml
 from splitledger.config.job import Disks, Job
 from splitledger.config.node import load_node
 from splitledger.data.sides import Sides
-from splitledger.errors import FatalError
 from splitledger.hospital import papers, starts
 from splitledger.hospital.keeping import keep_model, keep_unfinished, mirror_of, records_of
 from splitledger.hospital.lost_papers import take_back_lost_papers
@@ -159,7 +158,8 @@ def test_each_paper_and_each_copy_comes_back_while_the_hospital_trains(config, h
 
 
 def test_the_papers_are_back_before_a_study_is_read(config):
-    for path in (before := contents_of(config.credentials)):
+    before = contents_of(config.credentials)
+    for path in Path(config.credentials).glob("st*"):
         path.unlink()
     asyncio.run(take_back_lost_papers(config))
     assert contents_of(config.credentials) == before
@@ -196,20 +196,25 @@ def test_a_mirror_that_is_full_does_not_keep_a_hospital_from_rewinding(config):
     assert asyncio.run(rows_of(config, "checkpoint")) == [("checkpoint", 0, checkpoint(5))]
 
 
-@pytest.mark.parametrize("heard", [7, 12])
-def test_a_backup_from_before_a_rewind_never_replaces_the_mirror(config, tmp_path, heard):
-    backup = shutil.copytree(config.state, tmp_path / "backup")
+@pytest.mark.parametrize("restored", [["state"], ["state", "keys"], ["mirror"], ["keys"]], ids=str)
+@pytest.mark.parametrize("heard", [7, 9, 12])
+def test_a_backup_from_before_a_rewind_never_replaces_the_true_model(
+    config, tmp_path, heard, restored
+):
+    for name in restored:
+        shutil.copytree(tmp_path / name, tmp_path / "backup" / name)
     asyncio.run(rewind(config, None))
     true = [(table, 0, checkpoint(heard, b"true")) for table in ("checkpoint", "snapshots")]
     asyncio.run(write(config, true))
     asyncio.run(keep_unfinished(config))
-    shutil.rmtree(config.state)
-    shutil.copytree(backup, config.state)
-    with pytest.raises(FatalError) if heard < 9 else contextlib.nullcontext():
+    for name in restored:
+        shutil.rmtree(tmp_path / name)
+        shutil.copytree(tmp_path / "backup" / name, tmp_path / name)
+    for _ in range(2):
         asyncio.run(keep_unfinished(config))
-    shutil.rmtree(config.state)
-    asyncio.run(keep_unfinished(config))
-    assert asyncio.run(rows_of(config, "checkpoint", "snapshots")) == true
+        assert asyncio.run(rows_of(config, "checkpoint", "snapshots")) == true
+        assert not lines_of(Path(config.state))
+        shutil.rmtree(config.state)
 
 
 @pytest.mark.parametrize("counts_as", [None, "a trial", "accepted", "another disk"])

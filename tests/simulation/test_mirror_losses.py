@@ -301,3 +301,17 @@ def test_a_waiver_does_not_outlive_the_mirror_of_a_hospital_that_runs(fault: str
             run_for(alliance, 10)
             order(alliance, Prune(0))
             assert bool(alliance.oracle.replay.pruned) != is_lost
+
+
+def test_a_finished_hospital_that_gives_its_mirror_up_takes_its_waiver_back(monkeypatch) -> None:
+    with training(BY_HAND) as (alliance, hospital):
+        order(alliance, Stop(), 3)
+        site = alliance.oracle.replay.sites[SITE]
+        assert hospital.has_finished and site.mirrored
+        monkeypatch.setattr("tests.simulation.machines.FakeMirror", lambda *_: None)
+        alliance.wires.cuts.update((hospital.host, server.host) for server in alliance.servers)
+        restart(hospital)
+        run_for(alliance, 10)
+        alliance.wires.cuts.clear()
+        run_for(alliance, 10)
+        assert hospital.has_finished and site.mirrored is None

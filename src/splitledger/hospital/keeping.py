@@ -5,6 +5,7 @@ again, but none need be while the state folder or the mirror has the model. The 
 that has stopped unfinished, whose last checkpoint may be the only way past its pruned history.
 """
 
+import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
@@ -15,13 +16,15 @@ from msgspec.structs import replace
 from splitledger.concurrency import Signal, Waits
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
+from splitledger.config.timing import MIRROR_EVERY_S
 from splitledger.errors import FatalError
+from splitledger.hospital import rewinds
 from splitledger.hospital.aftermath import ask_the_log, mend_history
 from splitledger.hospital.metrics import mend_scores
 from splitledger.hospital.mirror import Mirror
 from splitledger.hospital.papers import SCORES, PaperFiles, key_records
 from splitledger.hospital.snapshots import OwnParts
-from splitledger.hospital.store import TABLES, Store, worth_taking_back
+from splitledger.hospital.store import REWINDS, TABLES, Store, worth_taking_back
 from splitledger.identity.credentials import Credentials
 from splitledger.process import live_in
 from splitledger.storage.files import PartFiles, settlement_path
@@ -46,6 +49,8 @@ async def records_of(config: NodeConfig, waits: Waits) -> AsyncIterator[SqliteRe
         is_new = records.read("checkpoint", 0) is None
         if is_new and (whole := worth_taking_back(salvage(state, TABLES))):
             await records.write(whole)
+        if is_new and (count := rewinds.noted(config)):
+            await records.write([(REWINDS, count, b"rewound")])
         yield records
 
 
@@ -57,6 +62,19 @@ def mirror_of(config: NodeConfig) -> MirrorFolder | None:
     is_a_trial = own.is_of_a_trial() or RunFolder(Path(config.job).parent).is_on_one_machine
     disk = MirrorDisk(Path(config.state), own.mirror_note, is_a_trial)
     return MirrorFolder(Path(config.mirror), config.run, config.name, disk)
+
+
+async def first_look(config: NodeConfig) -> list[str]:
+    """Sets aside what is from before a `rewind`, and returns the names of the mirror's files.
+
+    It gives up on a mirror that does not answer, as training must not wait for that.
+    """
+    names = list[str]()
+    with contextlib.suppress(OSError):
+        async with asyncio.timeout(MIRROR_EVERY_S):
+            names = await files.names() if (files := mirror_of(config)) else []
+    rewinds.set_lost_time_aside(config, names)
+    return names
 
 
 async def keep_model(config: NodeConfig) -> bool:
@@ -93,6 +111,7 @@ async def _mend(
     name, run, job = config.name, config.run, replace(config, scans=None).own_job()
     secret, is_whole = Credentials(Path(config.credentials)).secret(), False
     key_records(Credentials(Path(config.credentials)))
+    await first_look(config)
     no_server = cast(Any, None)  # as nothing is proposed
 
     async def mend(waits: Waits) -> None:

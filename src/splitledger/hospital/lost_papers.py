@@ -12,8 +12,8 @@ from pathlib import Path
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import MIRROR_EVERY_S
 from splitledger.hospital.copies import Seals
-from splitledger.hospital.keeping import mirror_of
-from splitledger.hospital.papers import PaperFiles
+from splitledger.hospital.keeping import first_look, mirror_of
+from splitledger.hospital.papers import OF_THE_STUDIES, PaperFiles, matching
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.steps import private_digest
 
@@ -23,16 +23,14 @@ _READING_TURNS = 75  # for one paper, as the starting weights may be large and t
 
 
 async def take_back_lost_papers(config: NodeConfig) -> None:
-    """It gives up on a mirror that does not answer, as a new job must not wait for that."""
+    names = await first_look(config)
     if not (files := mirror_of(config)):
         return
     own = Credentials(Path(config.credentials))
     seals = Seals(config.run, config.name, functools.partial(private_digest, own.secret()))
     papers = PaperFiles(own.folder)
     try:
-        async with asyncio.timeout(MIRROR_EVERY_S):
-            names = await files.names()
-        for name in papers.among(names):
+        for name in matching(OF_THE_STUDIES, names):
             async with asyncio.timeout(_READING_TURNS * MIRROR_EVERY_S):
                 if await papers.lacks(name) and (data := await seals.read(files, name)):
                     await papers.take_back(name, data)

@@ -34,9 +34,9 @@ from splitledger.errors import FatalError, StartAgainError
 from splitledger.hospital.copies import PaperCopies, SealedFiles
 from splitledger.hospital.copies import Seals as Seals
 from splitledger.hospital.home import HomeServer
-from splitledger.hospital.paper_records import RECORD, PaperRecords
+from splitledger.hospital.paper_records import RECORD, PaperRecords, rewinds_among
 from splitledger.hospital.state import HospitalState
-from splitledger.hospital.store import Store
+from splitledger.hospital.store import WAIVERS, Store
 from splitledger.protocol.disk_needs import prunes_to_fit
 from splitledger.protocol.entries import Waive, encode
 from splitledger.protocol.ports import MirrorFiles, Papers, Parts, Records, Row
@@ -121,16 +121,21 @@ class Mirror:
     async def waive_the_rest(self, join_again: Callable[[], Awaitable[int]]) -> None:
         """After `finish`. The servers may be gone by now, and then keep more than is needed.
 
-        But it waits for them if an earlier waiver could speak for a mirror that lacks a part.
+        But it waits for them if an earlier waiver could speak for a mirror that lacks a part, or
+        for a mirror or a consent that the hospital no longer has.
         """
         lacks_a_part = self._files and self._mirrored.snapshots < len(self._store.state.parts)
-        patience_s = None if lacks_a_part and not self.has_joined else 2 * MIRROR_EVERY_S
+        is_stale = self._has_waived() and not (self._files or self._does_without)
+        must_tell = (lacks_a_part or is_stale) and not self.has_joined
         with contextlib.suppress(TimeoutError, FatalError):
-            async with asyncio.timeout(patience_s):
-                if self.has_joined:
-                    await self._waive(self._store.state.incarnation)
-                elif self._files or self._does_without:  # the log may not know of its mirror
-                    await self._waive(await join_again())
+            async with asyncio.timeout(None if must_tell else 2 * MIRROR_EVERY_S):
+                incarnation = self._store.state.incarnation
+                await self._waive(incarnation if self.has_joined else await join_again())
+                if is_stale:
+                    await self._records.write([(WAIVERS, 0, b"no")])
+
+    def _has_waived(self) -> bool:
+        return self._records.read(WAIVERS, 0) == b"yes"
 
     @property
     def _does_without(self) -> bool:
@@ -148,6 +153,8 @@ class Mirror:
         will_waive = self._job.disks.history_mib and store.state.batches.left
         is_consent = self._does_without and not will_waive and self._consented_as != incarnation
         if has_more_steps or is_consent or now.snapshots > before.snapshots:
+            if not self._has_waived():
+                await self._records.write([(WAIVERS, 0, b"yes")])
             snapshots = now.snapshots if self._files else None
             waive = Waive(self._hospital, now.steps, snapshots, incarnation)
             await self._home.waive(store.signer.signed(waive))
@@ -216,8 +223,7 @@ class Mirror:
             own, errors = self._records.read("checkpoint", 0), list[OSError]()
             files.unreadable.clear()
             try:
-                names = await files.plain.names()
-                self._require_not_of_lost_time(names, own)
+                names = await self._without_lost_time(files, await files.plain.names(), own)
                 for name in await self._kept.dropped(names):
                     await files.plain.remove(name)
                     names.remove(name)
@@ -241,16 +247,19 @@ class Mirror:
                 )
         return True
 
-    def _require_not_of_lost_time(self, names: list[str], own: bytes | None) -> None:
-        """A backup from before `rewind` may be ahead of the mirror, but on a log that is gone."""
-        if self.is_confirmed or not (own and (marks := self._kept.missed_rewinds(names))):
-            return
-        if _decode(own).heard > max(dict(_numbered(_CHECKPOINT, names)), default=0):
-            raise OSError(
-                "its state folder seems to be from before `splitledger rewind`. If so, delete that "
-                "folder and the history that came with it, and the hospital goes on from its "
-                f"mirror. If not, delete the file {marks[0]} in the mirror"
-            )
+    async def _without_lost_time(
+        self, files: SealedFiles, names: list[str], own: bytes | None
+    ) -> list[str]:
+        """Returns the names of the files that are left. See `rewinds.py`."""
+        ours, theirs = rewinds_among(self._kept.stamps()), rewinds_among(names)
+        if ours < theirs and own and not self.is_confirmed:
+            raise OSError("its state folder is from before `rewind`, so start the hospital again")
+        lost = of_the_model(names, self._papers) if ours > theirs else []
+        if {name for _, name in _numbered(_CHECKPOINT, lost)} <= self._written:
+            return names
+        await files.plain.set_aside(lost, "rewound")
+        log.warning("its mirror is from before `rewind`, and is set aside and written again")
+        return [name for name in names if name not in lost]
 
     async def _lacking(
         self, files: SealedFiles, names: list[str], own: bytes | None, errors: list[OSError]
@@ -368,9 +377,14 @@ async def _until_silent(files: SealedFiles) -> bool:
     return False
 
 
-def is_of_the_state(name: str) -> bool:
-    """Whether a mirror's file is a copy of something in the state folder."""
-    return name.startswith(("checkpoint-", "snapshot-", "part-")) or bool(RECORD.fullmatch(name))
+def of_the_model(names: list[str], papers: Papers | None) -> list[str]:
+    """Returns the names of the copies that `rewind` makes false."""
+    lost = [name for name in names if name.startswith(("checkpoint-", "snapshot-", "part-"))]
+    return [
+        *lost,
+        *filter(RECORD.fullmatch, names),
+        *(papers.of_the_model(names) if papers else ()),
+    ]
 
 
 async def has_finished_job(files: MirrorFiles, seals: Seals, papers: Papers | None = None) -> bool:

@@ -1,21 +1,21 @@
 """Offers a hospital's records to its mirror as papers, so that no table can be forgotten.
 
-Only the gradients, which are computed again, and the checkpoints that `mirror.py` copies under
-names of their own, are left out. Every other record is written once. So if the state disk and the
-mirror differ, the state disk had lost that record, and the mirror's copy is the one that stands.
+Left out are the gradients, which are computed again, the note of waivers, and the checkpoints that
+`mirror.py` copies itself. Every other record is written once. So if the state disk and the mirror
+differ, the state disk had lost that record, and the mirror's copy is the one that stands.
 """
 
 import contextlib
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 from splitledger.hospital.starts import oldest_kept
-from splitledger.hospital.store import REWINDS, STARTS
+from splitledger.hospital.store import REWINDS, STARTS, WAIVERS
 from splitledger.protocol.ports import DamagedError, Records
 
 RECORD = re.compile(r"record-([a-z]+)-([0-9]{1,18})")
-_NO_PAPERS = "owner", "gradients", "checkpoint", "snapshots"
+_NO_PAPERS = "owner", "gradients", "checkpoint", "snapshots", WAIVERS
 
 
 @dataclass(frozen=True)
@@ -31,6 +31,9 @@ class PaperRecords:
     def among(self, names: Sequence[str]) -> list[str]:
         return [name for name in filter(RECORD.fullmatch, names) if _key(name)[0] not in _NO_PAPERS]
 
+    def of_the_model(self, names: Sequence[str]) -> list[str]:
+        return self.among(names)
+
     async def lacks(self, name: str) -> bool:
         return await self.read(name) is None
 
@@ -43,11 +46,6 @@ class PaperRecords:
         if await self.read(name) != data:
             await self._records.write([(*_key(name), data)])
 
-    def missed_rewinds(self, names: Sequence[str]) -> list[str]:
-        """Returns the names of the marks of `rewind` that the state disk does not have."""
-        marks = [name for name in self.among(names) if _key(name)[0] == REWINDS]
-        return [name for name in marks if name not in self.stamps()]
-
     async def dropped(self, names: Sequence[str]) -> list[str]:
         """Returns the names of the starts that the hospital has let go to make room."""
         own = [name for name in self.stamps() if _key(name)[0] == STARTS]
@@ -55,6 +53,12 @@ class PaperRecords:
         if not (gone and own and (newest := await self.read(own[-1]))):
             return []
         return [name for name in gone if _key(name)[1] < oldest_kept(_key(own[-1])[1], newest)]
+
+
+def rewinds_among(names: Iterable[str]) -> int:
+    """Returns how often the job was rewound, as the records with these names know."""
+    keys = map(_key, filter(RECORD.fullmatch, names))
+    return max((key for table, key in keys if table == REWINDS), default=0)
 
 
 def _key(name: str) -> tuple[str, int]:

@@ -76,6 +76,9 @@ class PaperFiles:
     def among(self, names: Sequence[str]) -> list[str]:
         return matching([*OF_THE_MODEL, *OF_THE_STUDIES], names)
 
+    def of_the_model(self, names: Sequence[str]) -> list[str]:
+        return matching(OF_THE_MODEL, names)
+
     async def lacks(self, name: str) -> bool:
         """An empty record may have been made for want of the one that the mirror has."""
         is_doubted = self._doubts_start and name == STARTING_WEIGHTS

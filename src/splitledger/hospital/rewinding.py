@@ -10,7 +10,6 @@ Nothing here vouches for the new log. If it lacks that snapshot, the hospital st
 """
 
 import contextlib
-import secrets
 from pathlib import Path
 
 import msgspec
@@ -18,11 +17,12 @@ import msgspec
 from splitledger.concurrency import Waits
 from splitledger.config.node import NodeConfig
 from splitledger.errors import BadInputError, FatalError
+from splitledger.hospital import rewinds
 from splitledger.hospital.aftermath import mend_history
-from splitledger.hospital.history_file import progress_path
 from splitledger.hospital.keeping import mend_with_mirror, mirror_of, records_of
-from splitledger.hospital.mirror import is_of_the_state
-from splitledger.hospital.papers import OF_THE_MODEL, matching
+from splitledger.hospital.mirror import of_the_model
+from splitledger.hospital.papers import PaperFiles
+from splitledger.hospital.rewinds import ASIDE
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import RESUMES, REWINDS, REWOUND, STARTS
 from splitledger.protocol.ports import DamagedError, Row
@@ -37,28 +37,23 @@ from splitledger.storage.files import (
 from splitledger.storage.ownership import written_in
 from splitledger.storage.records import RecordReader
 
-_ASIDE = "rewound"
-
 
 async def rewind(config: NodeConfig, snapshot: int | None) -> list[Path]:
     """Returns the folders with what was set aside. If it is cut short, it can be called again."""
-    state, history = Path(config.state), config.history_path
+    state = Path(config.state)
     if config.mirror:  # which may have snapshots that the state disk has lost
         mend_history(config)
         await mend_with_mirror(config, writes=False)
     with exclusive(state):
-        async with records_of(config, Waits()):  # closing them folds their journal into one file
-            pass
+        async with records_of(config, Waits()) as records:  # closing them empties their journal
+            counts = [key for table, key in records.listed() if table == REWINDS]
         rows, parts = _kept_as_of(state, snapshot) if snapshot is not None else ([], {})
-        rows += [*_starts_in(state), (REWINDS, secrets.randbits(48), b"rewound")]
+        rows += _starts_in(state)
         # The mirror goes first, or it would give the later checkpoint back.
         folders = await _set_mirror_aside(config)
-        if told := [path for path in (history, progress_path(history)) if path.exists()]:
-            folders.append(move_aside(told, history.parent, _ASIDE))
-        own = Path(config.credentials)
-        if lost := [path for pattern in OF_THE_MODEL for path in files_in(own, pattern)]:
-            folders.append(move_aside(lost, own, _ASIDE))
-        folders.append(move_aside(written_in(state), state, _ASIDE))
+        folders += rewinds.set_history_aside(config) + rewinds.set_papers_aside(config)
+        folders.append(move_aside(written_in(state), state, ASIDE))
+        rewinds.note(config, max([rewinds.noted(config), *counts]) + 1)
         async with records_of(config, Waits()) as records:
             for number, part in parts.items():
                 make_folder((path := part_path(state, number)).parent)
@@ -75,9 +70,8 @@ async def _set_mirror_aside(config: NodeConfig) -> list[Path]:
     if (mirror := mirror_of(config)) is None:
         return []
     try:
-        names = await mirror.names()
-        lost = [*filter(is_of_the_state, names), *matching(OF_THE_MODEL, names)]
-        folder = await mirror.set_aside(lost, _ASIDE)
+        lost = of_the_model(await mirror.names(), PaperFiles(Path(config.credentials)))
+        folder = await mirror.set_aside(lost, ASIDE)
     except OSError as error:
         raise BadInputError(
             f"The mirror {config.mirror} cannot be used: {error}. It would give the hospital its "
@@ -87,7 +81,7 @@ async def _set_mirror_aside(config: NodeConfig) -> list[Path]:
 
 
 def _with_earlier(state: Path) -> list[Path]:
-    return [state, *reversed(files_in(state, f"{_ASIDE}-*"))]
+    return [state, *reversed(files_in(state, f"{ASIDE}-*"))]
 
 
 def _starts_in(state: Path) -> list[Row]:

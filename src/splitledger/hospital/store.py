@@ -25,7 +25,8 @@ from splitledger.protocol.steps import StepId, first_chain_hash, private_digest
 
 CHECKPOINT_FACTS = 32
 STARTS, RESUMES, REWOUND = "starts", "resumes", "rewound"  # see `starts.py`
-REWINDS = "rewinds"  # has a mark of the last `rewind`, under a random key
+REWINDS = "rewinds"  # see `rewinds.py`
+WAIVERS = "waivers"  # says whether the log may have a waiver of this hospital in force
 TABLES = ("checkpoint", "gradients", "snapshots", "scores", STARTS, RESUMES, REWOUND, REWINDS)
 
 

@@ -247,6 +247,9 @@ class MirrorFiles(Protocol):
 
     async def remove(self, name: str) -> None: ...
 
+    async def set_aside(self, names: list[str], why: str) -> object:
+        """Moves those files to where no hospital looks for them."""
+
     async def shares_the_state_disk(self) -> bool:
         """Whether one lost disk would take both copies."""
 
@@ -259,6 +262,9 @@ class Papers(Protocol):
 
     def among(self, names: Sequence[str]) -> list[str]:
         """Returns the names that are those of such papers, in the order to take them back in."""
+
+    def of_the_model(self, names: Sequence[str]) -> list[str]:
+        """Returns the names of the papers that would be false for other weights."""
 
     async def lacks(self, name: str) -> bool:
         """Whether the hospital has no copy that it can trust."""

@@ -1,0 +1,71 @@
+"""Keeps a backup from before `rewind` from bringing the lost time back.
+
+Such a backup may have heard more facts than the true state, so the count of facts cannot choose.
+`rewind` therefore counts itself in the credentials, and among the records, which the mirror copies.
+Whichever of the three has a lower count than another was restored, and its model is set aside.
+"""
+
+import contextlib
+import logging
+from collections.abc import Sequence
+from pathlib import Path
+
+from splitledger.config.node import NodeConfig
+from splitledger.hospital.history_file import progress_path
+from splitledger.hospital.paper_records import rewinds_among
+from splitledger.hospital.papers import OF_THE_MODEL
+from splitledger.hospital.store import REWINDS
+from splitledger.identity.credentials import write_private
+from splitledger.protocol.ports import DamagedError
+from splitledger.storage.files import exclusive, files_in, move_aside, read_line, with_checksum
+from splitledger.storage.ownership import written_in
+from splitledger.storage.records import RecordReader
+
+log = logging.getLogger(__name__)
+
+ASIDE = "rewound"
+
+
+def noted(config: NodeConfig) -> int:
+    """Returns how often the job was rewound, as the hospital's credentials know."""
+    return int(read_line(Path(config.credentials, REWINDS)) or 0)
+
+
+def note(config: NodeConfig, rewinds: int) -> None:
+    write_private(Path(config.credentials, REWINDS), with_checksum(b"%d" % rewinds))
+
+
+def set_history_aside(config: NodeConfig) -> list[Path]:
+    history = config.history_path
+    told = [path for path in (history, progress_path(history)) if path.exists()]
+    return [move_aside(told, history.parent, ASIDE)] if told else []
+
+
+def set_papers_aside(config: NodeConfig) -> list[Path]:
+    own = Path(config.credentials)
+    lost = [path for pattern in OF_THE_MODEL for path in files_in(own, pattern)]
+    return [move_aside(lost, own, ASIDE)] if lost else []
+
+
+def set_lost_time_aside(config: NodeConfig, in_mirror: Sequence[str]) -> None:
+    """To be called before the state folder is opened, with the names of the mirror's files."""
+    state, rewinds = Path(config.state), max(noted(config), rewinds_among(in_mirror))
+    if not rewinds:
+        return
+    with exclusive(state):
+        is_old = _has_missed(state, rewinds)
+        if noted(config) < rewinds:
+            set_papers_aside(config)
+            note(config, rewinds)
+        if is_old:
+            if len(files_in(config.history_path.parent, f"{ASIDE}-*")) < rewinds:
+                set_history_aside(config)
+            aside = move_aside(written_in(state), state, ASIDE)
+            log.warning("its state folder is from before `rewind`, and has been moved to %s", aside)
+
+
+def _has_missed(state: Path, rewinds: int) -> bool:
+    with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(state)) as records:
+        marks = [key for table, key in records.listed() if table == REWINDS]
+        return bool(records.read("checkpoint", 0)) and max(marks, default=0) < rewinds
+    return False
