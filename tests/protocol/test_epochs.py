@@ -67,7 +67,7 @@ UNEVEN = replace(JOB, studies=(640, 160), epochs=30)
 
 def test_the_best_is_an_epoch_that_every_hospital_has_had() -> None:
     train(state := begun(UNEVEN), 600, hospitals=(A,))
-    assert [each.epochs for each in state.snapshots] == [1, 2, 3, 4, 6, 8, 10, 12, 16, 20, 24, 28]
+    assert [each.epochs for each in state.snapshots] == [1, 3, 7, 14, 21, 28]
     assert all(each.behind == [B] and not each.as_told_to(A).behind for each in state.snapshots)
     for hospital in A, B:
         score(state, hospital, *range(900, 870, -1))
@@ -79,10 +79,10 @@ def test_the_best_is_an_epoch_that_every_hospital_has_had() -> None:
 
 
 def test_the_early_epochs_count_once_the_absent_hospital_is_retired() -> None:
-    train(state := begun(UNEVEN), 300, hospitals=(A,))
-    score(state, A, 700, 900, *[800] * 11)
+    train(state := begun(UNEVEN), 320, hospitals=(A,))
+    score(state, A, 700, 800, 900, *[800] * 11)
     land(state, Retire(B))
-    assert best(state) == [2] and state.snapshots[1].steps == 80 and state.stopped
+    assert best(state) == [3] and state.snapshots[1].steps == 100 and state.stopped
 
 
 def test_a_stop_makes_no_epoch_of_a_hospital_that_is_far_behind() -> None:

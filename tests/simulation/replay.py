@@ -234,13 +234,11 @@ class Replay:
             counts = [(len(site.states) - 1, len(site.untrained)) for site in sites]
             done = min(self.job.epochs * saved // (saved + left) for saved, left in counts)
             passed = self._passed_by_half(counts) if self.job.versions.rules >= 3 else 0
-            owed = (
-                {TRUNK, *each.states} - each.parts.keys() for each in self.markers if each.epochs
-            )
-            apart = 2 ** (sum(bool(parties - self.retired) for parties in owed) // 4)
-            if done > self._epochs_marked or passed >= self._epochs_marked + apart:
-                self._epochs_marked = max(done, passed)
-                self._mark(self._epochs_marked)
+            marked = self._epochs_marked
+            is_far = passed > 2 * marked or (passed > marked + 6 and 4 * passed > 5 * marked)
+            if (epoch := max(done, passed if is_far else 0)) > marked:
+                self._epochs_marked = epoch
+                self._mark(epoch)
 
     def _passed_by_half(self, counts: list[tuple[int, int]]) -> int:
         sizes = [(saved, (saved + left) // self.job.epochs) for saved, left in counts]

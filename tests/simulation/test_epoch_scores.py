@@ -10,15 +10,12 @@ from splitledger.config.policy import Policy
 from splitledger.config.training import Training
 from splitledger.config.versions import FIRST, NEWEST, Versions
 from splitledger.hospital.attempt import Attempts
-from splitledger.hospital.scoring import Scorer
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Resume, encode
-from splitledger.protocol.leads import AT_WORK_S
-from splitledger.protocol.state import State
+from splitledger.protocol.leads import START_S
 from tests.simulation import machines
 from tests.simulation.disk import FakeParts
 from tests.simulation.machines import Alliance
-from tests.simulation.replay import Replay
 from tests.simulation.test_recoveries import run_for
 from tests.simulation.test_snapshot_losses import serving
 
@@ -99,37 +96,38 @@ def test_an_absent_hospital_costs_the_others_no_early_epoch() -> None:
     with serving(replace(JOB, studies=(320, 64))) as alliance:
         for hospital in alliance.hospitals:
             hospital.start()
-            run_for(alliance, AT_WORK_S + 5)
+            run_for(alliance, START_S + 5)
         states = alliance.oracle.replay.sites["hospital-0"].states
         kept = [states.index(each.states["hospital-0"]) for each in alliance.oracle.replay.markers]
         assert min(kept) <= 3 * JOB.batches_of("hospital-0")
 
 
-def test_a_hospital_that_dies_holds_the_others_back_only_for_some_seconds() -> None:
+@pytest.mark.parametrize("dies", [True, False])
+def test_a_hospital_that_dies_or_turns_slow_holds_nobody_back(monkeypatch, dies) -> None:
+    async def slowly(self, *arguments):
+        if asyncio.get_running_loop() is alliance.hospitals[1].process:
+            await asyncio.sleep(2)
+        await make(self, *arguments)
+
+    make = Attempts.make
     with serving(replace(JOB, studies=(320, 320))) as alliance:
         for hospital in alliance.hospitals:
             hospital.start()
         run_until(alliance, 1)
-        alliance.hospitals[1].go_down(power=False)
-        run_for(alliance, AT_WORK_S + 5)
+        monkeypatch.setattr(Attempts, "make", slowly)
+        if dies:
+            alliance.hospitals[1].go_down(power=False)
+        run_for(alliance, 3)
         assert not alliance.oracle.replay.sites["hospital-0"].untrained
 
 
-@pytest.mark.parametrize("slow_at", [(Attempts, "make"), (Scorer, "_score_snapshot")])
-def test_hospitals_at_work_reach_each_epoch_together(monkeypatch, slow_at) -> None:
-    async def slowly(self, *arguments):
-        if asyncio.get_running_loop() is alliance.hospitals[0].process:
-            await asyncio.sleep(0.5)
-        await true(self, *arguments)
-
-    true, training = getattr(*slow_at), Training(patience=1)
-    monkeypatch.setattr(*slow_at, slowly)
-    for judging in (State, "_judge_epochs"), (Replay, "_is_out_of_patience"):
-        monkeypatch.setattr(*judging, lambda _: [])  # so that it trains all its epochs
-    with serving(job := replace(JOB, studies=(320, 160, 160), training=training)) as alliance:
+def test_a_hospital_that_starts_late_catches_up_and_misses_no_epoch() -> None:
+    with serving(job := replace(JOB, studies=(320, 320))) as alliance:
         for hospital in alliance.hospitals:
             hospital.start()
-        run_until(alliance, 9)
+            run_for(alliance, START_S / 2)
+        run_until(alliance, 12)
+        assert shared(alliance) == EPOCHS
         for marker in alliance.oracle.replay.markers:
             for name, site in alliance.oracle.replay.sites.items():
                 trained = site.states.index(marker.states[name]) / job.batches_of(name)

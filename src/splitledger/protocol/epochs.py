@@ -1,8 +1,8 @@
 """Chooses the best epoch of a run, for a job with `training.keep_best`.
 
 The log marks a snapshot when the last hospital ends an epoch. If the hospitals with most of the
-steps run on without another, it marks their epochs instead, and notes who is *behind*. So an
-epoch's number always holds for most of the job, and the early weights are there if the absent
+steps get far ahead of it, the log marks their epoch instead, and notes who is *behind*. So an
+epoch's number is never far from most of the job, and the early weights are there if the absent
 hospital is retired. Until then such an epoch cannot be the best, and uses up no patience.
 
 Every hospital answers for each snapshot with a `Score` or with a `NoScore`. Silence says nothing,
@@ -25,28 +25,26 @@ from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import NoScore, Score
 from splitledger.protocol.snapshots import Snapshot
 
-# A site has *run on* from an epoch once it is so far past its end: further than `leads.py` and the
-# steps in flight would let it get.
+# An epoch that passes without a hospital is marked once most of the job is so far past its end.
 _LEAD_EPOCHS, _LEAD_STEPS = 2, 20
-_PENDING_PER_DOUBLING = 4  # of the epochs between snapshots, as an absent hospital must settle each
+_MOST_SKIPPED = 6  # epochs, or a quarter of those so far if that is more
 
 
-def epoch_to_mark(
-    sites: Collection[Batches], epochs: int, marked: int, snapshots: list[Snapshot], waits: bool
-) -> int:
-    """Returns the epoch that needs a snapshot now, or 0. Under earlier rules the log `waits`."""
+def epoch_to_mark(sites: Collection[Batches], epochs: int, marked: int, waits: bool) -> int:
+    """Returns the epoch that needs a snapshot now, or 0. Under earlier rules the log `waits`.
+
+    Sites drift apart, so it waits for the last one longer as the job goes on. An absence thus
+    leaves few snapshots: six in 30 epochs, and under thirty in the longest job.
+    """
     ended = min(epochs * each.saved // each.total for each in sites)
     passed = 0 if waits else _passed_by_most(sites, epochs)
-    if ended > marked:
-        return max(ended, passed)
-    if passed <= marked:
-        return 0
-    pending = sum(not each.complete for each in snapshots if each.epochs)
-    return passed if passed >= marked + (1 << pending // _PENDING_PER_DOUBLING) else 0
+    if passed > max(marked + min(marked, max(_MOST_SKIPPED, marked // 4)), ended):
+        return passed
+    return ended if ended > marked else 0
 
 
 def _passed_by_most(sites: Collection[Batches], epochs: int) -> int:
-    """Returns the last epoch from which sites with half of all steps have run on."""
+    """Returns the last epoch that sites with half of all steps are well past."""
 
     def passed(site: Batches) -> int:
         steps = math.ceil(site.total / epochs)

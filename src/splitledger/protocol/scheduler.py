@@ -226,7 +226,7 @@ class Scheduler:
     ) -> None:
         self._has_long_passes = has_long_passes
         self._lags = lags or Lags(Slowness())
-        self._leads = Leads(self._lags.active_s)
+        self._leads = Leads(self._lags)
         self._in_flight, self._staleness_steps = in_flight, staleness_steps
         self._reports: dict[str, Report] = {}
         # By server and ticket: the requests that have been answered. None if one holds no credit.

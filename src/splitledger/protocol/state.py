@@ -430,7 +430,7 @@ class State(msgspec.Struct, dict=True):
 
     def _mark_an_epoch(self) -> list[Fact]:
         sites, waits = self.batches_by_hospital().values(), self.rules < 3
-        done = epoch_to_mark(sites, self.epochs, self.epochs_marked, self.snapshots, waits)
+        done = epoch_to_mark(sites, self.epochs, self.epochs_marked, waits)
         if not done:
             return []
         self.epochs_marked = done
