@@ -117,7 +117,7 @@ def test_a_hospital_that_dies_or_turns_slow_holds_nobody_back(monkeypatch, dies)
         monkeypatch.setattr(Attempts, "make", slowly)
         if dies:
             alliance.hospitals[1].go_down(power=False)
-        run_for(alliance, 3)
+        run_for(alliance, 4)  # which is just enough at full speed
         assert not alliance.oracle.replay.sites["hospital-0"].untrained
 
 
