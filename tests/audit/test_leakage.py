@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from benchmarks.staleness import Simulation, Timing
 from splitledger.audit.baseline import baseline, central_job
-from splitledger.audit.leakage.labels import FROM_SCANS, _windows, attack_labels
+from splitledger.audit.leakage.labels import FROM_SCANS, _Head, _windows, attack_labels
 from splitledger.audit.leakage.scans import _compare, attack_scans
 from splitledger.audit.leakage.wiretap import Victim, rehearse
 from splitledger.audit.models import train_step
@@ -18,12 +18,14 @@ from splitledger.config.job import Data, Job, Privacy, load_job
 from splitledger.data.opening import open_hospital, open_studies
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
-from splitledger.learning.studies import Batch, Studies
+from splitledger.learning.network.building import network_of
+from splitledger.learning.studies import Batch, Census, Studies
 from splitledger.learning.tasks.guesses import bound
 from splitledger.learning.tensors import decode, from_wire
 from splitledger.learning.trunk import Trunk
 from tests.alliance.kits import Kits
 from tests.clusters import event, splitledger, train
+from tests.learning.test_head_outputs import site_of
 from tests.medmnist import write_npz
 from tests.repository import EXAMPLES
 
@@ -153,3 +155,18 @@ def test_batches_of_one_study_leak_as_larger_ones_do(patches) -> None:
 def test_a_negative_of_a_scan_is_a_perfect_reconstruction() -> None:
     scans = torch.rand(8, 1, 16, 16, generator=torch.Generator().manual_seed(0))
     assert _compare(-scans[:4], scans) == pytest.approx((1, 1, 1), abs=1e-4)
+
+
+def test_a_known_head_is_solved_exactly_with_missing_labels_and_behind_a_sigmoid() -> None:
+    own = site_of("sigmoid, with the task's loss", privacy=Privacy(label_epsilon=1))
+    census = Census(studies=9000, missing=[6000] * 3, ranks={})
+    studies = Studies(own.job.data.findings, own._read, own._read, 128, census=lambda: census)
+    site, network = BottomAndHead(own.job, "hospital-0", b"", studies), network_of(own.job)
+    step = site.begin(own.state, 0)
+    features = own.trunk.forward(own.served, step.activations).features
+    received, pulled = (
+        from_wire(e, network.feature_shape) for e in (features, step.turn(features))
+    )
+    head = _Head(network, site.loss, decode(own.state), received, ())
+    np.testing.assert_allclose(head.labels(pulled), site.read(0).labels, atol=0.01)
+    assert head.logits.min() < 0

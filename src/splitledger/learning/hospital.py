@@ -75,10 +75,10 @@ class BottomAndHead:
         self.task = self._network.task
         if job.privacy.label_epsilon is not None:
             self.task.protection(job.privacy.label_epsilon)  # which may refuse
-        self.loss = self._network.ending.training_loss(job.privacy.label_epsilon)
+        loss = self._network.ending.training_loss(job.privacy.label_epsilon)
         is_protected = job.privacy.label_epsilon is not None
         self._protection = Protection(job, self.task, studies, secret) if is_protected else None
-        self._step_loss = self._protection.weighing(self.loss) if self._protection else self.loss
+        self.loss = self._protection.weighing(loss) if self._protection else loss
         self.findings, self.held_out_identities = studies.findings, studies.held_out_identities
         self.cut, self.training_count = self._network.cut, job.studies_of(name)
         self.has_trunk_statistics = self._network.has_own_statistics
@@ -120,7 +120,7 @@ class BottomAndHead:
             return self._studies.training(self._order.places_in(batch)).scans
 
         record = untrained.of_batch(weights, self._network, true_scans, read.labels)
-        return _Pass(self._network, self._bottom, self._step_loss, weights, read, key, record)
+        return _Pass(self._network, self._bottom, self.loss, weights, read, key, record)
 
     def is_finite_alone(self, batch: int) -> bool:
         """Tries a batch on the first weights and with no trunk, so only its studies can fail."""

@@ -136,7 +136,7 @@ class _Head:
         self._inverse = torch.linalg.pinv(torch.stack(directions, 2).double())
         (self._if_absent,) = slope(loss(logits, torch.zeros_like(logits)), logits)
         (self._if_present,) = slope(loss(logits, torch.ones_like(logits)), logits)
-        self.logits = logits.detach()
+        self.logits = network.ending.in_training.as_logits(logits.detach())
 
     def errors(self, gradients: Tensor) -> Tensor:
         errors: Tensor = (self._inverse @ gradients.double()[..., None])[..., 0]
