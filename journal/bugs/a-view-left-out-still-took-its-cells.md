@@ -8,7 +8,7 @@ draft anywhere. Half of the studies marked `held_out` were trained on.
 **Cause.** The first fix filled only empty cells, left out the columns of sides, and gave up on a whole table that had a
 draft.
 
-**Fix.** Any cell without a value is filled, and so is the side. A row lends nothing if a choice among one file's rows
+**Fix.** Any cell without a value is filled, and so are the side and the columns of `--by`. A row lends nothing if a choice among one file's rows
 has left it out.
 
 **Test.** `test_it_keeps_that_views_side_too_also_beside_a_draft_or_words_for_no_value` in

@@ -196,6 +196,8 @@ def test_views_of_different_studies_are_not_joined(home):
 def test_a_study_keeps_the_labels_of_a_view_that_is_left_out(home):
     table = "file,patient,study,view,effusion,mass\n0,P,1,LL,0,1\n1,P,1,PA,,"
     assert_labels(read(home, table, VIEWS, only={"view": "PA"}, blank="absent"), [[0, 1]])
+    by_mass = VIEWS._replace(findings=["effusion"], by=["mass", "view"])
+    assert read(home, table, by_mass, only={"view": "PA"})[0].subgroups == ("1", "PA")
 
 
 @pytest.mark.parametrize(("blank", "draft"), [("NA", ""), ("", "\n1,P,1,PA,draft,1,0,0")])

@@ -237,7 +237,7 @@ class Table:
                 with contextlib.suppress(ValueError):  # which is raised again for a chosen row
                     by_study[key_of(row)][side].append(row)
         sides = [*filter(None, (self._held_out_column, self._split_column))]
-        columns = *labels, *self._variable_columns.values(), *sides
+        columns = *labels, *self._variable_columns.values(), *self.subgroup_columns, *sides
         for (own, others), column in itertools.product(by_study.values(), columns):
             if own and (said := self._said(others, column)) and not self._said(own, column):
                 if column in sides:
