@@ -55,6 +55,8 @@ UNEVEN = {
     "first-sgd": Case("findings", FIRST, "sgd"),
     "first-group-norm": Case("findings", FIRST, has_batch_norm=False),
     "first-protected": Case("findings", FIRST, "adam", epsilon=2),
+    "first-protected-more": Case("findings", FIRST, "adam", epsilon=1),
+    "first-rare-protected": Case("rare", FIRST, "adam", (12_800,) * 3, epsilon=1, epochs=1),
     "first-regression": Case("regression", FIRST),
     "first-classes": Case("classes", FIRST, "adam"),
     "first-masks": Case("masks", FIRST, "adam", (320,) * 3),
