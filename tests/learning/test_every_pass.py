@@ -336,3 +336,19 @@ def test_a_transform_may_rewind_the_generator_to_keep_a_mask_on_its_scan(note, r
     scans, masks = augmented(augment, blank, blank.numpy(), "key")
     assert (scans == masks).all() and len(np.unique(scans)) == 4
     assert torch.get_rng_state().equal(before)
+
+
+def build_rewinding(setting):
+    def augment(study):
+        state = torch.default_generator.get_state()
+        image = study["image"] + torch.rand(())
+        torch.default_generator.set_state(state)
+        return study | {"image": image - torch.rand(())}
+
+    parts = build(setting, by_hand=True).parts
+    return SplitNetwork(**parts, input_shape=(1, 8, 8), augment=augment)
+
+
+def test_a_transform_whose_rewinding_would_be_lost_is_refused():
+    with pytest.raises(BadInputError, match="other numbers than in plain PyTorch"):
+        check_network(job_of(build_rewinding))

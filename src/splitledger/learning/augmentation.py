@@ -17,7 +17,7 @@ from torch import Tensor
 from splitledger.config.versions import NEWEST
 from splitledger.learning import draws
 from splitledger.learning.network.definition import Augment
-from splitledger.learning.network.torch_draws import draws_of
+from splitledger.learning.network.torch_draws import as_in_plain_pytorch, draws_of
 from splitledger.learning.studies import Batch, Floats
 
 _GENERATORS = np.random.RandomState, np.random.Generator, random.Random, torch.Generator
@@ -29,9 +29,10 @@ def augmented(
     labels: Floats,
     *key: draws.Key,
     arithmetic: int = NEWEST.arithmetic,
+    is_plain: bool = False,  # for the trial that compares it with plain PyTorch
 ) -> Batch:
     own = _seeded_copy(augment, key)
-    with draws_of(arithmetic)("augmentation", *key):
+    with (as_in_plain_pytorch if is_plain else draws_of(arithmetic))("augmentation", *key):
         studies = [
             own({"image": image.clone(memory_format=torch.contiguous_format), "label": label})
             for image, label in zip(images, torch.tensor(labels), strict=True)

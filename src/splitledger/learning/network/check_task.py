@@ -165,17 +165,35 @@ def _check_augment(network: BuiltNetwork, augment: Augment) -> None:
         states = random.getstate(), repr(np.random.get_state()), [*map(state_of, generators)]
         return digests, states
 
+    def is_as_in_plain_pytorch() -> bool:
+        given = network.made_up_scans(4), _labels(network, 4)
+        for key in range(_AUGMENTED_STUDIES // 4):
+            both = (augmented(augment, *given, key, is_plain=each) for each in (False, True))
+            if not all(
+                np.allclose(a, b, atol=1e-3, equal_nan=True) for a, b in zip(*both, strict=True)
+            ):
+                return False
+        return True
+
     fix = (
         "It takes and returns a dictionary with one study's `image` and `label`, and keeps their "
         'shapes. Use MONAI\'s dictionary transforms, such as `RandFlipd(keys="image")`.'
     )
     with blamed(network.choice, "`augment` fails", fix):
         first, second = results(), results()
+        is_plain = network.arithmetic <= SECOND.arithmetic or is_as_in_plain_pytorch()
     if first != second:
         raise fault(
             network.choice,
             "`augment` is not deterministic, so a run could not be replayed. Give MONAI's "
             "`Compose` itself, or draw from torch's default generator and not from NumPy's.",
+        )
+    if not is_plain:
+        raise fault(
+            network.choice,
+            "`augment` would draw other numbers than in plain PyTorch, as it does if it sets "
+            "`torch.default_generator` itself. Use `torch.get_rng_state` and "
+            "`torch.set_rng_state`, or `torch.manual_seed`.",
         )
 
 

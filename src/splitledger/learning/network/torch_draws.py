@@ -4,8 +4,10 @@ Dropout and `nn.init` draw from one generator that the whole process shares. Und
 each random operation of this thread is handed a generator of its own instead.
 """
 
+import contextlib
 import functools
 import threading
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -70,6 +72,14 @@ class _Default(threading.local):
 
 
 _default = _Default()
+
+
+@contextlib.contextmanager
+def as_in_plain_pytorch(*key: draws.Key) -> Iterator[None]:
+    """Puts the process's own generator where `KeyedDraws` would begin. It is only for trials."""
+    with torch.random.fork_rng(devices=[]):
+        torch.set_rng_state(_generator(key).get_state())
+        yield
 
 
 def rewinds_so_far() -> int:
