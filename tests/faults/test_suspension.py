@@ -27,5 +27,5 @@ def test_a_servers_clock_counts_a_suspension(monkeypatch: pytest.MonkeyPatch) ->
     monkeypatch.setattr(nodes.numerics, "pin", lambda: None)
     monkeypatch.setattr("splitledger.trunk.process.run_server", serve)
     monkeypatch.setattr(nodes, "_lasting_objects", contextlib.nullcontext)
-    nodes.trunk(Path())
+    nodes.trunk(Path(), share="null")
     assert passed_s[0] >= 3600

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from splitledger.cli import operate
 from splitledger.config.folder import OPERATOR
 from splitledger.console.terminal.status import describe
+from splitledger.installation import commands
 from splitledger.installation.server import Server
 from splitledger.operations.operator import Operator
 from splitledger.protocol.generations import Generation
@@ -18,10 +19,10 @@ from splitledger.protocol.ports import LinkError
 from splitledger.protocol.roster import Place, Roster
 from splitledger.transport.network import TlsNetwork
 from tests.alliance.test_revoking import Alliance
-from tests.installation.lonely import SITE, alliance, lonely, played
+from tests.installation.lonely import SITE, alliance, desks, lonely, played
 from tests.installation.test_server import server_of
 
-__all__ = ["alliance", "lonely"]  # fixtures
+__all__ = ["alliance", "desks", "lonely"]  # fixtures
 
 CLOSED = Status(
     position=0,
@@ -65,3 +66,14 @@ def test_a_server_says_that_a_job_has_been_removed(lonely, tmp_path):
 def test_a_server_that_still_reads_the_log_is_not_said_to_run_the_job(alliance, is_ready):
     statuses = {"trunk-0": CLOSED, "trunk-1": replace(CLOSED, closed=False, ready=is_ready)}
     assert ("other servers run it" in "".join(describe(alliance, statuses, None))) == is_ready
+
+
+def test_a_jobs_folder_follows_the_servers_at_any_command_on_the_queue(lonely, desks):
+    @played
+    async def _():
+        job, copy = await desks.all(lambda node: node.hears_of_an_offer()), lonely(OPERATOR).copy
+        await commands.look(copy)
+        async with commands.up_to_date(copy) as contacts:  # as `drain` does
+            await desks.all(lambda node: node.hears_it_end(job.run))
+            await contacts.compare_with_all()
+        assert "trunk-3" in copy.kit.later_job(job.name).node(OPERATOR).servers

@@ -218,3 +218,16 @@ def test_a_command_outlasts_the_change_to_the_network_after_a_long_wait(clock, m
 
     monkeypatch.setattr(trunks, "now_s", lambda: clock.now_s)
     assert asyncio.run(trunks.OverTheWire._insist(mock.Mock(_servers=["trunk-0"]), request))
+
+
+def test_a_server_that_is_too_full_to_start_the_process_keeps_no_caller_waiting(
+    lonely, monkeypatch
+):
+    @played
+    async def _():
+        server = server_of(node := lonely("trunk-0"))
+        await node.hears_that_first_has_finished()
+        server._desk._written_s, server._desk._is_full = math.inf, True
+        for time_s in 0, 60:
+            monkeypatch.setattr("splitledger.installation.server.now_s", lambda at=time_s: at)
+            assert server.open("operator", "") == (not time_s)

@@ -23,6 +23,7 @@ from splitledger.installation import duties, keeping, rulings, steward
 from splitledger.installation import site as sites
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
+from splitledger.installation.folders import mirror_of
 from splitledger.outcomes import Outcome
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Add, Filed, Part, Retired, encode
@@ -281,3 +282,38 @@ def test_a_command_that_only_reads_the_records_leaves_the_job_whole(node):
         async with records_of(node.copy.config, Waits()) as records:
             await records.write([("checkpoint", 0, b"other")])
             assert not keeping.is_whole(node.state, "duty")
+
+
+@pytest.mark.parametrize("ending", ["finished", "failed", "gave way"])
+def test_a_hospital_soon_notices_that_its_mirror_was_emptied(node, processes, monkeypatch, ending):
+    monkeypatch.setattr(sites, "FAILING_APART_S", -1)
+
+    @played
+    async def _():
+        job, site = await ended(node, "first", ending), node.as_site()
+        mirror, _ = mirror_of(node.copy, node.copy.config)
+        await mirror.names()
+        await mirror.write("checkpoint-1", b"weights")
+        for _ in range(2):
+            await site._check_mirrors()
+        assert not site._lacking
+        await mirror.remove("checkpoint-1")
+        await site._check_mirrors()
+        assert job.run in site._lacking
+
+
+@pytest.mark.parametrize("ending", ["failed", "declined", "removed"])
+def test_a_hospital_keeps_the_code_of_every_job_that_it_has_trained(node, ending):
+    @played
+    async def _():
+        job = await ended(node, "later", ending)
+        assert node.as_site()._wants_code_of(job) == (ending != "removed")
+
+
+def test_a_process_that_ends_for_a_new_total_has_not_failed(node, processes, monkeypatch):
+    async def end_for_each_new_total(*_, **__):
+        return Outcome("failed", 1) if totals[1:] and totals.pop() else Outcome("done")
+
+    processes.side_effect, totals = end_for_each_new_total, [6, 5, 4]
+    monkeypatch.setattr(sites, "policy_of", lambda _: Policy(max_total_label_epsilon=totals[-1]))
+    assert asyncio.run(node.as_site()._run_once(duties.Duty(node.first, 0))).kind == "done"

@@ -93,7 +93,18 @@ async def up_to_date(copy: Copy, needs_the_ledger: bool = True) -> AsyncIterator
         if contacts.current:
             await _repeat_lost_orders(copy, contacts)
         await _delete_removed(copy)
-        yield contacts
+        try:
+            yield contacts
+        finally:
+            _note_servers_of_the_jobs(copy)
+
+
+def _note_servers_of_the_jobs(copy: Copy) -> None:
+    """An operator runs no `serve`, which keeps each job's node file up to date at a hospital."""
+    for job in copy.queue.jobs if role_of(copy.config.name) == "operator" else ():
+        if job.has_begun and not job.is_removed:
+            with contextlib.suppress(OSError):  # which `jobs` reports
+                lay_out(copy, job)
 
 
 async def _repeat_lost_orders(copy: Copy, contacts: Contacts) -> None:

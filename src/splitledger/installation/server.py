@@ -77,6 +77,7 @@ class Server(Node):
         self._ends: dict[str, LogEnd] = {}  # of this server's log of each closed job
         self._was_whole: dict[str, bool] = {}  # as each closed job's last process was told
         self._running: dict[Duty, float] = {}  # when their processes were started
+        self._asked_s: dict[str, float] = {}  # by run: since when it is wished for on a full disk
         self._code_due_s: dict[str, float] = {}  # by run: when a waiting job's is next checked
 
     async def run(self, *beside: Work) -> None:
@@ -124,11 +125,12 @@ class Server(Node):
         if not is_needed or self._is_failing(run) or self._desk.has_a_dead_disk:
             return False
         self._wishes.note(caller, run)
-        # On a full disk it may never open its records, and the caller should ask another server.
-        began_s = min(
-            (at_s for of, at_s in self._running.items() if of.run == run), default=now_s()
-        )
-        return not (self._desk.has_a_full_disk and now_s() > began_s + CLOSED_WRITE_S)
+        if not self._desk.has_a_full_disk:
+            self._asked_s.clear()
+            return True
+        # It may never start or open its records, and the caller should then ask another server.
+        began_s = (at_s for of, at_s in self._running.items() if of.run == run)
+        return now_s() <= min([self._asked_s.setdefault(run, now_s()), *began_s]) + CLOSED_WRITE_S
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         steward = Steward(self._copy, self._scribe, self._desk, self._contacts, self.is_for_one_job)
@@ -390,6 +392,7 @@ class Server(Node):
             await self._scribe.say(ServerReport(job.run, job.attempt, turn, error))
 
     async def _finish(self, duty: Duty, is_retired: bool) -> None:
+        self._asked_s.pop(duty.run, None)
         if is_retired or not duty.is_closed:  # or it is drained
             self._given_up.add(Duty(duty.run, duty.attempt))
             return

@@ -35,6 +35,7 @@ from splitledger.installation.folders import (
     folder_of,
     is_mirrored,
     lay_out,
+    mirror_of,
     note_servers,
     policy_of,
 )
@@ -59,6 +60,7 @@ class Site(Node):
         self._gauges = SiteGauges(metrics_file, copy, trust, self._waits) if metrics_file else None
         self._laid_out: object = None
         self._mirror_due_s: dict[str, float] = {}  # by run: when it is next checked
+        self._mirrored: dict[str, tuple[set[str], float]] = {}  # its files, and when to look again
         self._sealed: dict[str, tuple[object, float]] = {}  # by run: as it stood, and until when
         self._awaiting: set[str] = set()  # the runs for which the job of their start is refilled
         self._sealing = asyncio.Lock()  # as `start` also seals before it exits
@@ -87,13 +89,21 @@ class Site(Node):
 
     async def _run_once(self, duty: Duty) -> Outcome:
         self._twins.stop_if_replaced()
-        outcome = await super()._run_once(duty)
+        total, outcome = self._total(), await super()._run_once(duty)
+        # A process ends at a new total, so that `_prepare` checks it. That is no failure.
+        while outcome.kind == "failed" and total != (total := self._total()):
+            outcome = await super()._run_once(duty)
         if duty.is_unfinished and outcome.kind == "lost part":  # which takes code and consent
             outcome = await super()._run_once(duty._replace(is_unfinished=False))
         if outcome.kind == "replaced":
             self._twins.stop_for_good()
         self._last_outcomes[duty.run] = outcome.kind
         return outcome
+
+    def _total(self) -> float | None:
+        with contextlib.suppress(OSError, BadInputError):  # of which the process tells
+            return policy_of(self._copy).max_total_label_epsilon
+        return None
 
     def _check_secret(self, job: Queued) -> str:
         """Returns what it waits for. The queue knows nothing of a job that ran without `serve`."""
@@ -202,6 +212,8 @@ class Site(Node):
 
     def _wants_code_of(self, job: Queued) -> bool:
         """Offers may be many. A person who reviews one fetches its code with `jobs`."""
+        if self._name in job.had_a_turn and job.is_approved_by(self._name):
+            return not job.is_removed  # as `export` needs it, however the job has ended
         if self._name not in job.job.hospitals or job.is_over or job.stays_away(self._name):
             return False
         is_approved = job.is_approved_by(self._name)
@@ -406,6 +418,21 @@ class Site(Node):
             is_due = now_s() > self._mirror_due_s.get(job.run, -math.inf)
             if is_due and not (is_busy or self._keeping(job).is_unfinished):
                 self._mirror_due_s[job.run] = now_s() + await self._check_mirror(job)
+            if is_busy:
+                self._mirrored.pop(job.run, None)
+            else:
+                await self._glance_at_mirror(job)
+
+    async def _glance_at_mirror(self, job: Queued) -> None:
+        """A mirror may be replaced or emptied under `serve`, and its next check be a day away."""
+        had, due_s = self._mirrored.get(job.run, (set(), -math.inf))
+        if now_s() > due_s:
+            names = had
+            with contextlib.suppress(OSError):  # it has lost nothing by being away
+                names = {*await mirror_of(self._copy, lay_out(self._copy, job))[0].names()}
+            self._mirrored[job.run] = names, now_s() + FAILING_APART_S
+            if had - names:
+                self._lacking.setdefault(job.run, REFILL_TURN_S)
 
     async def _check_mirror(self, job: Queued) -> float:
         """Returns how soon it is to be checked again."""
