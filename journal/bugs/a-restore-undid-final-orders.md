@@ -18,3 +18,7 @@ We did not repeat whatever the old copy of the queue had, because a restore is a
 
 **Cost.** The job is back until the operator's first command on the queue. If the operator's folder is restored too, nobody
 who may give the orders remembers them. `drain` and `retire` are not repeated, as they need the running jobs' consent.
+
+**Tried and failed.** The first version also noted every removal that it saw in its copy of the queue. An independent test of
+that fix deleted the note to rescue a job, and ran `jobs` before the ledger answered. The old copy wrote the note again, and
+the next command removed the rescued job. Only the command that gives an order now notes it.

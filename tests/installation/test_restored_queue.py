@@ -89,3 +89,24 @@ def test_a_finished_hospital_checks_the_log_only_if_a_server_is_there(lonely):
     assert "--checks-log" not in site._arguments(Duty(node.first, 0))
     node.contacts.current.add("trunk-0")
     assert "--checks-log" in site._arguments(Duty(node.first, 0))
+
+
+@pytest.mark.parametrize("is_ledger_down", [False, True])
+def test_a_job_is_rescued_once_the_note_of_its_removal_is_deleted(lonely, desks, is_ledger_down):
+    """Nor does a kit repeat a removal that it has only seen."""
+
+    @played
+    async def _():
+        await desks.all(lambda node: node.hears_that_first_has_finished())
+        restore, copy = backed_up(desks), lonely(OPERATOR).copy
+        await commands.remove(copy, "first", is_confirmed=True)
+        [note] = copy.kit.queue.glob("*.order")
+        note.unlink()
+        if is_ledger_down:
+            restore()
+            desks.cut_off = {*desks.nodes}
+        await commands.look(copy)
+        restore()
+        desks.cut_off = set()
+        await commands.look(copy)
+        assert not copy.queue.first.is_removed

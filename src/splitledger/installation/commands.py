@@ -141,8 +141,6 @@ async def _delete_removed(copy: Copy) -> None:
         for job in (each for each in copy.queue.jobs if each.is_removed):
             try:
                 await asyncio.to_thread(removal.at_an_operator, copy, job)
-                if not final_orders.was_removed(copy, job.run):
-                    final_orders.note(copy, Removed(job.run, job.attempt))
             except OSError as error:
                 log.warning("Some files of the removed job %s are left: %s", job.name, error)
 
