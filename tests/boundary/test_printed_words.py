@@ -44,7 +44,8 @@ def test_verify_spells_out_a_control_character_in_a_finding(monkeypatch, capsys)
 
 @pytest.mark.parametrize("words", ["no\xa0room", "\x7f", CONCEALING])
 def test_status_prints_json_whatever_a_node_waits_for(monkeypatch, capsys, words: str) -> None:
-    status = msgspec.defstruct("Status", ["waiting", "snapshots"])({"trunk-0": words}, [])
+    kind = msgspec.defstruct("Status", ["waiting", "snapshots", "closed"])
+    status = kind({"trunk-0": words}, [], False)
     operator = AsyncMock(close=Mock(), counted=AsyncMock(return_value={"trunk-0": status}))
     monkeypatch.setattr("splitledger.operations.operator.Operator", lambda _: operator)
     monkeypatch.setattr("splitledger.operations.orders.is_at_rest", lambda _: False)
@@ -65,7 +66,7 @@ def test_log_spells_out_a_control_character_in_a_servers_name(monkeypatch, capsy
 
 
 def test_snapshot_spells_out_a_control_character_in_a_partys_name(monkeypatch, capsys) -> None:
-    pending = Mock(complete=False, awaited=[CONCEALING], steps=1)
+    pending = Mock(complete=False, awaited=[CONCEALING], steps=1, behind=[])
     monkeypatch.setattr("splitledger.operations.orders.give", lambda *_, **__: (0, pending))
     operate.snapshot(Path("nowhere"))
     assert "waiting for \\x1b[8m" in capsys.readouterr().out
