@@ -11,5 +11,7 @@ draft.
 **Fix.** Any cell without a value is filled, and so are the side and the columns of `--by`. A row lends nothing if a choice among one file's rows
 has left it out.
 
+Our second try took every column that varies within a file for such a choice, so one draft with another view undid it.
+
 **Test.** `test_it_keeps_that_views_side_too_also_beside_a_draft_or_words_for_no_value` in
 `tests/scans/test_doubtful_tables.py`.

@@ -200,7 +200,10 @@ def test_a_study_keeps_the_labels_of_a_view_that_is_left_out(home):
     assert read(home, table, by_mass, only={"view": "PA"})[0].subgroups == ("1", "PA")
 
 
-@pytest.mark.parametrize(("blank", "draft"), [("NA", ""), ("", "\n1,P,1,PA,draft,1,0,0")])
+@pytest.mark.parametrize(
+    ("blank", "draft"),
+    [("NA", ""), *(("", f"\n{row},draft,1,0,0") for row in ("1,P,1,PA", "1,P,1,LL", "0,P,1,LL"))],
+)
 def test_it_keeps_that_views_side_too_also_beside_a_draft_or_words_for_no_value(home, blank, draft):
     table = "file,patient,study,view,report,effusion,mass,held_out\n0,P,1,LL,final,0,1,1"
     table += f"\n1,P,1,PA,final,{blank},{blank},{blank}{draft}"

@@ -1,11 +1,12 @@
 """Chooses the rows of a table that `scans.only` asks for, such as the frontal views."""
 
+import contextlib
 import functools
 import logging
 import operator
 import re
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from splitledger.config.scans import Choices
 from splitledger.data import cells
@@ -32,21 +33,55 @@ def chosen(
         if not (column := sheet.find([name])):
             raise sheet.lacks(f"`{name}`", "Change `scans.only`.")
         _fill_in([row for _, row in every], column, file_column)
-        choices = [*map(str, given if isinstance(given, tuple) else [given])]
-        rows = _chosen_by(sheet, rows, column, choices, arithmetic)
+        rows = _chosen_by(sheet, rows, column, _as_text(given), arithmetic)
     return rows
 
 
-def among_reports(
-    sheet: Sheet, rows: list[tuple[int, Row]], only: Mapping[str, Choices], file_column: str
-) -> dict[str, Choices]:
-    """Returns the choices among a file's rows, such as its drafts. The others choose files."""
-    files = {row[file_column] for _, row in rows}
+def views_left_out(
+    sheet: Sheet, rows: list[Row], only: Mapping[str, Choices], file_column: str, arithmetic: int
+) -> list[Row]:
+    """Returns the rows that were left out for their file's sake, and not for being a draft.
 
-    def varies_within_a_file(column: str) -> bool:
-        return len({(row[file_column], cells.folded(row[column])) for _, row in rows}) > len(files)
+    A column tells drafts from reports if it alone sets two rows of one file apart.
+    """
+    refused: dict[str, set[str]] = {}
+    for name, choices in only.items():
+        column = sheet.find([name])
+        refused[column] = given = {row[column] for row in rows}
+        met_by = _choices_met(sheet, given, _as_text(choices), arithmetic)
+        for cell in [*given]:
+            with contextlib.suppress(ValueError):  # another choice has left that row out
+                if met_by(cell):
+                    given.remove(cell)
+    reasons = [frozenset(c for c in refused if row[c] in refused[c]) for row in rows]
+    by_file = defaultdict[str, set[frozenset[str]]](set)
+    for row, own in zip(rows, reasons, strict=True):
+        by_file[row[file_column]].add(own)
+    apart = {one ^ other for each in by_file.values() for one in each for other in each}
+    of_drafts = {column for each in apart if len(each) == 1 for column in each}
+    return [
+        row
+        for row, own in zip(rows, reasons, strict=True)
+        if all(by_file[row[file_column]]) and not own & of_drafts
+    ]
 
-    return {name: each for name, each in only.items() if varies_within_a_file(sheet.find([name]))}
+
+def _as_text(given: Choices) -> list[str]:
+    return [*map(str, given if isinstance(given, tuple) else [given])]
+
+
+def _choices_met(
+    sheet: Sheet, given: set[str], choices: list[str], arithmetic: int
+) -> Callable[[str], set[str]]:
+    """Returns a function that gives the choices which one of a column's cells meets."""
+    marks = cells.doubtful_marks(given, sheet.may_group_by_points)
+    spellings = {choice: _spellings(choice, given, arithmetic) for choice in choices}
+
+    @functools.cache
+    def met_by(cell: str) -> set[str]:
+        return {each for each in choices if cell in spellings[each] or _meets(cell, each, marks)}
+
+    return met_by
 
 
 def _fill_in(rows: list[Row], column: str, file_column: str) -> None:
@@ -65,13 +100,7 @@ def _chosen_by(
     sheet: Sheet, rows: list[tuple[int, Row]], column: str, choices: list[str], arithmetic: int
 ) -> list[tuple[int, Row]]:
     given = {row[column] for _, row in rows}
-    marks = cells.doubtful_marks(given, sheet.may_group_by_points)
-    spellings = {choice: _spellings(choice, given, arithmetic) for choice in choices}
-
-    @functools.cache
-    def met_by(cell: str) -> set[str]:
-        return {each for each in choices if cell in spellings[each] or _meets(cell, each, marks)}
-
+    met_by = _choices_met(sheet, given, choices, arithmetic)
     kept, unmet = [], set(choices)
     for line, row in rows:
         try:

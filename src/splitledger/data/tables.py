@@ -96,7 +96,7 @@ class Table:
         for name in (name for name, found in self._variable_columns.items() if not found):
             fix = "Give each of the job's `network.variables` a column, which may be empty."
             raise self._sheet.lacks(f"`{name}`", fix)
-        self._every = every
+        self._every = [row for _, row in every]
         self._held_out_column = ""
         if not wanted.is_for_a_test:  # which scores every row
             self._find_sides()
@@ -226,10 +226,8 @@ class Table:
         """`scans.only` may have left out the one view whose row has the study's labels or side."""
         if not self.unchosen_rows:
             return
-        table, chosen = (self._sheet, self._every), {line for line, _ in self.rows}
-        reports = filters.among_reports(*table, self._scans.only or {}, self.file_column)
-        counting = filters.chosen(*table, reports, self.file_column, self._arithmetic)  # no drafts
-        left_out = [row for line, row in counting if line not in chosen]
+        table = self._sheet, self._every, self._scans.only or {}
+        left_out = filters.views_left_out(*table, self.file_column, self._arithmetic)
         labels = [*filter(None, [self._names_column] if self._names_column else self._own_columns)]
         by_study = defaultdict[object, tuple[list[Row], list[Row]]](lambda: ([], []))
         for side, rows in enumerate((self._cells, left_out)):
