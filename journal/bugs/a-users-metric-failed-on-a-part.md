@@ -11,5 +11,5 @@ an error.
 **Fix.** Such an error means that this part has no value. The loss alone then judges the offsets. If no patient can be
 measured alone, the number of patients is the fewest who could have the studies.
 
-**Test.** The last test in `tests/learning/test_drift.py`, and `test_a_metric_need_not_be_measurable_for_one_patient` in
+**Test.** The test of a user's metric in `tests/learning/test_drift.py`, and `test_a_metric_need_not_be_measurable_for_one_patient` in
 `tests/evaluation/test_denominators.py`.

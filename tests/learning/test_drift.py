@@ -121,3 +121,23 @@ def test_a_drift_is_cured_although_a_users_metric_fails_on_half_of_the_studies()
     scored = [Scored(2 * labels + DRIFT, labels)]
     offsets = checked_offsets(Metric(task := Fussy(), FINDINGS), task.loss, scored)
     assert offsets[1] - offsets[0] > 4
+
+
+def build_summing(setting):
+    (head := nn.Linear(2, 3)).bias.data.fill_(-5)
+    head.weight.data.zero_()
+    trunk, loss = (
+        nn.Sequential(nn.Flatten(), nn.Linear(2, 2)),
+        nn.BCEWithLogitsLoss(reduction="sum"),
+    )
+    return SplitNetwork(
+        bottom=nn.Conv2d(1, 2, 4), trunk=trunk, head=head, input_shape=(1, 4, 4), loss=loss
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its offset looks like a drift's.")
+def test_a_stored_job_with_a_summed_loss_keeps_its_rare_finding():
+    own = OneSite(
+        job_of(build_summing, versions=SECOND), np.ones((128, 1, 4, 4)), np.zeros((128, 3))
+    )
+    assert own.predictions(own.settled()).mean() > own.predictions(own.state).mean() / 2

@@ -22,7 +22,7 @@ from splitledger.config.scans import Scans
 from splitledger.config.versions import NEWEST
 from splitledger.data import patients, sources
 from splitledger.data.opening import open_studies
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, FatalError
 from splitledger.learning.hospital import HeldOut
 from splitledger.results.evaluation.site import Evaluated
 from splitledger.results.predict import in_dataset, write_mask
@@ -118,7 +118,20 @@ class InADatabase(OneFile):
         return super().__getitem__(*self._connection.execute("select ?", [index]).fetchone())
 
 
-@pytest.mark.parametrize("name", ["OneFile", "InADatabase"])
+class InTheModulesDatabase(InADatabase):
+    _connection = sqlite3.connect(":memory:")
+
+    def __init__(self, hospital: str) -> None:
+        pass
+
+
+NO_SECOND_CONNECTION = pytest.mark.xfail(strict=True, raises=FatalError)
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["OneFile", "InADatabase", pytest.param("InTheModulesDatabase", marks=NO_SECOND_CONNECTION)],
+)
 def test_a_dataset_need_not_be_thread_safe_when_the_cache_is_deleted(tmp_path, name) -> None:
     scans = Scans(dataset=f"{__name__}:{name}", cache=str(tmp_path / "cache"))
     job = Job(studies=(7,), data=Data(findings=sites.FINDINGS), scans=scans)
