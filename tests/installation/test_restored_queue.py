@@ -14,6 +14,11 @@ from tests.installation.lonely import SITE, alliance, desks, lonely, played
 __all__ = ["alliance", "desks", "lonely"]  # fixtures
 
 
+async def begins_a_change(copy):
+    async with commands.up_to_date(copy):
+        pass
+
+
 def backed_up(desks):
     records = [*desks.nodes["trunk-0"].copy.queue.records]
 
@@ -36,7 +41,10 @@ def test_a_removed_job_stays_removed(lonely, desks, at_the_backup):
         await commands.remove(copy, job.name, is_confirmed=True)
         for _ in range(2):
             backups[at_the_backup]()
+            count = desks.nodes["trunk-1"].copy.count
             await commands.look(copy)
+            assert desks.nodes["trunk-1"].copy.count == count  # as `jobs` only looks
+            await begins_a_change(copy)
             assert at_the_backup == "unknown" or desks.nodes["trunk-1"].copy.job(job.run).is_removed
             with pytest.raises(BadInputError, match="has been removed"):
                 commands._require_free(copy, job.plan)
@@ -53,9 +61,9 @@ def test_a_cancelled_job_stays_cancelled_unless_it_was_retried(lonely, desks, re
             await commands.retry(copy, job.name)
         elif retried_by:
             await desks.all(lambda node: node.hears(OPERATOR, job.offer(2)))
-            await commands.look(copy)
+            await begins_a_change(copy)
         restore()
-        await commands.look(copy)
+        await begins_a_change(copy)
         assert copy.job(job.run).is_cancelled == (not retried_by)
 
 
@@ -66,7 +74,7 @@ def test_a_site_stays_left_out(lonely, desks):
         async with commands.up_to_date(copy) as contacts:
             await commands.say(copy, contacts, LeftOut(copy.config.run, SITE))
         restore()
-        await commands.look(copy)
+        await begins_a_change(copy)
         assert desks.nodes["trunk-1"].copy.queue.first.left_out == {SITE}
 
 
@@ -108,5 +116,5 @@ def test_a_job_is_rescued_once_the_note_of_its_removal_is_deleted(lonely, desks,
         await commands.look(copy)
         restore()
         desks.cut_off = set()
-        await commands.look(copy)
+        await begins_a_change(copy)
         assert not copy.queue.first.is_removed

@@ -91,7 +91,7 @@ async def up_to_date(copy: Copy, needs_the_ledger: bool = True) -> AsyncIterator
     with _in_touch(copy) as contacts:
         await _catch_up(contacts, needs_the_ledger or not (copy.count or _is_new(copy)))
         if contacts.current:
-            await _repeat_lost_orders(copy, contacts)
+            await _repeat_lost_orders(copy, contacts, only_tells=not needs_the_ledger)
         await _delete_removed(copy)
         try:
             yield contacts
@@ -107,8 +107,8 @@ def _note_servers_of_the_jobs(copy: Copy) -> None:
                 lay_out(copy, job)
 
 
-async def _repeat_lost_orders(copy: Copy, contacts: Contacts) -> None:
-    """One that fails stops no other command, and is tried again by the next."""
+async def _repeat_lost_orders(copy: Copy, contacts: Contacts, only_tells: bool) -> None:
+    """One that fails stops no other command. A command that only looks must change nothing."""
     for order in final_orders.lost(copy):
         job = copy.job(order.run)
         command = f"`splitledger {_COMMANDS[type(order)]}` for job {job.name}"
@@ -117,6 +117,12 @@ async def _repeat_lost_orders(copy: Copy, contacts: Contacts) -> None:
         elif isinstance(order, LeftOut) and job.has_final_snapshot:
             log.warning("The servers have lost %s, and the job has ended since.", command)
             final_orders.forget(copy, order)
+        elif only_tells:
+            log.warning(
+                "The servers have lost %s, as after a restore. Run it again, or else your next "
+                "command that changes the queue repeats it.",
+                command,
+            )
         else:
             log.warning("The servers have lost %s, as after a restore. It is repeated.", command)
             try:
@@ -542,7 +548,7 @@ async def _was_closed_by_a_thief(copy: Copy, job: Queued) -> bool:
 
 async def remove(copy: Copy, name: str, is_confirmed: bool) -> None:
     authorities_of(copy)
-    async with up_to_date(copy) as contacts:
+    async with up_to_date(copy, needs_the_ledger=is_confirmed) as contacts:
         if not (job := job_named(copy, name)).is_over:
             raise BadInputError(
                 f"Job {name} has not ended. Cancel it first, with `splitledger cancel DIR {name}`."

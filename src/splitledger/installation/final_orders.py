@@ -1,7 +1,7 @@
 """An operator's own record of its final orders, which a restore of all servers cannot take back.
 
 Each order is noted with the length and the chain hash of a queue that had it. The order is *lost*
-if the servers' queue no longer begins like that, and the operator's next command gives it again.
+if the servers' queue no longer begins like that, and the operator's next change gives it again.
 """
 
 import contextlib
