@@ -9,6 +9,7 @@ import psutil
 import pytest
 
 from splitledger.concurrency import Waits
+from splitledger.hospital import keeping
 from splitledger.hospital.keeping import records_of
 from splitledger.hospital.store import CHECKPOINT_FACTS, Store
 from splitledger.protocol.entries import Score
@@ -149,15 +150,22 @@ def test_finding_a_gradient_reads_no_snapshot(tmp_path: Path) -> None:
     asyncio.run(find())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It checks all that it has kept.")
-def test_a_restart_does_not_read_every_snapshot(tmp_path: Path) -> None:
+@pytest.mark.parametrize("trains_on", [False, True])
+def test_a_restart_checks_many_snapshots_only_later(tmp_path, monkeypatch, trains_on) -> None:
     async def restart() -> None:
-        config = mock.Mock(state=str(tmp_path), run="run")
+        config = mock.Mock(state=str(tmp_path), credentials=str(tmp_path), run="run")
         config.name = "hospital-0"
         async with records_of(config, Waits()) as records:
-            await records.write([("snapshots", number, b"weights") for number in range(100)])
-        with mock.patch.object(storage, "_checksum", wraps=storage._checksum) as checked:
-            async with records_of(config, Waits()):
-                assert checked.call_count < 100
+            await records.write([("snapshots", n, b"weights %d." % n) for n in range(100)])
+        path = storage.records_path(tmp_path)
+        path.write_bytes(path.read_bytes().replace(b"weights 3.", b"weightz 3."))
+        async with records_of(config, Waits(), is_urgent=True) as records:
+            started.append(records)
+            if trains_on:
+                await keeping.keep_checking(records)
 
-    asyncio.run(restart())
+    started = []
+    monkeypatch.setattr(keeping, "_FIRST_CHECK_S", 0)
+    with pytest.raises(DamagedError):
+        asyncio.run(restart())
+    assert started

@@ -11,6 +11,7 @@ from splitledger.config.job import Disks, Job
 from splitledger.config.training import Training
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.rebuilding import Recomputer
+from splitledger.hospital.snapshots import OwnParts
 from splitledger.protocol.entries import Mark, Pause, Prune, Retire, Stop, encode
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.test_recoveries import run_for
@@ -315,3 +316,24 @@ def test_a_finished_hospital_that_gives_its_mirror_up_takes_its_waiver_back(monk
         alliance.wires.cuts.clear()
         run_for(alliance, 10)
         assert hospital.has_finished and site.mirrored is None
+
+
+@pytest.mark.parametrize("mirrors", [(), (SITE,)])
+def test_an_old_part_is_checked_and_mended_once_the_hospital_has_joined(monkeypatch, mirrors):
+    async def noting(parts, snapshot):
+        checked.setdefault(snapshot, alliance.oracle.replay.sites[SITE].cursor[0])
+        return await restore(parts, snapshot)
+
+    restore, checked = OwnParts.restore, {}
+    with training(BY_HAND, mirrors) as (alliance, hospital):
+        for number in range(12):
+            order(alliance, Mark(number), 0.3)
+        run_for(alliance, 2)
+        damage_first_part(hospital)
+        monkeypatch.setattr(OwnParts, "restore", noting)
+        restart(hospital)
+        run_for(alliance, 10)
+        assert has_first_part(alliance, hospital)
+        assert [each for each, incarnation in checked.items() if incarnation == 1] == [
+            *range(4, 12)
+        ]

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from splitledger.concurrency import Signal, Waits
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
-from splitledger.config.timing import MIRROR_EVERY_S
+from splitledger.config.timing import MIRROR_EVERY_S, RETRY_AT_ONCE_S, SCRUB_S
 from splitledger.errors import FatalError
 from splitledger.hospital import rewinds
 from splitledger.hospital.aftermath import ask_the_log, mend_history
@@ -24,13 +24,15 @@ from splitledger.hospital.metrics import mend_scores
 from splitledger.hospital.mirror import Mirror
 from splitledger.hospital.papers import SCORES, PaperFiles, key_records
 from splitledger.hospital.snapshots import OwnParts
-from splitledger.hospital.store import REWINDS, TABLES, Store, worth_taking_back
+from splitledger.hospital.store import CHECKED_AT_START, REWINDS, TABLES, Store, worth_taking_back
 from splitledger.identity.credentials import Credentials
 from splitledger.process import live_in
 from splitledger.storage.files import PartFiles, settlement_path
 from splitledger.storage.mirror import MirrorDisk, MirrorFolder
 from splitledger.storage.ownership import own_records
 from splitledger.storage.records import SqliteRecords, salvage
+
+_FIRST_CHECK_S = 10.0  # so that the hospital has joined
 
 
 class _NoModel:
@@ -41,10 +43,15 @@ class _NoModel:
 
 
 @contextlib.asynccontextmanager
-async def records_of(config: NodeConfig, waits: Waits) -> AsyncIterator[SqliteRecords]:
+async def records_of(
+    config: NodeConfig, waits: Waits, is_urgent: bool = False
+) -> AsyncIterator[SqliteRecords]:
+    """If it `is_urgent`, records with many snapshots are checked only after their use."""
     state = Path(config.state)
     async with own_records(state, f"{config.name} of run {config.run}", waits) as records:
-        records.check()
+        snapshots = sum(table == "snapshots" for table, _ in records.listed())
+        if not (is_put_off := is_urgent and snapshots > CHECKED_AT_START):
+            records.check()
         # Each of a hospital's records stands alone, so damage to one need cost no other.
         is_new = records.read("checkpoint", 0) is None
         if is_new and (whole := worth_taking_back(salvage(state, TABLES))):
@@ -52,6 +59,19 @@ async def records_of(config: NodeConfig, waits: Waits) -> AsyncIterator[SqliteRe
         if is_new and (count := rewinds.noted(config)):
             await records.write([(REWINDS, count, b"rewound")])
         yield records
+        if is_put_off:
+            records.check()
+
+
+async def keep_checking(records: SqliteRecords) -> None:
+    """Reads every record from the disk beside training, and raises if one is damaged."""
+    await asyncio.sleep(_FIRST_CHECK_S)
+    while True:
+        await records.reread()
+        for key in records.listed():
+            records.read(*key)
+            await asyncio.sleep(RETRY_AT_ONCE_S)
+        await asyncio.sleep(SCRUB_S)
 
 
 def mirror_of(config: NodeConfig) -> MirrorFolder | None:

@@ -335,7 +335,7 @@ class Mirror:
             await files.write(newest, own)
         self._written = written | {newest}
         if unreadable and has_checked:
-            raise StartAgainError(f"its part of snapshot {min(unreadable)} is damaged")
+            raise await self._store.doubt(*unreadable)
         if unreadable:  # so an older checkpoint, and the history since, may be the only way to it
             return
         held = _Progress(state.applied, max(state.parts, default=-1) + 1)

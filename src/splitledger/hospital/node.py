@@ -29,7 +29,6 @@ from splitledger.errors import (
     LostPartError,
     ReplacedError,
     RetiredError,
-    StartAgainError,
 )
 from splitledger.hospital.attempt import Attempt, Attempts
 from splitledger.hospital.boundary import Boundary
@@ -227,7 +226,7 @@ class Hospital:
 
         async def catch_up() -> None:
             try:
-                await self._mend_parts()
+                await self._mend_parts(sorted(self.state.parts))
                 async with self._rebuilder:
                     await race(self._follow(), self._changed.until(lambda: self._is_caught_up))
             except RetiredError:
@@ -268,17 +267,19 @@ class Hospital:
             await self._report_ahead(patience_s=self._job.usual_lease_s)
             raise
 
-    async def _mend_parts(self) -> None:
+    async def _mend_parts(self, snapshots: list[int]) -> None:
         if self._history.is_behind and not self.state.scored:
             await self._report_ahead()
         self._parts.lost = lost = []
-        for snapshot in sorted(self.state.parts):
+        for snapshot in snapshots:
             if not await self._mend_part(snapshot):
                 lost.append(snapshot)  # at once, as mending a later part may ask for this one
         self._mirror.lost_parts = lost
 
     async def _train(self) -> None:
-        await self._mend_parts()
+        await self._mend_parts(
+            sorted(self.state.parts) if self.state.scored else self._store.to_check()
+        )
         self._scorer.notice_lost_scores()
         if self.state.scored:
             if self._ports.checks_log:
@@ -295,9 +296,7 @@ class Hospital:
             for _, task in self._open.values():
                 task.cancel()
         await self._checkpoint()
-        for snapshot in sorted(self.state.parts.keys() - self._parts.lost):  # any may have rotted
-            if not await self._parts.restore(snapshot):
-                raise StartAgainError(f"its part of snapshot {snapshot} is damaged")
+        await self._parts.check()
 
     async def _take_part(self) -> None:
         heard = self.state.heard  # until it hears more, it waits for a server, and says that
@@ -312,6 +311,7 @@ class Hospital:
             self._tell_of_a_pause(),
             self._grants.run(),
             self._parts.keep_filing(),
+            self._parts.keep_checking(),
             self._mirror.keep_waiving(),
         )
 

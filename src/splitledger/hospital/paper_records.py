@@ -1,6 +1,6 @@
 """Offers a hospital's records to its mirror as papers, so that no table can be forgotten.
 
-Left out are the gradients, which are computed again, the note of waivers, and the checkpoints that
+Left out are the gradients, which are computed again, the disk's own notes, and the checkpoints that
 `mirror.py` copies itself. Every other record is written once. So if the state disk and the mirror
 differ, the state disk had lost that record, and the mirror's copy is the one that stands.
 """
@@ -11,11 +11,11 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 from splitledger.hospital.starts import oldest_kept
-from splitledger.hospital.store import REWINDS, STARTS, WAIVERS
+from splitledger.hospital.store import DOUBTED, REWINDS, STARTS, WAIVERS
 from splitledger.protocol.ports import DamagedError, Records
 
 RECORD = re.compile(r"record-([a-z]+)-([0-9]{1,18})")
-_NO_PAPERS = "owner", "gradients", "checkpoint", "snapshots", WAIVERS
+_NO_PAPERS = "owner", "gradients", "checkpoint", "snapshots", DOUBTED, WAIVERS
 
 
 @dataclass(frozen=True)

@@ -35,7 +35,7 @@ from splitledger.errors import (
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.gate import Gate
 from splitledger.hospital.history_file import HistoryWriter
-from splitledger.hospital.keeping import keep_model, mirror_of, records_of
+from splitledger.hospital.keeping import keep_checking, keep_model, mirror_of, records_of
 from splitledger.hospital.label_consent import note_asked, require_whole_protection
 from splitledger.hospital.lost_papers import take_back_lost_papers
 from splitledger.hospital.metrics import MetricsFiles
@@ -175,8 +175,8 @@ async def _take_part(
     servers = dict(config.servers)
 
     async def train(waits: Waits) -> None:
-        async with records_of(config, waits) as records:
-            await train_on(records, waits)
+        async with records_of(config, waits, is_urgent=True) as records:
+            await race(train_on(records, waits), keep_checking(records))
 
     async def train_on(records: SqliteRecords, waits: Waits) -> None:
         await gate.read_again(waits)

@@ -67,5 +67,7 @@ def set_lost_time_aside(config: NodeConfig, in_mirror: Sequence[str]) -> None:
 def _has_missed(state: Path, rewinds: int) -> bool:
     with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(state)) as records:
         marks = [key for table, key in records.listed() if table == REWINDS]
-        return bool(records.read("checkpoint", 0)) and max(marks, default=0) < rewinds
+        if records.read("checkpoint", 0) and max(marks, default=0) < rewinds:
+            records.check()  # as damage could hide the count
+            return True
     return False

@@ -12,15 +12,17 @@ the hospital takes it into its state, from that file or by settling again. So ev
 has the settlement, and the mirror and a rebuild need no rule of their own.
 """
 
+import asyncio
 import logging
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal, Waits
-from splitledger.errors import FatalError, StartAgainError
+from splitledger.config.timing import SCRUB_S
+from splitledger.errors import FatalError
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.measuring import Measurement, Measuring
 from splitledger.hospital.settling import Settler
-from splitledger.hospital.store import OtherStudiesError, Store
+from splitledger.hospital.store import CHECKED_AT_START, OtherStudiesError, Store
 from splitledger.protocol.entries import TRUNK, Filed, Marked, Part, SettledPart
 from splitledger.protocol.models import HospitalModel, NonFiniteError
 from splitledger.protocol.points import reach
@@ -168,6 +170,19 @@ class OwnParts:
                 return True
         return False
 
+    async def check(self) -> None:
+        """Mends each part that has rotted, or starts the hospital again to make it anew."""
+        kept = sorted(self._store.state.parts.keys() - self.lost - self._unkept)
+        if damaged := [snapshot for snapshot in kept if not await self.restore(snapshot)]:
+            raise await self._store.doubt(*damaged)
+
+    async def keep_checking(self) -> None:
+        is_checked = len(self._store.state.parts) <= CHECKED_AT_START
+        await asyncio.sleep(SCRUB_S if is_checked else 0)
+        while True:
+            await self.check()
+            await asyncio.sleep(SCRUB_S)
+
     async def read(self, snapshot: int) -> bytes | None:
         """From the snapshot's checkpoint, or else from its file. None only if it is lost for good.
 
@@ -178,7 +193,7 @@ class OwnParts:
         if part and store.digest(part) == store.state.parts[snapshot]:
             return part
         if snapshot not in self.lost:
-            raise StartAgainError(f"it cannot read its part of snapshot {snapshot}")
+            raise await store.doubt(snapshot)
         return None
 
     async def _file(self, snapshot: int) -> None:

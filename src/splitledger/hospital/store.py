@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterable, Iterator
 import msgspec
 
 from splitledger.config.job import Job
-from splitledger.errors import FatalError, OtherSecretError
+from splitledger.errors import FatalError, OtherSecretError, StartAgainError
 from splitledger.hospital.state import MOST_SNAPSHOTS, HospitalState
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Save, Score, encode
@@ -27,6 +27,8 @@ CHECKPOINT_FACTS = 32
 STARTS, RESUMES, REWOUND = "starts", "resumes", "rewound"  # see `starts.py`
 REWINDS = "rewinds"  # see `rewinds.py`
 WAIVERS = "waivers"  # says whether the log may have a waiver of this hospital in force
+DOUBTED = "doubted"  # by snapshot: the older parts that were found damaged
+CHECKED_AT_START = 8  # snapshots. The older ones are checked beside training.
 TABLES = ("checkpoint", "gradients", "snapshots", "scores", STARTS, RESUMES, REWOUND, REWINDS)
 
 
@@ -117,6 +119,18 @@ class Store:
             return msgspec.msgpack.decode(stored, type=Score)
         await self._records.write([("scores", turn, encode(score))])
         return score
+
+    async def doubt(self, *snapshots: int) -> StartAgainError:
+        """Has the next start mend those parts, and returns the error that leads there."""
+        if older := sorted(set(snapshots).difference(self.to_check())):
+            await self._records.write([(DOUBTED, each, b"damaged") for each in older])
+        return StartAgainError(f"its part of snapshot {min(snapshots)} is damaged or unreadable")
+
+    def to_check(self) -> list[int]:
+        """Returns the snapshots whose parts must be checked before the hospital trains."""
+        every, listed = sorted(self.state.parts), set(self._records.listed())
+        older = [each for each in every[:-CHECKED_AT_START] if (DOUBTED, each) in listed]
+        return older + every[-CHECKED_AT_START:]
 
     def checkpoint_at(self, snapshot: int) -> HospitalState | None:
         """Where the hospital stood at this snapshot."""
