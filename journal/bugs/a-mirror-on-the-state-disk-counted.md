@@ -14,5 +14,6 @@ The test that marked this bug expected the folder to be refused altogether. We d
 and it still helps against a deleted or damaged state folder.
 
 **Cost.** A job that needs pruning fills the servers' disks until the mirror is moved. Two partitions of one disk still count as two disks.
+A test that enrols real hospitals on one machine must put their mirrors on another file system to see any pruning. The cases of the earlier bugs with mirrors all use trials.
 
 **The test.** `test_nothing_is_waived_for_a_mirror_on_the_state_disk`.

@@ -297,6 +297,9 @@ def test_a_waiver_does_not_outlive_the_mirror_of_a_hospital_that_runs(fault: str
     with training(BY_HAND) as (alliance, hospital):
         order(alliance, Mark(0))
         order(alliance, Pause(0), 5)
+        for is_lost in 1, 0:  # so the next failure is the second one of this pause
+            setattr(hospital.mirror, fault, is_lost)
+            run_for(alliance, 10)
         for is_lost in 1, 0:
             setattr(hospital.mirror, fault, is_lost)
             run_for(alliance, 10)

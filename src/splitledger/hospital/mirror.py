@@ -78,6 +78,7 @@ class Mirror:
         # The snapshots whose parts cannot be made again, once it has checked all of them.
         self.lost_parts: list[int] | None = None
         self._mirrored = self._waived = _NOTHING
+        self._withdrawn_at: int | None = None  # facts heard, when it last took its waivers back
         self._written: set[str] = set()  # by this process, and so known to be durable
         seals = Seals(self._run, self._hospital, self._store.digest)
         self._sealed = SealedFiles(self._files, seals) if self._files else None
@@ -105,7 +106,8 @@ class Mirror:
             failed_turns = failed_turns + 1 if await self._fails_for_a_turn() else 0
             if failed_turns >= _PATIENT_TURNS and self._waived != _NOTHING:
                 self._mirrored = self._waived = _NOTHING
-                withdrawal = Waive.withdrawal(self._hospital, self._store.state.heard)
+                self._withdrawn_at = self._store.state.heard
+                withdrawal = Waive.withdrawal(self._hospital, self._withdrawn_at)
                 await self._home.waive(self._store.signer.signed(withdrawal))
             if self._does_without and self._job.disks.history_mib:
                 self._store.is_checkpoint_wanted = True
@@ -153,6 +155,8 @@ class Mirror:
         will_waive = self._job.disks.history_mib and store.state.batches.left
         is_consent = self._does_without and not will_waive and self._consented_as != incarnation
         if has_more_steps or is_consent or now.snapshots > before.snapshots:
+            if self._withdrawn_at == store.state.heard:  # the log would ignore the next withdrawal
+                raise StartAgainError("its mirror works again")
             if not self._has_waived():
                 await self._records.write([(WAIVERS, 0, b"yes")])
             snapshots = now.snapshots if self._files else None
