@@ -8,7 +8,7 @@ first hospital waits, or that model never exists. We chose not to wait, and to s
 
 ## Options
 
-We weighed the first four by reasoning. The last two are the product.
+We weighed the first four by reasoning. Those in bold are the product.
 
 | Option | Why, or why not |
 |---|---|
@@ -18,18 +18,20 @@ We weighed the first four by reasoning. The last two are the product.
 | Count epochs by all saved steps, and choose freely among them. | It loses no candidate, but "epoch 26" could have a hospital at its tenth. |
 | Slow the hospitals that are an epoch ahead of any hospital that is at work. | Built in 1bf5f9ed. Every epoch was then everybody's, but one slow hospital slowed all, which breaks the promise about slow nodes. |
 | **Slow them only while a hospital that has just joined catches up.** | Otherwise a start that is some seconds late leaves a hospital epochs behind for the whole job. |
-| **Mark an epoch once most of the job is far past it, and note who is behind.** | The number then stays near the truth for at least half of the studies. Early weights are there if the absent hospital is retired. |
+| Mark an epoch once most of the job is far past it. | Built in d09c061f. An independent test found that small hospitals run nearly twice as fast as the largest without any fault, so a plain run lost 21 of its 40 epochs. |
+| **Do so only while a hospital is absent, and note who is behind.** | A hospital that trains keeps all its epochs. Early weights are there if the absent hospital is retired. |
 
 ## Details
 
 - The measure is the hospitals with half of the steps, and not the furthest hospital. Small hospitals read their scans sooner and may finish before a large one begins.
   They must not cost the large one its early epochs. So a minority can still be far ahead in the kept snapshot, which the report says.
 - Each epoch has one snapshot at most, so a hospital shares no more scores than before, and the estimates of disk space hold.
-- Hospitals of different speeds drift apart. So "far" is twice the last hospital's epochs, but no more than eight epochs or a quarter. That also bounds the backlog:
+- The log takes a hospital for absent if it saves nothing while the others train for several epochs, and is not pausing to score.
+- Each such snapshot is about twice as far as the last, but no more than seven epochs or a quarter further. That bounds the backlog:
   an absence through 30 epochs leaves six snapshots to settle and score.
 - A hospital that is ahead gets the scheduler's longest spacing, and is never stopped. So its gaps stay as short as a small hospital's.
 - A hospital that has saved no step for 4 s, or is known to be slow, is not waited for. One that has not started is waited for in the job's first 10 s.
 - A stored job keeps its rule for marking epochs. It gets the pacing and the fuller report.
 
-**Cost.** A hospital that falls far behind cannot have one of its own
+**Cost.** Beside a hospital that is only slow, the others' weights of an epoch are later ones, as before, which the report now says. A hospital that was absent cannot have one of its own
 early epochs kept, although that might have suited it better.

@@ -13,6 +13,9 @@ without a mirror. It says so in its log.
 The test that marked this bug expected the folder to be refused altogether. We did not do that. Such a folder may have the only copy of a stored job,
 and it still helps against a deleted or damaged state folder.
 
+An independent test of this fix found that such a hospital, once finished, waited for ever for a server to hear of its mirror. It now waits only if it has waived something
+(`test_a_mirror_on_the_state_disk_does_not_make_it_wait_for_a_server`).
+
 **Cost.** A job that needs pruning fills the servers' disks until the mirror is moved. Two partitions of one disk still count as two disks.
 A test that enrols real hospitals on one machine must put their mirrors on another file system to see any pruning. The cases of the earlier bugs with mirrors all use trials.
 

@@ -7,7 +7,7 @@ snapshot, and the report listed its last weights under epochs 1 to 30. Small hos
 
 **The cause.** An epoch of the run ended when the last hospital ended its own, and nothing limited how far the others ran ahead.
 
-**The fix.** If most of the job gets far ahead of a hospital, the log marks some of those epochs anyway. They count only once that hospital is retired. A hospital
+**The fix.** If most of the job trains on while a hospital is absent, the log marks some of those epochs anyway. They count only once that hospital is retired. A hospital
 that comes late is allowed to catch up. The report gives each hospital's own epochs. [The design](../epochs-together.md) has the options.
 
 **Cost and limit.** The others slow down while a hospital catches up. After a long absence the kept model is still overfitted, and the report says why.

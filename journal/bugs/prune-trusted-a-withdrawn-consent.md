@@ -9,6 +9,9 @@
 
 **The fix.** A finished hospital always joins again. It notes on its disk whether a waiver may be in force, and if that one no longer holds, it waits until a server has heard so.
 
+An independent test of this fix found that `serve` started no process at all for a job that it had finished. It now starts one while that job is open, after a restart and whenever
+the consent changes (`test_a_site_that_is_done_tells_an_open_job_of_its_new_terms`).
+
 **Cost.** A finished hospital that reaches no server takes 8 s longer to end.
 
 **The test.** `test_a_finished_hospital_that_gives_its_mirror_up_takes_its_waiver_back`.

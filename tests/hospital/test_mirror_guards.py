@@ -274,6 +274,16 @@ async def test_an_old_snapshot_that_never_reads_does_not_keep_it_from_training(m
 
 
 @alone
+async def test_a_mirror_on_the_state_disk_does_not_make_it_wait_for_a_server(machine) -> None:
+    site = Site(machine, share := Share())
+    share.shares_the_state_disk = mock.AsyncMock(return_value=True)
+    site.store.state.parts[0] = b"digest"
+    await site.store.checkpoint(0)
+    await site.mirror.finish()
+    await asyncio.wait_for(site.mirror.waive_the_rest(asyncio.Event().wait), 60)
+
+
+@alone
 async def test_a_wrong_secret_leaves_no_mark_before_the_log_shows_it_up(machine: Lone) -> None:
     """The state folder was lost, and the feed has a snapshot before the hospital's first `Join`."""
     site = Site(machine, share := Share())

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from splitledger.concurrency import Waits
 from splitledger.config.folder import OPERATOR
+from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.hospital.keeping import keep_model, keep_unfinished, records_of
 from splitledger.hospital.state import HospitalState
@@ -62,6 +63,21 @@ def test_the_weights_outlast_the_loss_of_each_disk_in_turn(node: Lonely, is_retr
             assert records.read("checkpoint", 0) == last
         assert part_path(node.state, 0).read_bytes() == b"part"
         assert not node.copy.queue.jobs[0].sites
+
+
+def test_a_site_that_is_done_tells_an_open_job_of_its_new_terms(node: Lonely, monkeypatch) -> None:
+    monkeypatch.setattr(sites, "LOOK_S", 0)
+
+    @played
+    async def _() -> None:
+        await node.says(SiteReport(node.first, 0, 0, "done"))
+        site = node.as_site()
+        for allows, is_new in (True, True), (True, False), (False, True):
+            policy = Policy(allow_pruning_without_mirror=allows)
+            monkeypatch.setattr(sites, "policy_of", lambda _, policy=policy: policy)
+            site._lacking.clear()
+            await site._renew_waivers()
+            assert [site._arguments(duty)[0] for duty in site._duties()] == ["--served"] * is_new
 
 
 def test_a_mirror_that_is_away_is_not_called_whole_and_fails_no_job(node: Lonely) -> None:

@@ -92,6 +92,21 @@ def test_a_stop_makes_no_epoch_of_a_hospital_that_is_far_behind() -> None:
     assert state.snapshots[-1].final and state.snapshots[-1].behind == [B]
 
 
+@pytest.mark.parametrize("times_as_fast", [2, 5])
+def test_a_hospital_that_is_only_slower_keeps_every_epoch(times_as_fast: int) -> None:
+    state = begun(replace(UNEVEN, studies=(320, 320)))
+    for _ in range(300):
+        train(state, min(times_as_fast, state.accounts[A].batches.left), hospitals=(A,))
+        train(state, 1, hospitals=(B,))
+    assert [(e.epochs, e.behind) for e in state.snapshots] == [(n + 1, []) for n in range(30)]
+
+
+def test_epochs_pass_without_a_hospital_that_has_died() -> None:
+    train(state := begun(replace(UNEVEN, studies=(640, 640))), 45)
+    train(state, 555, hospitals=(A,))
+    assert [each.epochs for each in state.snapshots if each.behind] == [5, 11, 18, 25]
+
+
 def test_a_stored_job_marks_its_epochs_as_it_did() -> None:
     train(state := begun(UNEVEN.with_versions(SECOND)), 200, hospitals=(A,))
     assert not state.snapshots

@@ -117,6 +117,7 @@ class Replay:
         self.retired: set[str] = set()
         self.is_closing = self.is_stopped = False
         self._epochs_marked = 0
+        self._last_steps: dict[tuple[str, int], tuple[int, int]] = {}
         self._world, self._require = world, world.require
         self._gradients: list[bytes] = []
         self._has_begun = False
@@ -236,17 +237,31 @@ class Replay:
             passed = self._passed_by_half(counts) if self.job.versions.rules >= 3 else 0
             marked = self._epochs_marked
             is_far = passed > 2 * marked or (passed > marked + 6 and 4 * passed > 5 * marked)
+            is_far &= self._is_anybody_away(passed)
             if (epoch := max(done, passed if is_far else 0)) > marked:
                 self._epochs_marked = epoch
                 self._mark(epoch)
 
+    def _is_anybody_away(self, passed: int) -> bool:
+        saved = {n: len(site.states) - 1 for n, site in self.sites.items() if n not in self.retired}
+        steps, patience, away = sum(saved.values()), self.job.training.patience, []
+        for name, own in saved.items():
+            then, before = self._last_steps.setdefault((name, own), (steps, passed))
+            ended = own // self.job.batches_of(name)
+            asked = (each for each in self.markers if each.epochs and name not in each.behind)
+            owed = sum(name not in each.scores | each.excuses for each in asked)
+            is_silent = steps - then >= 50 * len(saved) and passed - before >= min(
+                8, passed - ended
+            )
+            is_scoring = patience is not None and owed > patience + 1
+            away.append(not own or (is_silent and ended <= self._epochs_marked and not is_scoring))
+        return any(away)
+
     def _passed_by_half(self, counts: list[tuple[int, int]]) -> int:
         sizes = [(saved, (saved + left) // self.job.epochs) for saved, left in counts]
-        for epoch in range(self._epochs_marked + 1, self.job.epochs + 1):
-            past = (size for saved, size in sizes if saved - epoch * size >= max(2 * size, 20))
-            if 2 * sum(past) < sum(size for _, size in sizes):
-                return epoch - 1
-        return 0
+        past = [((saved - max(2 * size, 20)) // size, size) for saved, size in sizes]
+        whole = sum(size for _, size in sizes)
+        return max(e for e, _ in past if 2 * sum(size for at, size in past if at >= e) >= whole)
 
     def _is_out_of_patience(self) -> bool:
         if not (patience := self.job.training.patience):

@@ -126,8 +126,9 @@ class Mirror:
         But it waits for them if an earlier waiver could speak for a mirror that lacks a part, or
         for a mirror or a consent that the hospital no longer has.
         """
-        lacks_a_part = self._files and self._mirrored.snapshots < len(self._store.state.parts)
-        is_stale = self._has_waived() and not (self._files or self._does_without)
+        has_mirror = self._files and not self._is_on_state_disk
+        lacks_a_part = has_mirror and self._mirrored.snapshots < len(self._store.state.parts)
+        is_stale = self._has_waived() and not (has_mirror or self._does_without)
         must_tell = (lacks_a_part or is_stale) and not self.has_joined
         with contextlib.suppress(TimeoutError, FatalError):
             async with asyncio.timeout(None if must_tell else 2 * MIRROR_EVERY_S):

@@ -63,6 +63,7 @@ class Site(Node):
         self._mirrored: dict[str, tuple[set[str], float]] = {}  # its files, and when to look again
         self._sealed: dict[str, tuple[object, float]] = {}  # by run: as it stood, and until when
         self._awaiting: set[str] = set()  # the runs for which the job of their start is refilled
+        self._allowed_pruning: dict[str, bool] = {}  # by run: without a mirror, when last seen
         self._sealing = asyncio.Lock()  # as `start` also seals before it exits
         self._twins = Twins(copy, contacts)
         self._last_outcomes: dict[str, str] = {}  # the kind, of each job's last process
@@ -122,7 +123,7 @@ class Site(Node):
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         talking = self._contacts.keep_comparing, self._twins.announce, self._hand_in_answers
-        upkeep = self._note_addresses, self._check_mirrors, self._seal_models
+        upkeep = self._note_addresses, self._check_mirrors, self._seal_models, self._renew_waivers
         return [*super()._chores(), *talking, self._answer, *upkeep, self._exit_once_all_is_kept]
 
     def _ends_with(self, duty: Duty) -> bool:
@@ -409,6 +410,16 @@ class Site(Node):
         if duty.is_unfinished and self._copy.config.mirror:
             self._lacking.setdefault(duty.run, REFILL_TURN_S)
         await super()._check(duty)
+
+    async def _renew_waivers(self) -> None:
+        """An open job may be pruned, so its log must hear of another mirror or policy here."""
+        for job in filter(self._takes_part_in, self._copy.queue.open):
+            allows = policy_of(self._copy).allow_pruning_without_mirror
+            is_idle = job.site_is(self._name, "done") and not (job.is_first and self.is_for_one_job)
+            if is_idle and self._allowed_pruning.get(job.run) != allows:
+                self._lacking.setdefault(job.run, REFILL_TURN_S)  # its process joins again
+            self._allowed_pruning[job.run] = allows
+        await asyncio.sleep(2 * LOOK_S)
 
     async def _check_mirrors(self) -> None:
         """Only a job's own process writes its mirror, so it is started if that lacks anything."""

@@ -1,9 +1,9 @@
 """Chooses the best epoch of a run, for a job with `training.keep_best`.
 
-The log marks a snapshot when the last hospital ends an epoch. If the hospitals with most of the
-steps get far ahead of it, the log marks their epoch instead, and notes who is *behind*. So an
-epoch's number is never far from most of the job, and the early weights are there if the absent
-hospital is retired. Until then such an epoch cannot be the best, and uses up no patience.
+The log marks a snapshot when the last hospital ends an epoch. If a hospital is absent while those
+with most of the steps train on, the log marks some of their epochs, and notes who is *behind*. So
+their early weights are there if the absent hospital is retired. Until then such an epoch cannot be
+the best, and uses up no patience.
 
 Every hospital answers for each snapshot with a `Score` or with a `NoScore`. Silence says nothing,
 so an epoch is *judged* only once all have answered. Retired hospitals are left out, and so are the
@@ -21,6 +21,8 @@ import itertools
 import math
 from collections.abc import Collection
 
+import msgspec
+
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import NoScore, Score
 from splitledger.protocol.snapshots import Snapshot
@@ -28,19 +30,50 @@ from splitledger.protocol.snapshots import Snapshot
 # An epoch that passes without a hospital is marked once most of the job is so far past its end.
 _LEAD_EPOCHS, _LEAD_STEPS = 2, 20
 _MOST_SKIPPED = 6  # epochs, or a quarter of those so far if that is more
+# A hospital that has begun is absent once it has saved nothing while the others have saved so many
+# steps each. If it was drifting behind already, they must also have trained so many epochs.
+_SILENT_EPOCHS, _SILENT_STEPS = 8, 50
 
 
-def epoch_to_mark(sites: Collection[Batches], epochs: int, marked: int, waits: bool) -> int:
-    """Returns the epoch that needs a snapshot now, or 0. Under earlier rules the log `waits`.
+class Absences(msgspec.Struct):
+    """Tells from the log alone that a hospital is away. One that is only slow keeps its epochs."""
 
-    Sites drift apart, so it waits for the last one longer as the job goes on. An absence thus
-    leaves few snapshots: six in 30 epochs, and under thirty in the longest job.
-    """
-    ended = min(epochs * each.saved // each.total for each in sites)
-    passed = 0 if waits else _passed_by_most(sites, epochs)
-    if passed > max(marked + min(marked, max(_MOST_SKIPPED, marked // 4)), ended):
-        return passed
-    return ended if ended > marked else 0
+    # As of each hospital's last step: its own steps, the job's, and the epoch that most had passed.
+    seen: dict[str, tuple[int, int, int]] = {}
+
+    def epoch_without(
+        self,
+        sites: dict[str, Batches],
+        epochs: int,
+        snapshots: list[Snapshot],
+        patience: int | None,
+    ) -> int:
+        """Returns the epoch that is to be marked now without an absent hospital, or 0.
+
+        Such epochs lie ever further apart: six in 30 epochs, and under thirty in the longest job.
+        """
+        passed = _passed_by_most(sites.values(), epochs)
+        steps = sum(site.saved for site in sites.values())
+        for name, site in sites.items():
+            if site.saved != self.seen.get(name, (0,))[0]:
+                self.seen[name] = site.saved, steps, passed
+        marked = next((each.epochs for each in reversed(snapshots) if each.epochs), 0)
+        if passed <= marked + min(marked, max(_MOST_SKIPPED, marked // 4)):
+            return 0
+
+        def is_absent(name: str) -> bool:
+            if name not in self.seen:
+                return True
+            saved, steps_then, passed_then = self.seen[name]
+            ended = epochs * saved // sites[name].total
+            if ended > marked or steps - steps_then < _SILENT_STEPS * len(sites):
+                return False
+            owed = sum(name not in (*e.scores, *e.behind) for e in snapshots if e.epochs)
+            pauses_to_score = patience is not None and owed > patience + 1
+            is_silent = passed - passed_then >= min(_SILENT_EPOCHS, passed - ended)
+            return is_silent and not pauses_to_score
+
+        return passed if any(map(is_absent, sites)) else 0
 
 
 def _passed_by_most(sites: Collection[Batches], epochs: int) -> int:

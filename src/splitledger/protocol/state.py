@@ -78,7 +78,7 @@ from splitledger.protocol.entries import (
     Zoned,
     decode_entry,
 )
-from splitledger.protocol.epochs import all_withhold, epoch_to_mark, judge, to_be_told
+from splitledger.protocol.epochs import Absences, all_withhold, judge, to_be_told
 from splitledger.protocol.models import RoundFacts
 from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.rounds import (
@@ -140,6 +140,7 @@ class State(msgspec.Struct, dict=True):
     # By hospital, a version beyond which none of its saved steps has read. Stored checkpoints lack
     # that, so under earlier rules it is None until the first `PruneAround`.
     newest_read: dict[str, int] | None = None
+    absences: Absences | None = None  # if it keeps its best epoch
 
     def read(self, data: bytes) -> list[Fact]:
         """Takes the log's next entry, and returns what it decided."""
@@ -429,9 +430,12 @@ class State(msgspec.Struct, dict=True):
         return len(self.snapshots) + to_come < MOST_MARKS
 
     def _mark_an_epoch(self) -> list[Fact]:
-        sites, waits = self.batches_by_hospital().values(), self.rules < 3
-        done = epoch_to_mark(sites, self.epochs, self.epochs_marked, waits)
-        if not done:
+        sites, done = self.batches_by_hospital(), 0
+        if self.rules >= 3:
+            self.absences = self.absences or Absences()
+            done = self.absences.epoch_without(sites, self.epochs, self.snapshots, self.patience)
+        done = done or min(self.epochs * each.saved // each.total for each in sites.values())
+        if done <= self.epochs_marked:
             return []
         self.epochs_marked = done
         return self._mark(final=False, epochs=done)
