@@ -24,7 +24,6 @@ from splitledger.console.terminal.jobs import in_full
 from splitledger.errors import BadInputError
 from splitledger.hospital import gate, process
 from splitledger.hospital.boundary import Boundary, Parcel
-from splitledger.hospital.keeping import mirror_of
 from splitledger.hospital.origins import Origin
 from splitledger.hospital.rewinding import rewind
 from splitledger.identity.new_kits import RISKS_IN_SCANS, require_as_provisioned
@@ -323,13 +322,6 @@ def test_no_evaluation_leaves_for_a_closed_job(site: Site) -> None:
         boundary.snapshots.return_value = Snapshots(None, [], is_closed=True)
         boundary.propose.side_effect = AssertionError("it has left")
         assert asyncio.run(trunk.share(alliance.shareable(SITE, 0, {}, 10))) == []
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only `preflight` warns of it")
-def test_a_folder_on_the_state_disk_is_no_mirror_at_a_real_hospital(site: Site, tmp_path) -> None:
-    mirror = mirror_of(replace(site.copy.config, mirror=str(tmp_path)))
-    with pytest.raises(OSError, match="disk"):
-        asyncio.run(mirror.names())
 
 
 def test_a_job_stays_spent_if_its_folder_and_the_servers_forget_it(site: Site) -> None:

@@ -118,6 +118,16 @@ def test_a_kit_without_any_record_asks_whether_it_is_new(tmp_path, monkeypatch, 
         folders.require_record(tmp_path)
 
 
+def test_a_blank_kit_is_not_taken_for_new_if_its_mirror_has_the_job(tmp_path: Path) -> None:
+    places = {key: str(tmp_path / key) for key in ("credentials", "state", "mirror")}
+    (config := Mock(**places, run="run", history_path=tmp_path / "history")).name = NAME
+    records.past_at(RunFolder(tmp_path), config, job := small_site(tmp_path))
+    (copies := tmp_path / "mirror" / f"run.{NAME}").mkdir(parents=True)
+    sides.own_path(copies).touch()
+    with pytest.raises(BadInputError, match=r"studies\.sides is missing"):
+        records.past_at(RunFolder(tmp_path), config, job)
+
+
 def test_lost_records_are_not_blamed_on_the_studies(tmp_path: Path) -> None:
     earlier = open_own(job := small_site(tmp_path), NAME, Past(secret=b"secret")).sides()
     job = replace(job, start=Start(run="a"), scans=replace(job.scans, held_out_share=0.6))

@@ -29,6 +29,7 @@ from splitledger.protocol.models import Cut
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.steps import first_chain_hash
 from splitledger.storage.files import files_in, part_path
+from splitledger.storage.mirror import folder_in
 from splitledger.transport.network import TlsNetwork
 
 _WITNESSES = 2  # servers, as the facts that one tells a hospital are not signed
@@ -118,6 +119,9 @@ def _have_trained(log: Log) -> list[str]:
 def _has_trained(folder: RunFolder, config: NodeConfig) -> bool:
     history, snapshots = config.history_path, part_path(Path(config.state), 0).parent
     if files_in(snapshots, "*") or (history.exists() and history.stat().st_size):
+        return True
+    mirror = config.mirror and folder_in(Path(config.mirror), config.run, config.name)
+    if mirror and sides.own_path(mirror).exists():
         return True
     return folder.is_on_one_machine and config.name in _have_trained(read_facts(folder))
 

@@ -117,11 +117,15 @@ def _to_mount() -> Iterator[tuple[Path, Path]]:
                     yield Path(what.replace("\\040", " ")), Path(at.replace("\\040", " "))
 
 
+def folder_in(root: Path, run: str, hospital: str) -> Path:
+    return root / f"{run}.{hospital}"
+
+
 class MirrorFolder:
     """Implements `MirrorFiles`. Several hospitals and runs may share a `root`."""
 
     def __init__(self, root: Path, run: str, hospital: str, disk: MirrorDisk | None = None) -> None:
-        self._folder, self._disk = root / f"{run}.{hospital}", disk
+        self._folder, self._disk = folder_in(root, run, hospital), disk
 
     async def names(self) -> list[str]:
         def listed() -> list[str]:
