@@ -95,3 +95,15 @@ def test_a_sum_is_lost_only_if_every_server_has_said_so(monkeypatch, answer) -> 
         with pytest.raises((BrokenError, FatalError)) as failed:
             asked.fetch_history(mock.Mock(kind="sum", label="1"))
     assert (failed.type is BrokenError) != isinstance(answer, LinkError)
+
+
+def test_a_server_that_was_started_and_never_added_unsettles_nothing(monkeypatch) -> None:
+    """Or too few replicas would be only a note."""
+    monkeypatch.setattr(servers, "TlsNetwork", mock.MagicMock())
+    monkeypatch.setattr(servers.TrunkServers, "_read_rows", mock.AsyncMock(return_value=[]))
+    config = mock.Mock(run="run", credentials="none")
+    config.own_job.return_value = Job(studies=(64,), trunk_servers=2)
+    with servers.TrunkServers(config) as asked:
+        for name in T0, T1, T2:
+            asked.statuses[name] = mock.Mock(closed=False, keepers=[T0, T1], settled=name != T2)
+        assert (log := asked.read_log(Findings())).is_settled and asked.answering(log) == [T0, T1]

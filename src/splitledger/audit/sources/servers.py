@@ -62,10 +62,17 @@ class TrunkServers(contextlib.ExitStack):
         """As far as it is final, with its hash chain made afresh and held to each server's."""
         log = decide(self._job, self._run, self._loop.run(self._read_rows(findings)))
         self.silent = [name for name in self._due(log) if name not in self.statuses]
-        answering = (self.statuses[name] for name in log.remaining([*self.statuses]))
+        answering = (self.statuses[name] for name in self.answering(log))
         is_settled = not self.silent and all(status.settled for status in answering)
         return dataclasses.replace(
             log, is_settled=is_settled, standing=self._standing(log, findings)
+        )
+
+    def answering(self, log: Log) -> list[str]:
+        """A server that was never added has no share of the job, unless it keeps a closed one."""
+        statuses = self.statuses.items()
+        return log.remaining(
+            [name for name, of in statuses if of.closed or name in log.job.servers]
         )
 
     def _standing(self, log: Log, findings: Findings) -> Standing:

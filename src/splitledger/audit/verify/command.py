@@ -40,7 +40,7 @@ def _check(source: Source, is_history_lost: bool) -> None:
             check_checkpoint(folder, log, node, disk, findings)
         check_parts(folder, log, node, findings, bool(disk and disk.is_running))
     if servers := source.servers:
-        answering = log.remaining([*servers.statuses])
+        answering = servers.answering(log)
         holders, is_any_silent = servers.holders, servers.is_any_keeper_silent
         check_replicas(log, servers.kept, holders, answering, findings, is_any_silent)
         check_gradients(log, holders, lambda: servers.applied, findings, is_any_silent)
