@@ -177,13 +177,13 @@ def test_a_damaged_page_costs_only_its_own_records(tmp_path, is_of_0_2, page, mo
     assert set(rows) <= set(ROWS) and len(rows) >= len(ROWS) - most_lost
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_rows_of_every_size_outlive_the_pages_above_them(tmp_path: Path, seed: int) -> None:
-    chance = random.Random(seed)
+@pytest.mark.parametrize("copied", [600, 640])
+def test_rows_of_every_size_outlive_the_pages_above_them(tmp_path: Path, copied: int) -> None:
+    chance = random.Random(copied)
     sizes = [*range(4030, 4070), *(chance.randrange(20_000) for _ in range(600))]
     rows = [("log", key**5, chance.randbytes(size)) for key, size in enumerate(sizes)]
-    with contextlib.closing(SqliteRecords(write(tmp_path, rows[:-9]), Waits())) as records:
-        asyncio.run(records.write(rows[-9:]))  # which stay in the journal
+    with contextlib.closing(SqliteRecords(write(tmp_path, rows[:copied]), Waits())) as records:
+        asyncio.run(records.write(rows[copied:]))  # which stay in the journal
         aside = shutil.copytree(tmp_path, tmp_path / "damaged-1")
     with records_path(aside).open("r+b") as file:
         for at, kind in enumerate(file.read()[::PAGE_BYTES]):
