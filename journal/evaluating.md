@@ -61,6 +61,9 @@ with 400 resamples. The studentised interval divides each resample's deviation b
 
 The percentiles miss when the sample lacks large errors, and the studentised interval when it has too many.
 
+R², Dice and the intersection over union get the same method, with their distance from 1 as the spread. That raised the coverage of R² with
+20 patients from 92% to 95%, and that of Dice with about 10 patients from 91% to 96%, in 300 to 600 trials.
+
 ## The alliance's table
 
 | option | why, or why not |

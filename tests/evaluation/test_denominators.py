@@ -111,3 +111,14 @@ def test_a_metric_need_not_be_measurable_for_one_patient() -> None:
     found = results(Correlated(0, 100), *Cohort(40).measurements(0))["it"]
     value, low, high = found.figures["pearson"]
     assert found.patients == {"studies": 40} and 0.6 < low < value < high < 1
+
+
+def test_one_poor_outline_widens_the_interval_downwards_but_not_below_zero() -> None:
+    def dice_of(*right: int) -> Estimate:
+        true = np.full((len(right), 2), 100)
+        said, names = np.stack([true, np.c_[right, right]], 2), ["background", "it"]
+        return results(Segmentation(), said, true, np.arange(len(true)), names)["it"].figures[
+            "dice"
+        ]
+
+    assert 0.5 < dice_of(96, 96, 96, 60).low < 0.59 and dice_of(99, 99, 0).low == 0

@@ -90,7 +90,7 @@ def estimate(
                 figure.spread(_of(finding, each)) for each in (_measured(key, whole), drawn)
             )
             ends += _studentised(value, np.array(values), own, theirs, tail)
-        return Estimate(value, min(ends), max(ends))
+        return Estimate(value, max(figure.lowest, min(ends)), max(ends))
 
     patients, results = _Patients(key, measuring, groups, whole), {}
     for finding, measure in whole.items():

@@ -15,7 +15,7 @@ from splitledger.errors import BadInputError
 from splitledger.learning import draws, privacy
 from splitledger.learning.losses import Loss
 from splitledger.learning.studies import Batch, Floats, Shape
-from splitledger.learning.tasks.showing import Figure, Plot
+from splitledger.learning.tasks.showing import Figure, Plot, short_of_one
 from splitledger.learning.tasks.task import Task
 from splitledger.protocol.models import Measure
 
@@ -53,7 +53,11 @@ class Regression(Task):
         "bias": Figure(
             "Bias", "The mean of prediction minus label. Above 0, predictions are too high."
         ),
-        "r2": Figure("R²", "The share of the labels' variance that is explained. 1 is perfect."),
+        "r2": Figure(
+            "R²",
+            "The share of the labels' variance that is explained. 1 is perfect.",
+            spread=short_of_one("r2"),
+        ),
         "lower_limit": Figure("Lower limit of agreement", spread=_between_the_limits),
         "upper_limit": Figure(
             "Upper limit of agreement",

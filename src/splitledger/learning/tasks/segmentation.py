@@ -8,7 +8,7 @@ from torch import Tensor
 
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats, Shape
-from splitledger.learning.tasks.showing import Figure, Plot
+from splitledger.learning.tasks.showing import Figure, Plot, short_of_one
 from splitledger.learning.tasks.task import Task
 from splitledger.protocol.models import Measure
 
@@ -27,8 +27,15 @@ class Segmentation(Task):
             "Dice",
             "The overlap of the predicted and the drawn outline, from 0 for none to 1 for perfect. "
             "It is averaged over the studies that have the structure, at the network's own size.",
+            spread=short_of_one("dice"),
+            lowest=0,
         ),
-        "iou": Figure("Intersection over union", "The shared area, over the area of either."),
+        "iou": Figure(
+            "Intersection over union",
+            "The shared area, over the area of either.",
+            spread=short_of_one("iou"),
+            lowest=0,
+        ),
         "false_alarms": Figure(
             "False alarms",
             "Of the studies without the structure, the share in which any of it is predicted.",

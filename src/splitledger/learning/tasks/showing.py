@@ -21,6 +21,12 @@ class Figure(NamedTuple):
     among: Literal["all", "classes"] | None = None
     # Given all figures of a finding, a number to which this one's standard error is proportional.
     spread: Callable[[Mapping[str, np.ndarray]], np.ndarray] | None = None
+    lowest: float = -np.inf  # that it can be
+
+
+def short_of_one(name: str) -> Callable[[Mapping[str, np.ndarray]], np.ndarray]:
+    """Returns the `spread` of a figure that varies the less, the nearer it is to a perfect 1."""
+    return lambda figures: np.asarray(1 - figures[name])
 
 
 class Plot(NamedTuple):
