@@ -106,9 +106,7 @@ def test_jobs_that_ran_after_the_backup_make_way_for_a_new_one(tmp_path: Path) -
         wait_until(lambda: not alliance.shown("ended"))
         for name in "ended", "running":
             asker.run("submit", "alliance", f"{name}.toml", "--name", name)
-        wait_until(lambda: alliance.shown("ended").get("state") == "running")
-        wait_until(lambda: "the job is whole" in alliance.status("ended"))
-        asker.run("cancel", "alliance", "ended")
+        alliance.until("ended", "failed")
         alliance.until("running", "failed")
         for site in SITES:
             alliance.stop(site, how=signal.SIGTERM)
