@@ -88,6 +88,7 @@ async def test_a_tunnel_fails_with_its_member_or_its_far_end(bench: RealBench) -
         for peer in "trunk-2", FAR:
             with pytest.raises(LinkError):
                 await echoed(network, b"", peer=peer)
+            assert not network.trust.obstacle  # whose advice would be about TLS
         assert offering.cancelled()
 
 

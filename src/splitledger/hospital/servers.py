@@ -102,16 +102,20 @@ class Servers:
         """Calls the servers that take steps, but that it could not reach, until they answer."""
 
         async def try_to_reach(server: str) -> None:
-            with contextlib.suppress(LinkError):
+            with contextlib.suppress(LinkError, TimeoutError):
                 with contextlib.suppress(DeclinedError):  # which is an answer too
-                    await call(server)
+                    async with asyncio.timeout(3 * timing().silence_s):
+                        await call(server)
                 self._unreached.discard(server)
 
         self._is_trying = True
-        while True:
-            await self._changed.until(lambda: self._unreached.intersection(self._ready))
-            await asyncio.sleep(ANSWER_S)
-            await every(map(try_to_reach, sorted(self._unreached.intersection(self._ready))))
+        try:
+            while True:
+                await self._changed.until(lambda: self._unreached.intersection(self._ready))
+                await asyncio.sleep(ANSWER_S)
+                await every(map(try_to_reach, sorted(self._unreached.intersection(self._ready))))
+        finally:
+            self._is_trying, self._unreached = False, set()
 
     def leave_home(self) -> None:
         """Though it has not failed."""

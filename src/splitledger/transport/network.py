@@ -227,7 +227,8 @@ class TlsNetwork:
                     channel.most_message_bytes = CORE_ANSWER_BYTES
                 await self._greet(channel, peer)
             except LinkError as error:
-                self.trust.note_unreached(peer, error)
+                if purpose not in MEMBERS:  # it is the direct link that a person must mend
+                    self.trust.note_unreached(peer, error)
                 raise
             unless_connected.pop_all()
         return channel
