@@ -15,3 +15,8 @@ neither clock shows by then cannot be known to the server, and is still not coun
 **Cost.** When a server's time of day is set forward by more than a lease, its open steps are refused and trained again.
 `test_steps_are_saved_while_clocks_are_a_day_out` had demanded that no jump costs a lease, which rules out any fix, since
 the server sees the same in both cases. It now allows the one open step at each jump forward, and nothing else.
+
+**What is left.** The simulator shows the pause that neither clock sees, in `tests/simulation/test_unseen_faults.py`. The hospital must be
+away too, as it otherwise has the step refused after 2 s of silence. The step is then saved late, but once and everywhere, and nobody has
+been told that it was refused. Another machine's clock could show the pause of one server. If all machines are suspended together, no
+node can know of it, so no complete fix exists. We did not build the partial one.

@@ -72,6 +72,12 @@ def test_nobody_is_blamed_for_its_transfers_to_a_zone_that_has_fallen_silent() -
     assert court.hears(4, {T0: hung, T1: None, T2: None, T3: None}) == {T0: "link"}
 
 
+def test_a_coordinator_is_not_blamed_for_a_thin_zone_that_only_it_sends_to() -> None:
+    zone = ["trunk-4", "trunk-5"]
+    sending = Delays(transfers_s=dict.fromkeys([T1, T2, T3], 0.01) | dict.fromkeys(zone, 2.0))
+    assert Court().hears(3, {T0: sending} | dict.fromkeys(zone, Delays())) == {}
+
+
 def test_a_straggler_that_has_died_is_not_called_slow_for_long() -> None:
     (court := Court()).hears(3, {T1: SLOW_DISK})
     assert court.hears(5, {T1: None}) == {T1: "disk"}
@@ -81,6 +87,12 @@ def test_a_straggler_that_has_died_is_not_called_slow_for_long() -> None:
 def test_a_server_that_its_thin_link_silences_is_found_as_soon_as_it_is_heard() -> None:
     court, told = Court(), dict.fromkeys([T1, T2], Delays(transfers_s={T0: 0.01, T3: 1.0}))
     assert court.hears(1, {}) == court.hears(1, {T3: None}) == {}
+    assert court.hears(3, told | {T3: None}) == {}
+    assert court.hears(HEARTBEAT_S, told) == {T3: "link"}
+
+
+def test_so_is_one_that_a_new_coordinator_has_never_heard() -> None:
+    court, told = Court(), dict.fromkeys([T1, T2], Delays(transfers_s={T0: 0.01, T3: 1.0}))
     assert court.hears(3, told | {T3: None}) == {}
     assert court.hears(HEARTBEAT_S, told) == {T3: "link"}
 

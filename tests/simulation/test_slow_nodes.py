@@ -13,6 +13,7 @@ from splitledger.hospital.servers import Servers
 from splitledger.protocol.messages import Delays, Features, Heartbeat
 from splitledger.trunk.aggregation.states import States
 from splitledger.trunk.coordination.coordinator import Coordinator
+from splitledger.trunk.membership.peers import Peers
 from tests.signing import signing_by_hashes
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.nemesis import stutter
@@ -80,6 +81,10 @@ class Scene:
         self.alliance.wires.cuts.update(links := links + [link[::-1] for link in links])
         return lambda: self.alliance.wires.cuts.subtract(links)
 
+    def prefer(self, server: Machine) -> None:
+        choose = Servers.choose
+        self.patch.setattr(Servers, "choose", lambda own, to=None: choose(own, to or server.name))
+
     # Each slows a server, and is named as the cause that the coordinator should find.
 
     def processor(self, server: Machine) -> Mend:
@@ -140,11 +145,24 @@ def test_a_link_that_is_thin_one_way_is_blamed_on_its_own_server(scene, way: str
 
 
 def test_no_step_waits_for_a_slow_server_to_finish_its_pass(scene) -> None:
-    choose, server = Servers.choose, scene.servers[3]
-    scene.patch.setattr(Servers, "choose", lambda self, to=None: choose(self, to or server.name))
+    scene.prefer(server := scene.servers[3])
     scene.processor(server)
     server.slowness = 100
     scene.require_little_cost()
+
+
+def test_a_server_that_computes_slowly_but_wakes_on_time_is_named(scene) -> None:
+    named, note = dict[str, str](), Peers.note
+
+    def noting(peers: Peers, *heard) -> None:
+        note(peers, *heard)
+        named.update(peers.lately_slow())
+
+    scene.patch.setattr(Peers, "note", noting)
+    scene.prefer(server := scene.servers[3])
+    server.slowness = 25
+    scene.run_until(MENDED_S)
+    assert named == {server.name: "passes"}
 
 
 def test_no_step_waits_at_a_server_that_only_the_hospitals_still_hear(scene) -> None:

@@ -317,7 +317,7 @@ class Slowness(msgspec.Struct, frozen=True, array_like=True):
 
 
 Delay = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
-Cause = Literal["processor", "disk", "link", "commits"]
+Cause = Literal["processor", "disk", "link", "commits", "passes"]
 
 
 class Delays(msgspec.Struct, frozen=True, array_like=True):
@@ -326,6 +326,7 @@ class Delays(msgspec.Struct, frozen=True, array_like=True):
     waking_s: Delay = 0.0
     writing_s: Delay = 0.0
     transfers_s: dict[str, Delay] = {}  # by the server at the other end
+    backward_s: Delay = 0.0  # that its passes take, or 0 if it has had too few of late
 
 
 class Stragglers(msgspec.Struct, frozen=True, array_like=True):
@@ -335,6 +336,7 @@ class Stragglers(msgspec.Struct, frozen=True, array_like=True):
     step_s: float = 0.0  # how long a step usually takes, if that is known
     handovers: Number = 0  # by slow coordinators, since one was last quick
     doubts_s: dict[str, float] = {}  # for how long each of the others has seemed slow, if it has
+    slow_to_compute: list[str] = []  # which are only named, as the scheduler gives them less work
 
 
 class Report(Tagged, frozen=True):

@@ -50,6 +50,7 @@ SYMPTOMS: Mapping[Cause, str] = {
     "disk": "its disk is slow to write",
     "link": "its transfers to or from other servers are slow",
     "commits": "it is slow to commit",
+    "passes": "its passes take far longer to compute",
 }
 
 
@@ -133,12 +134,20 @@ class Judge:
         standings = self._standings.items()
         doubts_s = {name: each.slow_s for name, each in standings if each.slow_s and not each.cause}
         handovers = self._handovers + (self._coordinator in causes)
-        return Stragglers(causes, self._step_s, handovers, doubts_s)
+        return Stragglers(causes, self._step_s, handovers, doubts_s, self._slow_to_compute(servers))
+
+    def _slow_to_compute(self, servers: Collection[str]) -> list[str]:
+        """These are no stragglers, as a weak machine is of use while the others are full."""
+        told = {name: self._told[name][0].backward_s for name in servers if name in self._told}
+        usual_s = statistics.median_low([*filter(None, told.values())] or [0.0])
+        return [name for name, s in told.items() if is_far_slower(s, usual_s, LEAST_TRANSFER_S)]
 
     def _look(self, for_s: float, now_s: float) -> None:
         fresh = {n: told for n, (told, at_s) in self._told.items() if now_s - at_s < DELAYS_FRESH_S}
         of_servers = {name: told for name, told in fresh.items() if role_of(name) == "trunk"}
-        silent = {n: Delays() for n in self._told if role_of(n) == "trunk" and n not in fresh}
+        # A predecessor on a thin link may be known only from the others' transfers.
+        known = [*self._told, *(end for told in of_servers.values() for end in told.transfers_s)]
+        silent = {n: Delays() for n in known if role_of(n) == "trunk" and n not in fresh}
         # A member says nothing while it is quick.
         of_members = {name: fresh.get(name, Delays()) for name in MEMBERS}
         seen = self._slow_in_themselves(of_servers, "disk")
@@ -204,7 +213,8 @@ class Judge:
     ) -> list[str]:
         """Blames servers for the slow transfers between servers that are not `slow` anyway.
 
-        A transfer with a server that may be `lost` counts only against that one.
+        A transfer with a server that may be `lost` counts only against that one. So does one that a
+        server has timed whose transfers are mostly quick, such as a coordinator beside a slow zone.
         """
         sound = dict.fromkeys(name for name in servers if name not in slow)
         timed_s = {
@@ -216,10 +226,11 @@ class Judge:
         least_s = self._at_least(LEAST_TRANSFER_S)
         slow_with = {name: set[str]() for name in sound}
         for name, transfers_s in timed_s.items():
-            for end, took_s in transfers_s.items():
-                if is_far_slower(took_s, usual_s, least_s):
-                    slow_with[name] |= {end}.difference(lost)
-                    slow_with[end].add(name)
+            ends = {end for end, s in transfers_s.items() if is_far_slower(s, usual_s, least_s)}
+            if 2 * len(ends) >= len(transfers_s):
+                slow_with[name] |= ends.difference(lost)
+            for end in ends:
+                slow_with[end].add(name)
 
         def blame(name: str) -> tuple[bool, int]:
             return bool(self._standings[name].cause), len(slow_with[name])

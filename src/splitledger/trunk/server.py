@@ -412,7 +412,8 @@ class TrunkServer(Keeper):
 
     def _delays(self) -> messages.Delays:
         writing_s = max(self.archive.last_write_s, self.archive.disk_stall_s)
-        return messages.Delays(self._pulse.waking_s, writing_s, self._peers.transfers.lately_s())
+        transfers_s, backward_s = self._peers.transfers.lately_s(), self._passes.backward.lately_s()
+        return messages.Delays(self._pulse.waking_s, writing_s, transfers_s, backward_s)
 
     def _has_room(self) -> bool:
         return self._reserve.has_room()

@@ -199,7 +199,8 @@ class Versions:
     async def _obtain(self) -> Served:
         """If the tree has failed: from the coordinator, or else from the rounds' sums."""
         await asyncio.sleep(self._patience_s / 4)
-        while self._peers.name in self._peers.lately_slow():  # so no step waits for the version
+        # No step waits for a straggler's version.
+        while self._peers.is_slow(self._peers.name) and self._peers.lately_slow():
             await asyncio.sleep(REPAIR_S)
         with contextlib.suppress(LinkError, TimeoutError):
             source = self._state.coordinator

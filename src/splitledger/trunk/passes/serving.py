@@ -31,6 +31,7 @@ from splitledger.config.timing import (
     USUAL_LEASE_S,
     timing,
 )
+from splitledger.monitoring.delays import BackwardPasses
 from splitledger.protocol.entries import Save
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.messages import (
@@ -103,6 +104,7 @@ class Passes:
     _lease_s: float | None  # the job's
     computing_s: float = 0.0  # what going forward or backward has lately taken, queueing included
     repeated: int = 0  # the passes that have gone forward a second time
+    backward: BackwardPasses = field(default_factory=BackwardPasses)
 
     _usual_s: dict[str, float] = field(default_factory=dict)  # the longest of late, by kind of work
     _least_s: dict[str, float] = field(default_factory=dict)  # that it is given, likewise
@@ -353,7 +355,9 @@ class Passes:
             if graph[0].features != features:  # so the hospital's gradient is of another pass
                 log.warning("refuses a step, as the trunk gave other features the second time")
                 raise DeclinedError("model-failed")
+        began_s = now_s()
         gradients = await self._compute(graph[0].finish, pulled)
+        self.backward.note(began_s)
         reach("trunk.backwarded")
         return gradients, graph[0].gradient_norm
 
