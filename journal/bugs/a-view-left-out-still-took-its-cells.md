@@ -12,6 +12,7 @@ draft.
 has left it out.
 
 Our second try took every column that varies within a file for such a choice, so one draft with another view undid it.
+A slip can still look like a draft, so a label that only such a file gives is now unknown, and never absent.
 
 **Test.** `test_it_keeps_that_views_side_too_also_beside_a_draft_or_words_for_no_value` in
 `tests/scans/test_doubtful_tables.py`.

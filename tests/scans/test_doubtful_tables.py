@@ -211,6 +211,11 @@ def test_it_keeps_that_views_side_too_also_beside_a_draft_or_words_for_no_value(
     assert study.labels.tolist() == [0, 1] and study.is_held_out
 
 
+def test_a_label_that_may_be_a_drafts_is_unknown_and_not_absent(home):
+    table = "file,patient,study,view,effusion,mass\n0,P,1,LL,,1\n1,P,1,PA,,\n1,P,1,LL,,"
+    assert_labels(read(home, table, VIEWS, only={"view": "PA"}, blank="absent"), [[0, NAN]])
+
+
 def test_neither_a_draft_nor_another_patient_lends_a_label(home, monkeypatch):
     monkeypatch.setattr(sources.dicom, "patient_id", lambda path: path.stem)
     for left_out in "01":

@@ -39,10 +39,11 @@ def chosen(
 
 def views_left_out(
     sheet: Sheet, rows: list[Row], only: Mapping[str, Choices], file_column: str, arithmetic: int
-) -> list[Row]:
+) -> tuple[list[Row], list[Row]]:
     """Returns the rows that were left out for their file's sake, and not for being a draft.
 
-    A column tells drafts from reports if it alone sets two rows of one file apart.
+    A column tells drafts from reports if it alone sets two rows of one file apart. But a slip
+    may do that too. So the second list has the rows of files that seem to have only drafts.
     """
     refused: dict[str, set[str]] = {}
     for name, choices in only.items():
@@ -59,11 +60,13 @@ def views_left_out(
         by_file[row[file_column]].add(own)
     apart = {one ^ other for each in by_file.values() for one in each for other in each}
     of_drafts = {column for each in apart if len(each) == 1 for column in each}
-    return [
-        row
-        for row, own in zip(rows, reasons, strict=True)
-        if all(by_file[row[file_column]]) and not own & of_drafts
-    ]
+    sure, doubtful = [], []
+    for row, own in zip(rows, reasons, strict=True):
+        if all(of_file := by_file[row[file_column]]) and not own & of_drafts:
+            sure.append(row)
+        elif all(each & of_drafts for each in of_file):
+            doubtful.append(row)
+    return sure, doubtful
 
 
 def _as_text(given: Choices) -> list[str]:

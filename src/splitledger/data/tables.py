@@ -229,18 +229,21 @@ class Table:
         table = self._sheet, self._every, self._scans.only or {}
         left_out = filters.views_left_out(*table, self.file_column, self._arithmetic)
         labels = [*filter(None, [self._names_column] if self._names_column else self._own_columns)]
-        by_study = defaultdict[object, tuple[list[Row], list[Row]]](lambda: ([], []))
-        for side, rows in enumerate((self._cells, left_out)):
+        by_study = defaultdict[object, tuple[list[Row], ...]](lambda: ([], [], []))
+        for side, rows in enumerate((self._cells, *left_out)):
             for row in rows:
                 with contextlib.suppress(ValueError):  # which is raised again for a chosen row
                     by_study[key_of(row)][side].append(row)
         sides = [*filter(None, (self._held_out_column, self._split_column))]
         columns = *labels, *self._variable_columns.values(), *self.subgroup_columns, *sides
-        for (own, others), column in itertools.product(by_study.values(), columns):
-            if own and (said := self._said(others, column)) and not self._said(own, column):
-                if column in sides:
-                    said = {max(said, key=lambda cell: (self._is_marked(cell) is not False, cell))}
-                own[0][column] = _UNKNOWN if len(said) > 1 else said.pop()
+        for (own, others, doubtful), column in itertools.product(by_study.values(), columns):
+            said = (sure := self._said(others, column)) or self._said(doubtful, column)
+            if not (own and said) or self._said(own, column):
+                continue
+            if column in sides:
+                own[0][column] = max(said, key=lambda c: (self._is_marked(c) is not False, c))
+            else:
+                own[0][column] = sure.pop() if len(sure) == 1 else _UNKNOWN
 
     def _said(self, rows: list[Row], column: str) -> set[str]:
         given = {row[column] for row in rows}
