@@ -132,3 +132,42 @@ If the 16 servers have such links too, its 1,280 passes need at least 11 s. That
 
 The first version always made `in_flight` passes at once. On a simulated link where one upload takes 100 s, they timed each other
 out. A hospital now goes on to several passes only after one quick pass.
+
+## Measured again, with checked offsets
+
+Offsets are now [kept only if they help on other studies](checked-offsets.md). We ran `python -m benchmarks.settling` again with the code
+of f19283ae and seeds 1 to 5, and added two cases with ε = 1. Settling cures the drift as well as before, and harmed no site in any case.
+The same two cases still miss the aim of 1.25 in a single seed. The site with rare findings did not drift, so that case shows only that
+settling does no harm.
+
+| Case | At its own end | Bare | Settled | Growth | Growth in the worst seed |
+|---|---|---|---|---|---|
+| `first` | 0.223 | 0.516 | 0.191 | 1.00 | 1.00 |
+| `first-adam` | 0.215 | 1.630 | 0.220 | 1.02 | 1.13 |
+| `first-sgd` | 0.237 | 2.442 | 0.241 | 1.02 | 1.07 |
+| `first-group-norm` | 0.210 | 0.336 | 0.190 | 1.00 | 1.00 |
+| `first-protected` | 0.329 | 1.664 | 0.299 | 1.00 | 1.00 |
+| `first-protected-more` | 0.594 | 1.531 | 0.614 | 1.03 | 1.14 |
+| `first-rare-protected` | 0.082 | 0.082 | 0.082 | 1.00 | 1.00 |
+| `first-regression` | 0.043 | 0.395 | 0.043 | 1.00 | 1.17 |
+| `first-classes` | 0.171 | 1.210 | 0.151 | 1.00 | 1.00 |
+| `first-masks` | 0.605 | 1.000 | 0.662 | 1.09 | 1.42 |
+| `last-adam` | 0.245 | 1.921 | 0.248 | 1.01 | 1.04 |
+| `quarter` | 0.281 | 0.415 | 0.253 | 1.00 | 1.00 |
+| `tiny` | 0.543 | 1.342 | 0.570 | 1.05 | 1.39 |
+| `xrays-first` | 0.055 | 0.056 | 0.055 | 1.00 | 1.00 |
+
+| Case | Bare | Settled | Largest rise at a site |
+|---|---|---|---|
+| `even` | 0.2136 | 0.2132 | 0.0000 |
+| `even-regression` | 0.0372 | 0.0372 | 0.0000 |
+| `even-classes` | 0.1449 | 0.1449 | 0.0000 |
+| `even-masks` | 0.3455 | 0.3454 | 0.0000 |
+| `rare` | 0.0675 | 0.0658 | 0.0000 |
+| `rare-protected` | 0.0554 | 0.0549 | 0.0000 |
+| `rare-protected-more` | 0.0785 | 0.0782 | 0.0000 |
+| `xrays` | 0.1033 | 0.1027 | 0.0006 |
+| `xrays-shifted` | 0.3523 | 0.3534 | 0.0098 |
+
+With even finishes, Dice now falls only from 0.571 to 0.570, and the mean sensitivity of `Classes` stays at 0.903. With the site of 32
+studies, the mean AUROC fell from 0.848 to 0.837. Offsets cannot change an AUROC, so that comes from the measured statistics.
