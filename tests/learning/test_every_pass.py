@@ -290,24 +290,25 @@ def test_a_job_does_not_start_from_the_output_of_a_finding_that_it_replaces(tmp_
         require_same_outputs(job, job_of(build), tmp_path)
 
 
-def build_measuring(setting, high, loss="MSELoss"):
+def build_measuring(setting, high, loss="MSELoss", **of_loss):
     return SplitNetwork(
         **build(setting, by_hand=True).parts,
         input_shape=(1, 8, 8),
         task=Regression(0, high),
-        loss=getattr(nn, loss)(),
+        loss=getattr(nn, loss)(**of_loss),
     )
 
 
 def test_a_protected_measurement_needs_a_loss_that_seeks_the_mean():
-    def check(loss, epsilon):
-        options = {"high": [9, 9, 18], "loss": loss}
+    def check(loss, epsilon, **of_loss):
+        options = {"high": [9, 9, 18], "loss": loss, **of_loss}
         check_network(job_of(build_measuring, options, privacy=Privacy(label_epsilon=epsilon)))
 
     check("MSELoss", 2)
     check("SmoothL1Loss", None)
-    with pytest.raises(BadInputError, match="does not seek the labels' mean"):
-        check("SmoothL1Loss", 2)
+    for beta in 1, 5:
+        with pytest.raises(BadInputError, match="does not seek the labels' mean"):
+            check("SmoothL1Loss", 0.5, beta=beta)
 
 
 def test_nor_from_a_measurement_of_another_range(tmp_path):

@@ -134,8 +134,11 @@ def _seeks_the_mean(network: BuiltNetwork) -> bool:
             loss = network.loss(logits.clone(), low.lerp(high, share))
             return pull_back([(loss, torch.ones(()))], {"": logits})[""]
 
-    ends = pull(0), pull(1)
-    return not pull(0.3).dist(ends[0].lerp(ends[1], 0.3)) > 0.01 * ends[0].dist(ends[1])
+    def bends(reach: float) -> bool:
+        first, between, last = (pull(0.5 + reach * each) for each in (-0.5, -0.2, 0.5))
+        return bool(between.dist(first.lerp(last, 0.3)) > 0.01 * first.dist(last))
+
+    return not any(map(bends, (1, 30, 1000)))  # as answers are stretched far beyond the range
 
 
 def _adds_up_over_labels(network: BuiltNetwork) -> bool:
