@@ -144,7 +144,7 @@ Other pages have [the targets that we missed](missed-targets.md), [how long the 
 | [One model](one-model.md) | the head joins the trunk, and BatchNorm's statistics are pooled and then fixed | trained offsets |
 | [Views and clinical variables](views-and-variables.md) | one packed array, and a regression with its own loss | three inputs; one shared loss |
 | [The best epoch, and stopping early](best-epoch.md) | snapshots and scores in the log; a stop that leaves the open batches | a watcher that decides; refusing the open steps |
-| [An epoch that every hospital has had](epochs-together.md) | let a late hospital catch up; mark epochs by most of the job | waiting for an absent hospital; epochs by all saved steps |
+| [An epoch that every hospital has had](epochs-together.md) | mark epochs without an absent hospital, and never keep those | waiting for an absent hospital; epochs by all saved steps |
 | [Wrong answers and lost runs](wrong-answers.md) | whole patients; flagged scores; corrections once joined; watched builds | leaving findings out; a mark on disk; copying the folder |
 | [Hospitals' names](names.md) | any short DNS label that is no other role's; a table's order does not count | a prefix on every name; display names over numbers |
 | [The console](console.md) | read the log; healthy means saving steps | polling the servers |

@@ -17,7 +17,8 @@ We weighed the first four by reasoning. Those in bold are the product.
 | Join each hospital's own weights of an epoch to a later trunk. | That is no snapshot, and those weights never met that trunk. |
 | Count epochs by all saved steps, and choose freely among them. | It loses no candidate, but "epoch 26" could have a hospital at its tenth. |
 | Slow the hospitals that are an epoch ahead of any hospital that is at work. | Built in 1bf5f9ed. Every epoch was then everybody's, but one slow hospital slowed all, which breaks the promise about slow nodes. |
-| **Slow them only while a hospital that has just joined catches up.** | Otherwise a start that is some seconds late leaves a hospital epochs behind for the whole job. |
+| Slow them only while a hospital that has just joined catches up. | Built in d09c061f. An independent test restarted a slower hospital, and all others crawled until it had made up its whole drift. |
+| **Slow them only in the job's first 10 s, for a hospital that has not started.** | Otherwise a start that is some seconds late costs a short job all its early epochs. |
 | Mark an epoch once most of the job is far past it. | Built in d09c061f. An independent test found that small hospitals run nearly twice as fast as the largest without any fault, so a plain run lost 21 of its 40 epochs. |
 | **Do so only while a hospital is absent, and note who is behind.** | A hospital that trains keeps all its epochs. Early weights are there if the absent hospital is retired. |
 
@@ -30,7 +31,6 @@ We weighed the first four by reasoning. Those in bold are the product.
 - Each such snapshot is about twice as far as the last, but no more than seven epochs or a quarter further. That bounds the backlog:
   an absence through 30 epochs leaves six snapshots to settle and score.
 - A hospital that is ahead gets the scheduler's longest spacing, and is never stopped. So its gaps stay as short as a small hospital's.
-- A hospital that has saved no step for 4 s, or is known to be slow, is not waited for. One that has not started is waited for in the job's first 10 s.
 - A stored job keeps its rule for marking epochs. It gets the pacing and the fuller report.
 
 **Cost.** Beside a hospital that is only slow, the others' weights of an epoch are later ones, as before, which the report now says. A hospital that was absent cannot have one of its own

@@ -85,9 +85,6 @@ class Lags:
     def on_trial(self) -> set[str]:
         return {name for name, site in self._sites.items() if site.is_on_trial}
 
-    def active_s(self, hospital: str) -> float:
-        return self._sites[hospital].active_s
-
     def turns(self, hospital: str) -> float:
         lately_s = sorted(self._sites[hospital].lately_s)
         return turns_for(lately_s[(len(lately_s) - 1) // 2], self.slowness)

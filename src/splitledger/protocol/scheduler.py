@@ -16,7 +16,7 @@ coordinator runs `schedule`, which hands them out by four rules:
    spacing follows from how long steps usually take, and not from how far any one site has come.
    The largest site often has the best link, so its own steps count instead if they are quicker.
    A spacing is at most 2 s or 12 of the largest site's cycles, whichever is longer. A site
-   that is an epoch ahead of another may be given that spacing: see `leads.py`.
+   that has started before the others may be given that spacing: see `leads.py`.
 4. **Where it asked, unless that server is full,** because on a long link only a connection in
    constant use runs at full speed. A server at which steps take longer than most is full sooner.
    If passes are long, a new connection costs little, and a server is full at its credits.
@@ -226,7 +226,7 @@ class Scheduler:
     ) -> None:
         self._has_long_passes = has_long_passes
         self._lags = lags or Lags(Slowness())
-        self._leads = Leads(self._lags)
+        self._leads = Leads()
         self._in_flight, self._staleness_steps = in_flight, staleness_steps
         self._reports: dict[str, Report] = {}
         # By server and ticket: the requests that have been answered. None if one holds no credit.
