@@ -6,7 +6,7 @@
 **Cause.** A count went by stamps. Only the hourly or daily scrub read the files, and it read gradients through the page cache.
 
 **Fix.** An operator's question makes each server read its log, its replicas and its parts past all caches (`storage/readings.py`). `serve` reads the
-logs and replicas of its closed jobs in the same way. A server that has not finished in time does not count.
+logs, replicas and parts of its closed jobs in the same way. An independent test of the first fix found that it left the parts out. A server that has not finished in time does not count.
 
 Two twins were found by reading. The operator's `replay` did not look for the gradients of steps that are in no round yet, and now shares that check with `verify`.
 The servers compared a closed job's logs only if those had the same length, before they let the ledger be trimmed.

@@ -9,12 +9,14 @@ import pytest
 
 from splitledger.concurrency import Waits, race
 from splitledger.installation import keeping
+from splitledger.protocol.entries import TRUNK, Part, encode
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
+from splitledger.storage.readings import has_decayed
 from splitledger.storage.records import SqliteRecords
-from splitledger.trunk.log.archive import Archive
+from splitledger.trunk.log.archive import Archive, Logged
 from tests.trunk.lone import JOB, OPENING, encoded
 
 DATA, DECAYED = b"some numbers", b"some nunbers"
@@ -84,3 +86,15 @@ def test_the_scrub_reads_the_entries_that_are_in_memory_too(tmp_path: Path) -> N
     records = SqliteRecords(tmp_path, Waits())
     with contextlib.closing(records), pytest.raises(DamagedError):
         asyncio.run(write_and_scrub(records))
+
+
+@pytest.mark.parametrize("filed", [DATA, DECAYED])
+def test_a_closed_jobs_part_is_held_to_the_digest_in_the_log(tmp_path: Path, filed: bytes) -> None:
+    async def is_found() -> bool:
+        row = encode(Logged(b"hash", encode(Part(0, TRUNK, 0, digest(filed)))))
+        with contextlib.closing(SqliteRecords(tmp_path, Waits())) as records:
+            await records.write([("log", 1, row)])
+        await PartFiles(tmp_path, Waits()).write(0, filed)
+        return await has_decayed(tmp_path)
+
+    assert asyncio.run(is_found()) == (filed == DATA)

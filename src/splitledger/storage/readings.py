@@ -13,15 +13,17 @@ import math
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
+import msgspec
 from blake3 import blake3
 
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.timing import READING_COUNTS_S, READING_PATIENCE_S
+from splitledger.protocol.entries import TRUNK, Part, decode_entry
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import DIGEST_BYTES
 from splitledger.storage.blobs import blob_at, blob_folder
-from splitledger.storage.files import drop_from_cache, files_in
-from splitledger.storage.records import is_malformed, record_files, records_to_check
+from splitledger.storage.files import drop_from_cache, files_in, part_path
+from splitledger.storage.records import RecordImage, RecordReader, record_files
 
 _COUNTS_PER_SECOND_S = 20  # of reading, so that a script's questions keep no large disk busy
 
@@ -58,7 +60,7 @@ class Readings:
 
 
 async def has_decayed(state: Path) -> bool:
-    """Reads a closed job's log and replicas from the disk, whether or not its process runs."""
+    """Reads a closed job's log, parts and replicas from the disk, even while its process runs."""
     try:
         await asyncio.to_thread(_read_all, state)
     except (DamagedError, OSError):  # the job's own process can tell the two apart
@@ -69,16 +71,23 @@ async def has_decayed(state: Path) -> bool:
 def _read_all(state: Path) -> None:
     for path in (paths := record_files(state)):
         drop_from_cache(path)
-    if paths[1:]:  # a journal, so the job's process may be writing
-        with records_to_check(state) as records:
-            records.check()
-    elif is_malformed(state):  # which, unlike SQLite, leaves no journal in the folder
-        raise DamagedError(f"the records in {state} are damaged")
-    for path in files_in(blob_folder(state), "*.safetensors"):
+    # With a journal, the job's process may be writing. Without one, SQLite would leave one behind.
+    with contextlib.closing((RecordReader if paths[1:] else RecordImage)(state)) as records:
+        records.check()
+        due = {part_path(state, part.snapshot): part.digest for part in _trunk_parts_in(records)}
+    replicas = files_in(blob_folder(state), "*.safetensors")
+    due |= {path: blob.digest for path in replicas if (blob := blob_at(path))}
+    for path, digest in due.items():
         drop_from_cache(path)
         so_far = blake3()
         with contextlib.suppress(FileNotFoundError), path.open("rb") as file:  # if it is pruned
             while chunk := file.read(1 << 20):
                 so_far.update(chunk)
-            if (blob := blob_at(path)) and blob.digest != so_far.digest(DIGEST_BYTES):
-                raise DamagedError(f"{path} does not have the digest in its name")
+            if so_far.digest(DIGEST_BYTES) != digest:
+                raise DamagedError(f"{path} does not have its digest")
+
+
+def _trunk_parts_in(records: RecordReader) -> list[Part]:
+    rows = (value for _, _, value in records.rows("log") if b"Part" in value)
+    entries = (decode_entry(msgspec.msgpack.decode(row)[-1]) for row in rows)
+    return [entry for entry in entries if isinstance(entry, Part) and entry.party == TRUNK]
