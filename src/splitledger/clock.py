@@ -21,6 +21,12 @@ def time_of_day_s() -> float:
     return float(booted) + boot_time_s() if (booted := os.getenv(_BOOTED)) else time.time()
 
 
+def set_ahead_s() -> float:
+    """Returns how far the machine's clock is from that time, or 0 for less than a second."""
+    ahead_s = min((time.time() - time_of_day_s() for _ in range(2)), key=abs)  # one may be paused
+    return ahead_s if abs(ahead_s) >= 1 else 0.0
+
+
 @contextlib.contextmanager
 def held_steady(not_before_s: float) -> Iterator[None]:
     """Holds for this process, and for all that it starts meanwhile."""

@@ -14,9 +14,13 @@ from tests.console.test_overview import JOB, healths
 
 NODE = """
 import time
-from splitledger.hospital import history
+from unittest import mock
+from splitledger.console.report.timing import by_steady_clock
+from splitledger.hospital.history import History
 time.time = lambda: 5.0
-print(history.time_of_day_s())
+History._add(history := mock.Mock(_unwritten=[]), mock.Mock(), "saved")
+assert history._unwritten[0].time == 5.0
+print(by_steady_clock(history._unwritten)[0].time)
 """
 
 

@@ -15,11 +15,12 @@ contradicts its history, whatever has become of its state folder.
 import contextlib
 import itertools
 import logging
+import time
 from typing import Literal
 
 import msgspec
 
-from splitledger.clock import time_of_day_s
+from splitledger.clock import set_ahead_s
 from splitledger.concurrency import Signal
 from splitledger.protocol.entries import Fact, Joined, Refused, Retired, Save, Saved, encode
 from splitledger.protocol.messages import Follow, Item
@@ -120,7 +121,8 @@ class History:
             self._add(step, "refused")
 
     def _add(self, step: Step, event: Literal["submitted", "saved", "refused"]) -> None:
-        self._unwritten.append(HistoryLine(time_of_day_s(), step.id.text(self._run), event))
+        line = HistoryLine(time.time(), step.id.text(self._run), event, set_ahead_s())
+        self._unwritten.append(line)
 
 
 def caught_up(stored: bytes, lines: bytes) -> bytes:

@@ -296,10 +296,11 @@ class Egress(Protocol):
         """Durable on return. It waits out a full or failing disk."""
 
 
-class HistoryLine(msgspec.Struct):
+class HistoryLine(msgspec.Struct, omit_defaults=True):
     time: float
     step_id: str
     event: Literal["submitted", "saved", "refused"]
+    clock_set_s: float = 0.0  # how far the clock has been set ahead since `run` started
 
 
 class HistoryStore(Protocol):

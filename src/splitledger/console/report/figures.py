@@ -83,7 +83,8 @@ def summary(report: Report) -> list[str]:
 def _times(folder: RunFolder, log: Log, logbook: Logbook) -> Report:
     stretches = logbook.stretches
     histories = {
-        name: list(read_lines(folder.history(name), HistoryLine)) for name in log.job.hospitals
+        name: timing.by_steady_clock(read_lines(folder.history(name), HistoryLine))
+        for name in log.job.hospitals
     }
     everyone = list(itertools.chain(*histories.values()))
     wall_s = timing.wall_s(everyone, stretches, logbook.completed or stretches[-1].end)

@@ -12,6 +12,11 @@ from splitledger.protocol.ports import HistoryLine
 Span = tuple[float, float]
 
 
+def by_steady_clock(lines: Iterable[HistoryLine]) -> list[HistoryLine]:
+    """Returns the lines with the times of the launcher's logbook: see `clock.py`."""
+    return [HistoryLine(line.time - line.clock_set_s, line.step_id, line.event) for line in lines]
+
+
 def by_stretch(lines: list[HistoryLine], stretches: list[Stretch]) -> Iterator[list[HistoryLine]]:
     """Cut where each starts, since a launcher that is killed cannot note its end."""
     starts = [stretch.start for stretch in stretches]
