@@ -20,18 +20,19 @@ We weighed the first four by reasoning. Those in bold are the product.
 | Slow them only while a hospital that has just joined catches up. | Built in d09c061f. An independent test restarted a slower hospital, and all others crawled until it had made up its whole drift. |
 | **Slow them only in the job's first 10 s, for a hospital that has not started.** | Otherwise a start that is some seconds late costs a short job all its early epochs. |
 | Mark an epoch once most of the job is far past it. | Built in d09c061f. An independent test found that small hospitals run nearly twice as fast as the largest without any fault, so a plain run lost 21 of its 40 epochs. |
-| **Do so only while a hospital is absent, and note who is behind.** | A hospital that trains keeps all its epochs. Early weights are there if the absent hospital is retired. |
+| Do so only while a hospital is absent. | Built in 9f949ad1. A freeze of some seconds at a hospital that had drifted behind still cost 16 of 40 epochs. |
+| **Take spare snapshots during an absence, and let epochs pass only once it is long.** | A slow hospital and a short absence cost no epoch. After a long one, the skipped epochs would have been far from their numbers. |
 
 ## Details
 
 - The measure is the hospitals with half of the steps, and not the furthest hospital. Small hospitals read their scans sooner and may finish before a large one begins.
   They must not cost the large one its early epochs. So a minority can still be far ahead in the kept snapshot, which the report says.
-- Each epoch has one snapshot at most, so a hospital shares no more scores than before, and the estimates of disk space hold.
+- Each epoch has one snapshot at most, so a hospital shares no more scores than before. The estimates of disk space leave the few spare snapshots out.
 - The log takes a hospital for absent if it saves nothing while the others train for several epochs, and is not pausing to score.
 - Each such snapshot is about twice as far as the last, but no more than seven epochs or a quarter further. That bounds the backlog:
   an absence through 30 epochs leaves six snapshots to settle and score.
 - A hospital that is ahead gets the scheduler's longest spacing, and is never stopped. So its gaps stay as short as a small hospital's.
 - A stored job keeps its rule for marking epochs. It gets the pacing and the fuller report.
 
-**Cost.** Beside a hospital that is only slow, the others' weights of an epoch are later ones, as before, which the report now says. A hospital that was absent cannot have one of its own
+**Cost.** Beside a hospital that is slow or was briefly absent, the others' weights of an epoch are later ones, as before, which the report now says. A hospital that was long absent cannot have one of its own
 early epochs kept, although that might have suited it better.

@@ -10,6 +10,7 @@ import pytest
 from torch import nn
 
 import splitledger
+from splitledger.audit.log import read_facts
 from splitledger.config.folder import RunFolder
 from tests import clusters
 from tests.alliance.kits import Kits
@@ -49,7 +50,10 @@ def test_a_run_keeps_its_best_epoch_through_faults_stops_early_and_is_trained_on
     Run(RunFolder(tmp_path / "run")).assert_promises_kept()
     assert report["stopped_early"] and report["saved_steps"] < 4800 and report["events_fired"] == 3
     best, epochs = report["best"], report["epochs"]
-    assert [len(each["hospitals"]) for each in epochs] == [3] * len(report["snapshots"])
+    marked = [
+        each for each in read_facts(RunFolder(tmp_path / "run")).state.snapshots if each.epochs
+    ]
+    assert [len(each["hospitals"]) for each in epochs] == [3] * len(marked)
     means = [each["mean"] for each in epochs if not each["behind"]]
     assert best["auroc"]["mean"] == pytest.approx(max(means), abs=1e-3)
     assert min(best["trained"].values()) >= best["epoch"] - 1
@@ -57,8 +61,9 @@ def test_a_run_keeps_its_best_epoch_through_faults_stops_early_and_is_trained_on
     # the very last epoch may still turn out to be the best.
     gains = [max(means[n : n + 2]) - max(means[:n]) for n in range(1, len(means) - 2)]
     assert min(gains) < 1e-4  # to which scores are compared. The final snapshot is after the stop.
-    assert epochs[best["snapshot"]]["mean"] == pytest.approx(best["auroc"]["mean"], abs=1e-4)
-    is_last = best["snapshot"] == len(epochs) - 1
+    [kept] = (each for each in epochs if each["snapshot"] == best["snapshot"])
+    assert kept["mean"] == pytest.approx(best["auroc"]["mean"], abs=1e-4)
+    is_last = kept is epochs[-1]
     assert (best["auroc"]["hospitals"] == report["auroc"]["hospitals"]) == is_last
 
     figures = splitledger.evaluate("run", hospital="hospital-1", specificities=[0.5])

@@ -67,26 +67,38 @@ UNEVEN = replace(JOB, studies=(640, 160), epochs=30)
 
 def test_the_best_is_an_epoch_that_every_hospital_has_had() -> None:
     train(state := begun(UNEVEN), 600, hospitals=(A,))
-    assert [each.epochs for each in state.snapshots] == [1, 3, 7, 14, 21, 28]
-    assert all(each.behind == [B] and not each.as_told_to(A).behind for each in state.snapshots)
+    assert [each.epochs for each in state.snapshots] == [0, 0, 0, 9, 16, 23]
+    assert [each.steps // 20 for each in state.snapshots] == [3, 5, 9, 11, 18, 25]
+    assert all(each.behind == [B] and not each.as_told_to(A).behind for each in state.snapshots[3:])
     for hospital in A, B:
         score(state, hospital, *range(900, 870, -1))
     assert not (best(state) or state.stopped)
     train(state, 150, hospitals=(B,))
     for hospital in A, B:
         score(state, hospital, *range(900, 870, -1))
-    assert best(state) == [29]
+    assert best(state) == [24]
 
 
-def test_the_early_epochs_count_once_the_absent_hospital_is_retired() -> None:
-    train(state := begun(UNEVEN), 320, hospitals=(A,))
-    score(state, A, 700, 800, 900, *[800] * 11)
+def test_the_epochs_without_a_hospital_count_once_it_is_retired() -> None:
+    train(state := begun(UNEVEN), 500, hospitals=(A,))
+    score(state, A, *range(900, 870, -1))
     land(state, Retire(B))
-    assert best(state) == [3] and state.snapshots[1].steps == 100 and state.stopped
+    assert best(state) == [9] and state.stopped
+
+
+def test_a_short_absence_costs_no_epoch() -> None:
+    state = begun(replace(UNEVEN, studies=(640, 640), training=Training(keep_best=True)))
+    for _ in range(150):
+        train(state, 1, hospitals=(A, A, B))
+    train(state, 200, hospitals=(A,))
+    train(state, 100)
+    train(state, 350, hospitals=(B,))
+    assert [each.epochs for each in state.snapshots] == [*range(1, 8), 0, *range(8, 31)]
+    assert not any(each.behind for each in state.snapshots)
 
 
 def test_a_stop_makes_no_epoch_of_a_hospital_that_is_far_behind() -> None:
-    train(state := begun(UNEVEN), 200, hospitals=(A,))
+    train(state := begun(UNEVEN), 300, hospitals=(A,))
     land(state, Stop())
     train(state, 2)
     assert state.snapshots[-1].final and state.snapshots[-1].behind == [B]
@@ -104,7 +116,7 @@ def test_a_hospital_that_is_only_slower_keeps_every_epoch(times_as_fast: int) ->
 def test_epochs_pass_without_a_hospital_that_has_died() -> None:
     train(state := begun(replace(UNEVEN, studies=(640, 640))), 45)
     train(state, 555, hospitals=(A,))
-    assert [each.epochs for each in state.snapshots if each.behind] == [5, 11, 18, 25]
+    assert [each.epochs for each in state.snapshots if each.behind] == [11, 18, 25]
 
 
 def test_a_stored_job_marks_its_epochs_as_it_did() -> None:

@@ -116,7 +116,7 @@ class Replay:
         self.markers: list[Marker] = []
         self.retired: set[str] = set()
         self.is_closing = self.is_stopped = False
-        self._epochs_marked = 0
+        self._epochs_marked = self._spared = 0
         self._last_steps: dict[tuple[str, int], tuple[int, int]] = {}
         self._world, self._require = world, world.require
         self._gradients: list[bytes] = []
@@ -236,13 +236,20 @@ class Replay:
             done = min(self.job.epochs * saved // (saved + left) for saved, left in counts)
             passed = self._passed_by_half(counts) if self.job.versions.rules >= 3 else 0
             marked = self._epochs_marked
-            is_far = passed > 2 * marked or (passed > marked + 6 and 4 * passed > 5 * marked)
-            is_far &= self._is_anybody_away(passed)
-            if (epoch := max(done, passed if is_far else 0)) > marked:
-                self._epochs_marked = epoch
-                self._mark(epoch)
+            last, away = max(marked, self._spared), self._longest_absence(passed)
+            is_far = passed > 2 * last or (passed > last + 6 and 4 * passed > 5 * last)
+            is_long = away > max(10, self.job.epochs // 3) and passed > marked
+            if is_long and (is_far or self._spared > marked):
+                self._epochs_marked = passed
+                self._mark(passed)
+            elif away and is_far:
+                self._spared = passed
+                self._mark()
+            elif done > marked:
+                self._epochs_marked = done
+                self._mark(done)
 
-    def _is_anybody_away(self, passed: int) -> bool:
+    def _longest_absence(self, passed: int) -> int:
         saved = {n: len(site.states) - 1 for n, site in self.sites.items() if n not in self.retired}
         steps, patience, away = sum(saved.values()), self.job.training.patience, []
         for name, own in saved.items():
@@ -254,8 +261,9 @@ class Replay:
                 8, passed - ended
             )
             is_scoring = patience is not None and owed > patience + 1
-            away.append(not own or (is_silent and ended <= self._epochs_marked and not is_scoring))
-        return any(away)
+            if not own or (is_silent and ended <= self._epochs_marked and not is_scoring):
+                away.append(passed - before if own else passed + 2)
+        return max(away, default=0)
 
     def _passed_by_half(self, counts: list[tuple[int, int]]) -> int:
         sizes = [(saved, (saved + left) // self.job.epochs) for saved, left in counts]

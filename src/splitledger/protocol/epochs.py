@@ -1,9 +1,10 @@
 """Chooses the best epoch of a run, for a job with `training.keep_best`.
 
 The log marks a snapshot when the last hospital ends an epoch. If a hospital is absent while those
-with most of the steps train on, the log marks some of their epochs, and notes who is *behind*. So
-their early weights are there if the absent hospital is retired. Until then such an epoch cannot be
-the best, and uses up no patience.
+with most of the steps train on, the log takes a few *spare* snapshots, which end no epoch and only
+keep those hospitals' weights. Once the absence is long, the epochs that the absent hospital has yet
+to end would be those epochs only in name. The log then gives the others' epoch to such a snapshot,
+and notes who is *behind*. That epoch counts only if they are retired.
 
 Every hospital answers for each snapshot with a `Score` or with a `NoScore`. Silence says nothing,
 so an epoch is *judged* only once all have answered. Retired hospitals are left out, and so are the
@@ -33,6 +34,7 @@ _MOST_SKIPPED = 6  # epochs, or a quarter of those so far if that is more
 # A hospital that has begun is absent once it has saved nothing while the others have saved so many
 # steps each. If it was drifting behind already, they must also have trained so many epochs.
 _SILENT_EPOCHS, _SILENT_STEPS = 8, 50
+_LONG_EPOCHS = 10  # an absence is long if it lasts more than this, and over a third of the job
 
 
 class Absences(msgspec.Struct):
@@ -40,6 +42,7 @@ class Absences(msgspec.Struct):
 
     # As of each hospital's last step: its own steps, the job's, and the epoch that most had passed.
     seen: dict[str, tuple[int, int, int]] = {}
+    spared: int = 0  # the epoch that most had passed at the last spare snapshot
 
     def epoch_without(
         self,
@@ -47,10 +50,10 @@ class Absences(msgspec.Struct):
         epochs: int,
         snapshots: list[Snapshot],
         patience: int | None,
-    ) -> int:
-        """Returns the epoch that is to be marked now without an absent hospital, or 0.
+    ) -> int | None:
+        """Returns the epoch of the snapshot that an absence calls for now, or 0 for a spare one.
 
-        Such epochs lie ever further apart: six in 30 epochs, and under thirty in the longest job.
+        They lie ever further apart: six in 30 epochs, and about thirty in the longest job.
         """
         passed = _passed_by_most(sites.values(), epochs)
         steps = sum(site.saved for site in sites.values())
@@ -58,22 +61,29 @@ class Absences(msgspec.Struct):
             if site.saved != self.seen.get(name, (0,))[0]:
                 self.seen[name] = site.saved, steps, passed
         marked = next((each.epochs for each in reversed(snapshots) if each.epochs), 0)
-        if passed <= marked + min(marked, max(_MOST_SKIPPED, marked // 4)):
-            return 0
+        last = max(marked, self.spared)
+        is_due = passed > last + min(last, max(_MOST_SKIPPED, last // 4))
+        if passed <= marked or not (is_due or self.spared > marked):
+            return None
 
-        def is_absent(name: str) -> bool:
+        def epochs_away(name: str) -> int:
             if name not in self.seen:
-                return True
+                return passed + _LEAD_EPOCHS
             saved, steps_then, passed_then = self.seen[name]
             ended = epochs * saved // sites[name].total
             if ended > marked or steps - steps_then < _SILENT_STEPS * len(sites):
-                return False
+                return 0
             owed = sum(name not in (*e.scores, *e.behind) for e in snapshots if e.epochs)
             pauses_to_score = patience is not None and owed > patience + 1
             is_silent = passed - passed_then >= min(_SILENT_EPOCHS, passed - ended)
-            return is_silent and not pauses_to_score
+            return passed - passed_then if is_silent and not pauses_to_score else 0
 
-        return passed if any(map(is_absent, sites)) else 0
+        if (away := max(map(epochs_away, sites))) > max(_LONG_EPOCHS, epochs // 3):
+            return passed
+        if away and is_due:
+            self.spared = passed
+            return 0
+        return None
 
 
 def _passed_by_most(sites: Collection[Batches], epochs: int) -> int:

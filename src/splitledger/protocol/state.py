@@ -430,10 +430,12 @@ class State(msgspec.Struct, dict=True):
         return len(self.snapshots) + to_come < MOST_MARKS
 
     def _mark_an_epoch(self) -> list[Fact]:
-        sites, done = self.batches_by_hospital(), 0
+        sites, done = self.batches_by_hospital(), None
         if self.rules >= 3:
             self.absences = self.absences or Absences()
             done = self.absences.epoch_without(sites, self.epochs, self.snapshots, self.patience)
+        if done == 0 and self.may_mark:
+            return self._mark(final=False)
         done = done or min(self.epochs * each.saved // each.total for each in sites.values())
         if done <= self.epochs_marked:
             return []
