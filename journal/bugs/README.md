@@ -73,17 +73,14 @@ Testers left these leads, mostly from reading the code. Each needs a reproductio
 
 | Where | What may happen |
 |---|---|
-| A server that has missed a `retry` | In two runs with such a server, whose disk was full, a cancelled job had not closed after 35 and 100 s. |
-| The queue | A node that is mended during a pause may still count as failing. A server once checked a closed job twice in a row. |
-| Cut links | Two groups of servers that reach the ledger, but not each other, may elect coordinators in turn for ever. |
-| The operator's commands | Commands on a removed job may blame the firewall. Between jobs, `status` knows only the servers' releases. |
-| Upgrades | `[start]` under another PyTorch does not check the constants that a build draws at random. After a restore of all servers, a new job may stay `waiting` at the hospitals if the lost time had retries. |
-| Settling | With `label_epsilon = 1`, the offsets hardly correct a large drift. A retired hospital that is wiped and has no mirror cannot make its settlement again. |
-| Two members in one zone | A member that stalls between its reads of two disks, through a whole bootstrap and the loss of that zone, may miss a commit. The model reads all disks in one step. |
-| Room for a job | The servers still take the job's `prune_unmirrored` for a hospital's consent when they judge whether the job fits. |
-| Restores | `Generation.back_to` may give wrong cuts after restores from two backups. `rewind` may refuse if the mirror is merely full. A hospital's backup from before a `rewind` may overwrite its mirror. |
+| The queue | A hospital that `retire` took out of a later job cannot begin another until that job ends. `leave-out` frees it. A server with a full disk may never retire an absent hospital. |
+| `remove` | It leaves a server's files without a word if both its records and its file `owner` are damaged. An operator's folder that is restored with an old order may remove a job that was rescued. |
+| Full disks | A job that waits for room keeps writing empty entries, which may use up a small reserve within days. A closed job's repair ignores the running job's reserve. Replicas that were made for an absent server are never deleted. A member that has lost its state folder cannot start on a full disk. |
+| Restores | A server of the lost time that `recover` went without advises another `recover`. A hospital's note of its waivers is not mirrored, although a finished hospital needs it to withdraw them. |
+| Slow and cut links | A server that answers calls, but fails every pass, still gets a step from each hospital every 3 s. Detours were not measured under the main job's load, and the calls of `serve` take none. |
 | `start` | It may exit with "could not repair" for a sound failed job while no server answers. |
-| The budget of ε | A retry of an unprotected first job may spend the budget of a hospital that has joined only another job. |
-| Certificates | `serve` may exit for good if its clock is past the certificate's end as it starts. A member with read-only credentials may keep admitting a revoked server. |
-| Results | `leakage` seems to count an inverted reconstruction as no match. `fit --trunk` checks only shapes. `export` may fold offsets wrongly into a head that pools after its sigmoid. |
-| The gate | An empty history counts as a job that the hospital has begun. `studies-census` is not mirrored. A restored kit may lack an earlier job's code, and so refuse a job that starts from it. |
+| `run` | It exits with 1 if its terminal has closed. It does not see a systemd unit's limit on processors. |
+| The budget of ε | A retry of an unprotected first job may spend the budget of a hospital that has joined only another job. A new total limit may not be checked against other jobs while the first job runs. `egress` may omit a deleted job that has no sealed model. |
+| Certificates | A member with read-only credentials may keep admitting a revoked server. |
+| Alerts | A second job that runs side by side has none, and nor have the certificates of servers and members. |
+| Results | A protected `Regression` with a variable and 60% missing labels once had an R² of -1.3, against 0.65. With `one_model`, `[start]` and all rates at 0, the score once fell. `[start]` accepts a change from `Findings` to `Classes`. |
