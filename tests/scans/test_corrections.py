@@ -109,7 +109,7 @@ def test_the_log_decides_what_may_be_corrected_and_not_the_hospitals_disk(tmp_pa
         kit, credentials = RunFolder(kits.kit(NAME)), kits.credentials(NAME)
         strikes = Strikes(tmp_path, signal.SIGKILL)
         strikes.arm("hospital.told")  # batch 0 is saved, and no checkpoint shows it
-        subprocess.run([*strikes.program(NAME), "hospital", kit.root], timeout=200)
+        subprocess.run([*strikes.program(NAME), "hospital", kit.root, "--served=0"], timeout=200)
         assert strikes.struck("hospital.told")
 
         _, taken = open_held(
@@ -176,7 +176,15 @@ def test_no_best_epoch_is_chosen_from_scores_on_other_labels(tmp_path, is_correc
         kits.provision("--trial")
         kits.start(*kits.job.members, *kits.job.servers)
         kit = RunFolder(kits.kit(NAME))
-        first = [sys.executable, "-P", "-c", DIES_AFTER_ONE_SCORE, "hospital", kit.root]
+        first = [
+            sys.executable,
+            "-P",
+            "-c",
+            DIES_AFTER_ONE_SCORE,
+            "hospital",
+            kit.root,
+            "--served=0",
+        ]
         assert subprocess.run(first, timeout=200).returncode == 9
         if is_corrected:
             flip_label(kit.scans(NAME) / "labels.csv", "00096.dcm")  # which is held out
@@ -201,7 +209,15 @@ def test_a_backup_from_before_the_first_score_hides_no_correction(tmp_path, is_c
         kits.provision("--trial")
         kits.start(*kits.job.members, *kits.job.servers)
         kit, credentials = RunFolder(kits.kit(NAME)), kits.credentials(NAME).folder
-        first = [sys.executable, "-P", "-c", DIES_AFTER_ONE_SCORE, "hospital", kit.root]
+        first = [
+            sys.executable,
+            "-P",
+            "-c",
+            DIES_AFTER_ONE_SCORE,
+            "hospital",
+            kit.root,
+            "--served=0",
+        ]
         assert subprocess.run(first, timeout=200).returncode == 9
         shutil.rmtree(kit.state(NAME))
         sides.note(credentials, replace(sides.past_in(credentials).own, judged=b""))
@@ -245,7 +261,7 @@ def test_a_lost_fingerprint_lets_no_change_to_a_trained_study_through(tmp_path, 
         kits.start(*kits.job.members, *kits.job.servers)
         kit, own = RunFolder(kits.kit(NAME)), kits.credentials(NAME)
         program = DIES_AFTER_ONE_STEP.format(is_checkpointed=change in ("window", "label"))
-        first = [sys.executable, "-P", "-c", program, "hospital", kit.root]
+        first = [sys.executable, "-P", "-c", program, "hospital", kit.root, "--served=0"]
         assert subprocess.run(first, timeout=200).returncode == 9
         _, taken = open_held(kit.node(NAME).own_job(), NAME, own.secret(), own.studies)
         for record in own.folder.glob("studies*"):

@@ -49,7 +49,7 @@ def test_a_count_that_changes_during_a_run_stops_the_hospital_and_loses_nothing(
         kits.start(*kits.job.members, *kits.job.servers)
         kit, strikes = RunFolder(kits.kit(NAME)), Strikes(tmp_path, signal.SIGKILL)
         strikes.arm("hospital.told")
-        subprocess.run([*strikes.program(NAME), "hospital", kit.root], timeout=200)
+        subprocess.run([*strikes.program(NAME), "hospital", kit.root, "--served=0"], timeout=200)
         assert strikes.struck("hospital.told")
 
         table, problem = kit.scans(NAME) / "labels.csv", "69 studies to train on, but it joined"

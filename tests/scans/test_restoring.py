@@ -45,7 +45,7 @@ def finished(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
         kits.edit(NAME, "\nstate = ", '\nmirror = "../mirror"\nstate = ')
         kit.mirror.mkdir()
         (strikes := Strikes(home, signal.SIGKILL)).arm("hospital.told")
-        subprocess.run([*strikes.program(NAME), "hospital", kit.root], timeout=200)
+        subprocess.run([*strikes.program(NAME), "hospital", kit.root, "--served=0"], timeout=200)
         shutil.copytree(credentials.folder, kit.root / "backup")
         own_job = kit.node(NAME).own_job()
         _, taken = open_held(own_job, NAME, credentials.secret(), credentials.studies)
