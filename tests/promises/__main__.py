@@ -9,6 +9,7 @@ work. See README.md.
 import argparse
 import collections
 import contextlib
+import functools
 import json
 import os
 import re
@@ -25,10 +26,13 @@ from tests.promises import (
     forgeries,
     long_links,
     membership,
+    mistakes,
     one_ledger,
     one_model,
     partitions,
+    refusals,
     repairs,
+    restores,
     results,
     room,
     scenarios,
@@ -37,16 +41,20 @@ from tests.promises import (
     upgrades,
     zones,
 )
-from tests.promises.judge import judge
+from tests.promises.enrolment import Enrolled
+from tests.promises.judge import cause, judge
 from tests.promises.rig import Launcher, Rig, Stuck, enclosed
+from tests.stored.releases import COMMITS
 
-LONGEST_S = 800  # of one scenario
+LONGEST_S = 1800  # of one scenario. It only ends a checker that hangs, and judges no promise.
 
 # Longest first. Those that measure time are played one at a time, after the others.
 SCENARIOS = {
     play.__name__.replace("_", "-"): play
     for play in (
         partitions.partitions,
+        refusals.refusals,
+        restores.restore,
         partitions.cancels,
         consent.revoked_keys,
         scenarios.queue,
@@ -60,8 +68,6 @@ SCENARIOS = {
         scenarios.shared,
         zones.two_members,
         zones.late_zones,
-        upgrades.upgrade,
-        upgrades.upgrade_queue,
         one_ledger.no_ledger,
         one_ledger.recover_jobs,
         one_model.one_model,
@@ -71,6 +77,7 @@ SCENARIOS = {
         repairs.full_disks,
         membership.replaced_member,
         results.scores,
+        mistakes.mistakes,
         consent.old_consent,
         scenarios.old_queue,
         scenarios.old_queues,
@@ -89,6 +96,13 @@ SCENARIOS = {
         scenarios.stall_several,
     )
 }
+SCENARIOS |= {
+    f"{name}-{release}": functools.partial(play, release=release)
+    for name, play in (("upgrade", upgrades.upgrade), ("upgrade-queue", upgrades.upgrade_queue))
+    for release in COMMITS
+}
+RIGS = dict.fromkeys(["launcher", "scores"], Launcher)
+RIGS |= dict.fromkeys(["refusals", "restore", "mistakes"], Enrolled)
 # With the row for which each must have timed a gap.
 ALONE = {
     "lost-zone": "Z3",
@@ -100,20 +114,18 @@ ALONE = {
     "stall-two-steps": "L1",
     "stall-several": "L1",
 }
-# Beside others, the first may outlast `LONGEST_S`. The others need an earlier release.
-ONLY_BY_NAME = ("partitions", "upgrade", "upgrade-queue")
 
 
 def play_inside(seed, scenario, home):
     os.environ["PATH"] += ":/usr/sbin:/sbin"  # Debian has `tc` there, on root's path alone
-    rig = (Launcher if scenario in ("launcher", "scores") else Rig)(home, scenario, seed)
+    rig = RIGS.get(scenario, Rig)(home, scenario, seed)
     with contextlib.suppress(Stuck):
         SCENARIOS[scenario](rig)
     rig.close()
     (home / "record.json").write_text(json.dumps(rig.record))
 
 
-def play(seed, scenario, keep=None):
+def play(seed, scenario, keep):
     """Plays one scenario in namespaces of its own. Returns its record, or why there is none."""
     with tempfile.TemporaryDirectory(prefix="promises-") as place:
         home = Path(place).resolve()
@@ -131,18 +143,23 @@ def play(seed, scenario, keep=None):
             )
         except subprocess.TimeoutExpired:
             record = f"it had not ended after {LONGEST_S} s"
-        if keep and (
-            isinstance(record, str) or any(broken for _, broken in judge(record).values())
-        ):
-            shutil.copytree(
-                home,
-                keep / f"{scenario}-{seed}",
-                ignore=shutil.ignore_patterns("etcd-*", "old", "sites", "scans", "gathered"),
-                dirs_exist_ok=True,
-            )
-        elif keep:
-            shutil.copy(home / "record.json", keep / f"{scenario}-{seed}.json")
+        evidence = keep / f"{scenario}-{seed}-{time.strftime('%Y%m%d-%H%M%S')}"
+        if isinstance(record, str) or any(broken for _, broken in judge(record).values()):
+            shutil.rmtree(home / "gathered", ignore_errors=True)
+            subprocess.run(["cp", "-a", "--sparse=always", home, evidence])
+            print(f"{scenario}: the evidence is in {evidence}", flush=True)
+        else:
+            shutil.copy(home / "record.json", f"{evidence}.json")
     return record
+
+
+def by_cause(broken):
+    """Names the broken rows, as in `S3 by a loss or a wrong answer; L4 Z2 by a limit of time`."""
+    rows = collections.defaultdict(set)
+    for promise, whats in broken.items():
+        for what in whats:
+            rows[cause(promise, what)].add(promise)
+    return "; ".join(f"{' '.join(sorted(rows[why]))} by {why}" for why in sorted(rows))
 
 
 def main():
@@ -154,7 +171,9 @@ def main():
     parser.add_argument(
         "--keep",
         type=Path,
-        help="a folder for every record, and for the files of each scenario that breaks a promise",
+        default=Path("runs/promises"),
+        help="the folder for every record, and for all files of each scenario that fails\n"
+        "(default: %(default)s)",
     )
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     given = parser.parse_args()
@@ -162,9 +181,8 @@ def main():
         parser.error(f"no scenario {min(unknown)}")
     if given.inside:
         return play_inside(given.seed, given.scenarios[0], given.inside)
-    if given.keep:
-        given.keep.mkdir(parents=True, exist_ok=True)
-    chosen = given.scenarios or [each for each in SCENARIOS if each not in ONLY_BY_NAME]
+    given.keep.mkdir(parents=True, exist_ok=True)
+    chosen = given.scenarios or list(SCENARIOS)
     counts, broken, troubles, caught = (
         collections.Counter(),
         collections.defaultdict(list),
@@ -191,7 +209,7 @@ def main():
             for job in record["jobs"].values()
             for step in job.get("log", ())
         )
-        bad = " ".join(sorted(promise for promise, (_, whats) in verdicts.items() if whats))
+        bad = by_cause({promise: whats for promise, (_, whats) in verdicts.items()})
         outcome = f"BREAKS {bad}" if bad else "nothing broken"
         if not saved or (scenario in ALONE and ALONE[scenario] not in verdicts):
             troubles.append(f"{scenario} has measured nothing")
@@ -209,17 +227,18 @@ def main():
         one(scenario)
     print()
     for promise, text in re.findall(
-        r"^\| ([A-Z]\d+) \| (.*?) \|", Path(__file__).with_name("PROMISES.md").read_text(), re.M
+        r"^\| ([A-Z]+\d+) \| (.*?) \|", Path(__file__).with_name("PROMISES.md").read_text(), re.M
     ):
         verdict = "BROKEN" if broken[promise] else "holds" if counts[promise] else "not checked"
-        print(f"{promise:4}{verdict:12}{counts[promise] or '':>8}  {text.partition(' **')[0][:90]}")
-        for what in broken[promise][:3]:
-            print(f"{'':26}{what[:700]}")
-    bad = [promise for promise, whats in broken.items() if whats]
+        print(f"{promise:5}{verdict:12}{counts[promise] or '':>8}  {text.partition(' **')[0][:90]}")
+        for why in sorted({cause(promise, what) for what in broken[promise]}):
+            for what in [each for each in broken[promise] if cause(promise, each) == why][:3]:
+                print(f"{'':26}by {why}, in {what[:700]}")
+    bad = by_cause(broken)
     print(*troubles, sep="\n")
     print(
         f"Seed {given.seed}: {len(counts)} promises checked, {len(caught)} kinds of forged "
-        f"record caught. Broken: {' '.join(sorted(bad)) or 'none'}."
+        f"record caught. Broken: {bad or 'none'}."
     )
     return 1 if bad else 2 if troubles else 0
 

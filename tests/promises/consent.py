@@ -14,10 +14,7 @@ THIEF = "operator-two"
 
 def renew(rig, name):
     """The node gets a new key, and the old one is revoked."""
-    request, signed = rig.home / f"{name}.csr", rig.home / f"{name}.pem"
-    rig.must("certificate", "request", rig.kit(name), "--out", request, by=name)
-    rig.must("certificate", "sign", rig.dir, name, request, "--out", signed)
-    rig.must("certificate", "install", rig.kit(name), signed, by=name)
+    rig.certify(name)
     rig.insist("certificate", "revoke", rig.dir, name, "--keep-newest")
 
 

@@ -130,6 +130,8 @@ def _plain(entry, run):
             return [{"kind": "Prune", "snapshot": None, "version": version}] if version else []
         case ["Prune", snapshot, version]:
             return [{"kind": "Prune", "snapshot": snapshot, "version": version}]
+        case [("Score" | "Evaluation") as kind, hospital, *_]:
+            return [{"kind": kind, "about": hospital}]
         case [("Mark" | "Retire" | "Drain" | "Leave" | "Pause" | "Resume") as kind, about, *_]:
             return [{"kind": kind, "about": about}]
     return [{"kind": entry[0]}]

@@ -290,10 +290,7 @@ class Faults:
     def _keep_old(self, names):
         for name in names:
             if len(self._old[name]) < 3:
-                kit, old = (
-                    self.rig.kit(name),
-                    self.rig.home / "old" / f"{name}.{len(self._old[name])}",
-                )
+                kit, old = self.rig.kit(name), self.rig.home / "old" / f"{name}.{time.time_ns()}"
                 old.mkdir(parents=True)
                 for folder in self._disk(name, kit):
                     shell(

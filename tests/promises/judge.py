@@ -11,12 +11,13 @@ import json
 import math
 import re
 
-from tests.promises.rig import fingerprint
+from tests.promises.rig import LATE, STOPPED, fingerprint
 
 # By the row that a stall is timed for.
 GAPS_S = {"L1": 5.0, "L9": 5.0, "L10": 10.0, "L17": 5.0, "Z3": 10.0}
 ADDED_S = 2.0  # to the longest gap of the calm before, for L20 and Q16
 KEPT_SPEED, KEPT_FROM_S = 0.8, 5.0  # for L18
+TIMED = {*GAPS_S, "C4", "C6", "C7", "L3", "L5", "L18", "L19", "L20"}  # each asks only how soon
 LOSSES = ("wipe", "rollback", "damage", "rewind", "stranded", "scratch", "destroy")
 SMALL = {
     "Ask",
@@ -70,6 +71,13 @@ def judge(record):
     return dict(verdicts)
 
 
+def cause(promise, what):
+    """Says how a row broke. Whatever is not known to be an error or a delay counts as a loss."""
+    if STOPPED in what or promise in ("C1", "P2", "P10"):
+        return "an error"
+    return "a limit of time" if LATE in what or promise in TIMED else "a loss or a wrong answer"
+
+
 class Job:
     def __init__(self, record, name, job):
         self.record, self.name, self.job, self.spec = record, name, job, job["spec"]
@@ -88,7 +96,12 @@ class Job:
             for line in told
         }
         folder = "alliance" if name == "first" else f"alliance/jobs/{name}"
-        self.commands = [each for each in record["commands"] if folder in each["words"]]
+        backed_up, restored = job.get("undone", (0, 0))
+        self.commands = [
+            each
+            for each in record["commands"]
+            if folder in each["words"] and not backed_up < each["began"] < restored
+        ]
         self.statuses = [
             (name, of)
             for each in self.succeeded("status")
@@ -293,11 +306,9 @@ def boundary(job):
     if not job.spec.get("training", {}).get(
         "keep_best"
     ):  # for which a trial's policy shares scores
-        yield (
-            "B6",
-            not job.entries["Score"] and not job.entries["Evaluation"],
-            "the log has a score that no policy allows",
-        )
+        sites = {each["about"] for each in job.entries["Score"] + job.entries["Evaluation"]}
+        unasked = sorted(sites - {*job.job.get("sharing", ())})
+        yield "B6", not unasked, f"the log has scores of {unasked}, which no policy allows"
 
 
 def log_copies(job):
@@ -481,7 +492,7 @@ def settlements(job):
             filed[str(part["snapshot"]), part["party"]].add(part.get("settlement"))
     for (snapshot, name), digests in filed.items():
         file = job.job["settlements"][name].get(snapshot)
-        if job.job.get("is_of_earlier_release"):
+        if job.job.get("release") == "0.2.0":
             yield "U1", digests == {None}, f"{name} has settled a run that 0.2.0 began"
         else:
             yield (
@@ -504,12 +515,13 @@ def zones(job):
             yield "Z1", len(job.zones(shard)) > 1, f"{step['step_id']} is saved on {shard} only"
     for fault in job.record["faults"]:
         if fault["kind"] == "destroy":
+            yield "Z2", job.is_finished, f"{LATE}: no end after the loss of {fault['nodes']}"
             for (step, event), when in job.times.items():
                 if event == "saved" and when < fault["ended"]:
                     yield (
                         "Z2",
-                        job.is_finished and job.outcome.get(step) == "saved",
-                        f"{step} is not in a finished run after the loss of {fault['nodes']}",
+                        job.outcome.get(step) == "saved",
+                        f"{step} is not in the log after the loss of {fault['nodes']}",
                     )
 
 
@@ -519,7 +531,7 @@ def replay(job):
     verify, replayed = job.job["verify"], job.job["replay"]
     yield (
         "R4",
-        verify["status"] == 0,
+        verify["status"] == (3 if "undone" in job.job else 0),  # `rewind` begins a new history
         f"verify exits {verify['status']}: {(verify['out'] + verify['err'])[:400]}",
     )
     yield (
@@ -640,12 +652,8 @@ def orders(job):
             if step["hospital"] == command["words"][2]
             and job.times.get((step["step_id"], "submitted"), 0) > command["ended"]
         ]
-        yield (
-            "P5",
-            not late and job.is_finished,
-            f"{command['words'][2]} has saved {len(late)} steps since it was retired, "
-            "or the run has not finished",
-        )
+        yield "P5", not late, f"{command['words'][2]} has saved {len(late)} steps since `retire`"
+        yield "P5", job.is_finished, f"{LATE}: the run has not finished after `retire`"
     for command in job.succeeded("revoke"):
         late = [
             step
@@ -659,11 +667,9 @@ def orders(job):
             f"{command['words'][3]} has saved {len(late)} steps since it was revoked",
         )
     for entry in job.entries["Stop"][:1]:
-        yield (
-            "P4",
-            (most := most_saved_after(entry["at"])) <= in_flight and job.is_finished,
-            f"a hospital has saved {most} steps after `stop`, or the run has not finished",
-        )
+        most = most_saved_after(entry["at"])
+        yield "P4", most <= in_flight, f"a hospital has saved {most} steps after `stop`"
+        yield "P4", job.is_finished, f"{LATE}: the run has not finished after `stop`"
     if prunes := [each["words"] for each in job.commands if each["words"][0] == "prune"]:
         allowed = {int(words[3]) for words in prunes if "--yes" in words}
         yield (
@@ -711,7 +717,7 @@ def gaps(job):
                 f"at a load of {stall.get('load')}, during: {stall['kind']} of "
                 f"{', '.join(stall['nodes'])}"
             )
-            waited = f"{name} waited {gap_s:.1f} s between saved steps, {during}"
+            waited = f"{LATE}: {name} waited {gap_s:.1f} s between saved steps, {during}"
             if (promise := stall.get("promise", "L1")) != "Q16":
                 yield promise, gap_s <= GAPS_S[promise], waited
             if promise == "Q16" or stall["kind"] == "slow links":
@@ -757,7 +763,7 @@ def is_incomplete_check(command):
 def whole_run(record):
     for seen in record["seen"]:
         yield seen["promise"], seen["holds"], seen["what"]
-    yield "C1", not record["exits"], f"nodes stopped by themselves: {record['exits']}"
+    yield "C1", not record["exits"], f"{STOPPED}: {record['exits']}"
     yield "C1", not record["tracebacks"], f"tracebacks: {record['tracebacks']}"
     yield "B2", not record["leaked"], f"found on the operator's machines: {record['leaked']}"
     for command in record["commands"]:

@@ -114,7 +114,7 @@ def cancels(rig):
     """A job is offered, and later cancelled as it trains, while its hospitals are cut off.
 
     In between, a hospital declines the job while no server runs. The job is tried again, for its
-    snapshot. Another starts from it, and is removed while a server is down.
+    snapshot. Another starts from it, and is removed while a server with an old disk is away.
     """
     rig.write_job("first", [80] * 3, 4)
     rig.launch(verb="serve")
@@ -173,8 +173,9 @@ def cancels(rig):
     def holders():
         return [name for name in rig.servers if [*rig.state(name, "b").glob("**/*.safetensors")]]
 
-    before = holders()
-    with strikes.holding("kill", [near], chance):
+    before, again = holders(), Faults(rig)
+    again.strike("copy", [near], 0, chance)
+    with again.holding("rollback", [near], chance):
         rig.insist("remove", rig.dir, "b", "--yes", chance=chance)
     is_gone = near in before and until(lambda: not holders(), 120, 1)
     rig.see("Q23", is_gone, f"{before} had job b's files, and {holders()} still have")

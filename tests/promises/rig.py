@@ -24,6 +24,8 @@ from tests.promises import disks
 COMMAND = str(Path(".venv/bin/splitledger").absolute())
 MEMBERS = [f"ledger-{n}" for n in range(4)]
 STILL_S = 120  # a job that stands still this long, with no fault left, is stuck
+LATE = "out of time"  # in the words of whatever broke only a limit of time
+STOPPED = "nodes stopped by themselves"
 
 # A small network, with 32 KiB of activations in a step. Importing it leaves a mark.
 NETWORK = """
@@ -218,6 +220,8 @@ class Machine:
 class Rig:
     """Starts and strikes nodes, gives commands, and keeps the `record` that `judge.py` sees."""
 
+    provision_options = ("--trial",)
+
     def __init__(self, home, scenario, seed):
         self.home, self.dir, self.verb = home, home / "alliance", "start"
         self.chance = random.Random(f"{scenario} {seed}")
@@ -256,6 +260,7 @@ class Rig:
         self.is_paced, self.planted = False, {}
         self.others, self.admitted, self.zones = [], {}, {}  # for the alliance file
         self.programs = {}  # of the nodes that run another release than `COMMAND`
+        self._snapshots = []  # the threads that wait for one
         self._reading, self._is_over = threading.RLock(), False
         shell(
             "ip link set dev lo up && ip link add name hub type bridge && ip address add "
@@ -352,22 +357,32 @@ class Rig:
             f'job = "first.toml"\nothers = {self.others}\n[threads]\ntrunk = 2\nhospital = 1\n'
             f"[admitted]\n{admitted}[hosts]\n{hosts}{zones and '[zones]'}\n{zones}"
         )
-        if (
-            done := self.call(
-                "provision", self.home / "alliance.toml", "--dir", self.dir, "--trial"
-            )
-        )["status"]:
+        done = self.call(
+            "provision", self.home / "alliance.toml", "--dir", self.dir, *self.provision_options
+        )
+        if done["status"]:
             return done
-        for name in self.servers + self.hospitals:
-            text = (path := self.kit(name) / "config" / f"{name}.toml").read_text()
-            if len({self.machines[server] for server in self.servers}) > 1:
-                text = text.replace("trial = true", "trial = false")  # only the keys are a trial's
-            if mirrors and name in self.hospitals:
-                self.mirror(name).mkdir(parents=True)
-                text = f'mirror = "{self.mirror(name)}"\n{text}'
-            path.write_text(text)
+        self._adapt_kits()
+        for name in self.hospitals if mirrors else ():
+            self.mirror(name).mkdir(parents=True)
+            path = self.node_file(name)
+            path.write_text(f'mirror = "{self.mirror(name)}"\n{path.read_text()}')
+        text = self.node_file(self.hospitals[-1]).read_text()
         self.record["addresses"] = tomllib.loads(text)["servers"]
         return done
+
+    def _adapt_kits(self):
+        """Only the keys stay a trial's."""
+        if len({self.machines[server] for server in self.servers}) > 1:
+            for path in map(self.node_file, self.servers + self.hospitals):
+                path.write_text(path.read_text().replace("trial = true", "trial = false"))
+
+    def certify(self, name):
+        """The node makes a key, and gets a certificate for it."""
+        request, signed = self.home / f"{name}.csr", self.home / f"{name}.pem"
+        self.must("certificate", "request", self.kit(name), "--out", request, by=name)
+        self.must("certificate", "sign", self.dir, name, request, "--out", signed)
+        self.must("certificate", "install", self.kit(name), signed, by=name)
 
     def launch(self, together=(), mirrors=False, mbit_s=None, verb="start", small_disks=()):
         if (done := self.provision(together, mirrors))["status"]:
@@ -395,6 +410,9 @@ class Rig:
 
     def state(self, name, job="first"):
         return self.kit(name, job) / "nodes" / name
+
+    def node_file(self, name):
+        return self.kit(name) / "config" / f"{name}.toml"
 
     def mirror(self, name):
         return self.home / "mirrors" / name
@@ -428,7 +446,7 @@ class Rig:
             "PYTHONDONTWRITEBYTECODE": "1",
         }
 
-    def spawn(self, name, words):
+    def spawn(self, name, words, may_fail=False):
         with (self.home / f"{name}.log").open("ab") as log:
             log.write(f"--- started at {time.time():.3f}\n".encode())
             log.flush()
@@ -440,15 +458,25 @@ class Rig:
                 process_group=0,
                 env=self._environment(name),
             )
-        process.is_accounted_for = False
+        process.is_accounted_for = may_fail
         self.running[name] = process
+
+    def on_machine(self, name):
+        """The words that run splitledger on that node's machine."""
+        return [*self.machines[name].inside.split(), self.programs.get(name, COMMAND)]
 
     def start(self, *names):
         for name in names:
-            program = self.programs.get(name, COMMAND)
-            self.spawn(
-                name, [*self.machines[name].inside.split(), program, self.verb, self.kit(name)]
-            )
+            self.spawn(name, [*self.on_machine(name), self.verb, self.kit(name)])
+
+    def halt(self, *names):
+        """Stops nodes as a service manager does."""
+        self._note_exits()
+        for name in names:
+            self.running[name].is_accounted_for = True
+        self.signal(signal.SIGTERM, *names)
+        until(lambda: all(self.running[name].poll() is not None for name in names), 30)
+        self.kill(*names)
 
     def signal(self, number, *names):
         for name in names:
@@ -490,10 +518,13 @@ class Rig:
 
     # Commands.
 
+    def _typed_by(self, name):
+        return [self.programs.get(name, COMMAND)]
+
     def call(self, *words, by="operator", killed_after_s=None, within_s=200):
         began = time.time()
         process = subprocess.Popen(
-            [self.programs.get(by, COMMAND), *map(str, words)],
+            [*self._typed_by(by), *map(str, words)],
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
@@ -580,10 +611,18 @@ class Rig:
             return int(found[1])
         return None
 
+    def snapshot_meanwhile(self, chance):
+        """The operator goes on after 4 s, while the command waits for a complete snapshot."""
+        thread = threading.Thread(target=self.snapshot, args=[chance, STILL_S], daemon=True)
+        self._snapshots.append(thread)
+        thread.start()
+        thread.join(4)
+
     def complete_snapshot(self):
         """Returns its number. On a paced link, the passes that settle a model take 5 to 15 s."""
         number = self.snapshot(wait_s=STILL_S)
-        if not self.see("L4", number is not None, f"a complete snapshot. Waits: {self.waits()}"):
+        said = f"{LATE}: no snapshot is complete. Waits: {self.waits()}"
+        if not self.see("L4", number is not None, said):
             raise Stuck
         return number
 
@@ -651,6 +690,23 @@ class Rig:
                     if key[2] == "history":
                         self.told[key[:2]] += lines(new)
 
+    @contextlib.contextmanager
+    def new_history(self, name, told):
+        """Gives a history of the first job that the block sets aside. Only `told` still counts."""
+        with self._reading:
+            self.read()
+            yield bytes(self.copies.pop(("first", name, "history")))
+            self.told["first", name] = told
+
+    def sent(self, name, job="first"):
+        """Counts the messages in an egress record that can have a tensor or a score."""
+        self.read()
+        kinds, copy = (
+            ("Activations", "FeatureGradient", "Propose"),
+            self.copies[job, name, "egress"],
+        )
+        return +collections.Counter({kind: copy.count(f" {kind} ".encode()) for kind in kinds})
+
     def saved(self, name=None, job="first", submitted_after=0):
         with self._reading:
             told = [
@@ -710,12 +766,9 @@ class Rig:
             if (now := self.progress()) != last:
                 last, moved = now, time.monotonic()
             if self.record["exits"] or time.monotonic() > min(moved + STILL_S, began + 3 * STILL_S):
-                self.see(
-                    promise,
-                    False,
-                    f"waited in vain for {what}. Exits: {self.record['exits']}. Waits: "
-                    f"{self.waits(job)}",
-                )
+                why = f"{STOPPED}: {self.record['exits']}" if self.record["exits"] else LATE
+                said = f"{why}: waited in vain for {what}. Waits: {self.waits(job)}"
+                self.see(promise, False, said)
                 raise Stuck
             time.sleep(0.5)
         self.see(promise, True, what)
@@ -740,8 +793,8 @@ class Rig:
         self.record["jobs"]["first"]["is_finished"] = True
 
     def check_apart(self, job, hospital, is_pruned=False):
-        """The checks that the operator and one hospital can make with their own kits."""
-        for name in "operator", hospital:
+        """The checks that the operator and one hospital, if any, can make with their own kits."""
+        for name in filter(None, ["operator", hospital]):
             for verb, *more in ["verify"], ["replay", "--workers", 2]:
                 done = self.call(verb, self.kit(name, job), *more, by=name)
                 is_excused = is_pruned and verb == "replay" and lacks_only_pruned_steps(done)
@@ -771,6 +824,8 @@ class Rig:
 
     def close(self):
         """Stops every node, and completes the record from their disks."""
+        for thread in self._snapshots:
+            thread.join()
         self._note_exits()
         self.record["running"] = {name: process.poll() for name, process in self.running.items()}
         self.kill(*self.running)
@@ -834,7 +889,9 @@ class Rig:
         job["log"] = lines(self.call("log", folder, "--json")["out"])
         if not job["log"]:
             return
-        job["verify"] = self.call("verify", folder, "--json")
+        job["verify"] = self.call(
+            "verify", folder, "--json", *["--history-lost"] * ("undone" in job)
+        )
         job["replay"] = self.call(
             "replay", folder, "--json", "--workers", 8 if self.record["stalls"] else 4, within_s=400
         )

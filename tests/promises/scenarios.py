@@ -13,8 +13,8 @@ import ssl
 import time
 
 import numpy
-from PIL import Image
 
+from tests.promises.enrolment import PLANTED, write_scans
 from tests.promises.faults import Faults
 from tests.promises.rig import COMMAND, MEMBERS, SetUpError, until
 
@@ -59,7 +59,7 @@ def operate(rig, seconds, chance, orders=("snapshot", "snapshot", "status", "log
     while time.monotonic() < end:
         match chance.choice(orders):
             case "snapshot":
-                rig.snapshot(chance)
+                rig.snapshot_meanwhile(random.Random(chance.random()))
             case "pause":
                 rig.insist("pause", rig.dir, chance=chance)
                 with rig.noting("outages", kind="pause"):
@@ -115,26 +115,9 @@ def faults(rig):
 
     A hospital is retired.
     """
-    rig.planted = {
-        "a file's name": b"planted-file",
-        "a patient": b"planted-patient",
-        "a row of pixels": bytes(range(7, 231, 7)),
-    }
-    pixels = numpy.random.default_rng(rig.record["seed"])
-    for name, count in zip(
-        [f"hospital-{n}" for n in range(4)], studies := [1600, 1600, 1203, 1600], strict=True
-    ):
-        (folder := rig.home / "sites" / name).mkdir(parents=True)
-        table = ["file,patient,held_out,effusion,mass"]
-        for n in range(count + 40):
-            picture = pixels.integers(0, 256, (32, 32), dtype="uint8")
-            picture[3] = range(7, 231, 7)
-            Image.fromarray(picture).save(folder / f"planted-file-{n}.png")
-            table.append(
-                f"planted-file-{n}.png,planted-patient-{n},"
-                f"{int(n >= count)},{n % 2},{int(n % 3 == 0)}"
-            )
-        (folder / "labels.csv").write_text("\n".join(table))
+    rig.planted, pixels = PLANTED, numpy.random.default_rng(rig.record["seed"])
+    for n, count in enumerate(studies := [1600, 1600, 1203, 1600]):
+        write_scans(rig.home / "sites" / f"hospital-{n}", count, pixels)
     rig.write_job(
         "first",
         studies,

@@ -1,7 +1,7 @@
-"""Scenarios in which an alliance of release 0.2.0 is upgraded in the middle of a job."""
+"""Scenarios in which an alliance of an earlier release is upgraded in the middle of a job."""
 
-import os
 import re
+import shlex
 import shutil
 import time
 
@@ -9,7 +9,7 @@ from tests.promises import disks
 from tests.promises.faults import Faults
 from tests.promises.one_ledger import begin, wait_until_training
 from tests.promises.repairs import wait_until_nothing_is_listed
-from tests.promises.rig import MEMBERS, SetUpError
+from tests.promises.rig import MEMBERS
 from tests.promises.scenarios import (
     ANY,
     BESIDE,
@@ -21,28 +21,31 @@ from tests.promises.scenarios import (
     storm,
     trains_again,
 )
+from tests.stored import releases
 
 
-def earlier_command():
-    if not (earlier := os.environ.get("PROMISES_EARLIER")):
-        raise SetUpError("set PROMISES_EARLIER to the `splitledger` command of release 0.2.0")
-    return earlier
+def begin_with(rig, release):
+    """Builds that release from the repository's history, and gives it to every party."""
+    words = releases.program_in(releases.install(releases.COMMITS[release], rig.home / "release"))
+    (program := rig.home / "earlier").write_text(f'#!/bin/sh\nexec {shlex.join(words)} "$@"\n')
+    program.chmod(0o755)
+    rig.programs = dict.fromkeys(["operator", *rig.nodes], str(program))
 
 
-def upgrade(rig):
+def upgrade(rig, release):
     """The servers and members are killed and upgraded together, and then each hospital.
 
     The last hospital keeps its old program for longer than `retire_after_s`. Faults follow. A
     fourth hospital has trained all its steps by then, or no absence would count.
     """
     rig.write_job("first", [64000] * 3 + [400], 3, "retire_after_s = 45.0")
-    rig.record["jobs"]["first"]["is_of_earlier_release"] = True
-    rig.programs = dict.fromkeys(["operator", *rig.nodes], earlier_command())
+    rig.record["jobs"]["first"]["release"] = release
+    begin_with(rig, release)
     rig.launch(mbit_s=2)
     strikes, chance, (*early, last, small) = Faults(rig), rig.chance, rig.hospitals
     rig.wait_for("L4", f"{small} to train all its steps", lambda: rig.saved(small) == 50)
     rig.complete_snapshot()
-    strikes.strike("copy", rig.nodes, 0, chance)  # so that a disk of 0.2.0 can come back later
+    strikes.strike("copy", rig.nodes, 0, chance)  # so that a disk of that release can come back
     for names in [*rig.servers, *MEMBERS], *([name] for name in (*early, small)):
         with strikes.holding("kill", names, chance):
             for name in "operator", *names:
@@ -55,8 +58,8 @@ def upgrade(rig):
     rig.see("U3", is_kept, f"{last} is retired while its old program runs")
     rig.see("U3", not rig.saved(last, submitted_after=since), f"{last} trains on another wire")
     said = rig.call("status", rig.dir)["out"]
-    is_named = re.search(f"0.2.0.* cannot work with the servers' release: {last}$", said, re.M)
-    rig.see("U8", is_named, f"`status` does not name {last} alone under 0.2.0: {said}")
+    is_named = re.search(f"{release}.* cannot work with the servers' release: {last}$", said, re.M)
+    rig.see("U8", is_named, f"`status` does not name {last} alone under {release}: {said}")
     with strikes.holding("kill", [last], chance):
         rig.programs.pop(last)
     rig.wait_for("U2", "every hospital to train", trains_again(rig, [*early, last]))
@@ -67,14 +70,14 @@ def upgrade(rig):
     rig.check_apart("first", last)
 
 
-def upgrade_queue(rig):
-    """The power fails while a later job of 0.2.0 trains, and another waits for an answer.
+def upgrade_queue(rig, release):
+    """The power fails while a later job trains, and another waits for an answer.
 
     The server with the longest log loses its disk, and all nodes return upgraded. The power fails
-    twice more as they convert their kits. Later, that server's machine gets back disks of 0.2.0.
+    twice more as they convert their kits. Later, that server's machine gets back its old disks.
     """
     rig.write_job("first", [80] * 3, 3)
-    rig.programs = dict.fromkeys(["operator", *rig.nodes], earlier_command())
+    begin_with(rig, release)
     rig.launch(BESIDE[:3], verb="serve")
     strikes, chance, jobs = Faults(rig), rig.chance, rig.record["jobs"]
     rig.pace(2)
@@ -84,7 +87,7 @@ def upgrade_queue(rig):
     answer(rig, "decline", "b", 2)
     jobs["b"]["absent"] = ["hospital-2"]
     for job in jobs.values():
-        job["is_of_earlier_release"] = True
+        job["release"] = release
     wait_until_training(rig, "L4", "a")
     strikes.strike("copy", rig.nodes, 0, chance)
     wait_until_nothing_is_listed(rig)
@@ -95,8 +98,8 @@ def upgrade_queue(rig):
 
     with strikes.holding("blackout", rig.nodes, chance):
         rig.programs = {}
-        for name in rig.hospitals:  # as the changelog asks, for a job that has not begun
-            text = (file := rig.kit(name) / "config" / f"{name}.toml").read_text()
+        for name in rig.hospitals if release == "0.2.0" else ():  # as the changelog asks
+            text = (file := rig.node_file(name)).read_text()
             file.write_text(
                 text.replace("[policy]\n", "[policy]\nallow_unprotected_labels = true\n")
             )

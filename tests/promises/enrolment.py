@@ -1,0 +1,72 @@
+"""An alliance that is enrolled as the guides say, without `--trial`.
+
+Each node runs from a copy of its kit. A hospital makes its own key and secret, has its own scans
+and policy, and gives its commands on its own machine, so that its link carries all that they send.
+"""
+
+import json
+import re
+import shutil
+
+import numpy
+from PIL import Image
+
+from tests.promises.rig import Rig
+
+FINDINGS = ["effusion", "mass"]
+EPSILON = 2.0
+PROTECTED = f"[data]\nfindings = {FINDINGS}\n[privacy]\nlabel_epsilon = {EPSILON}\n"
+HELD_OUT = 40
+PLANTED = {
+    "a file's name": b"planted-file",
+    "a patient": b"planted-patient",
+    "a row of pixels": bytes(range(7, 231, 7)),
+}
+
+
+def write_scans(folder, count, pixels):
+    """Writes that many studies to train on, and some to hold out, with `PLANTED` in each."""
+    folder.mkdir(parents=True, exist_ok=True)
+    table = ["file,patient,held_out,effusion,mass"]
+    for n in range(count + HELD_OUT):
+        picture = pixels.integers(0, 256, (32, 32), dtype="uint8")
+        picture[3] = range(7, 231, 7)
+        Image.fromarray(picture).save(folder / f"planted-file-{n}.png")
+        table.append(
+            f"planted-file-{n}.png,planted-patient-{n},{int(n >= count)},{n % 2},{int(n % 3 == 0)}"
+        )
+    (folder / "labels.csv").write_text("\n".join(table))
+
+
+class Enrolled(Rig):
+    provision_options = ()
+
+    def kit(self, name, job="first"):
+        kit = self.dir if name == "operator" else self.home / "at" / name
+        return kit if job == "first" else kit / "jobs" / job
+
+    def scans(self, name):
+        return self.kit(name) / "scans" / name
+
+    def set_policy(self, name, **keys):
+        """Replaces the hospital's whole policy. The job's code is always approved."""
+        keys["model_code"] = [(self.dir / "network.digest").read_text().strip()]
+        text = re.sub(r"(?ms)^\[policy\].*?(?=^\[|\Z)", "", self.node_file(name).read_text())
+        table = "".join(f"{key} = {json.dumps(value)}\n" for key, value in keys.items())
+        (draft := self.home / f"{name}.draft").write_text(f"{text}\n[policy]\n{table}")
+        draft.replace(self.node_file(name))
+
+    def _adapt_kits(self):
+        self.planted = PLANTED
+        pixels = numpy.random.default_rng(self.record["seed"])
+        for name in *self.nodes, *self.others:
+            shutil.copytree(self.dir / "kits" / name, self.kit(name))
+        for name, count in self.record["jobs"]["first"]["spec"]["studies"].items():
+            self.certify(name)
+            (self.kit(name) / "network").mkdir(exist_ok=True)
+            shutil.copy(self.home / "tiny.py", self.kit(name) / "network")
+            write_scans(self.scans(name), count, pixels)
+            self.set_policy(name)
+
+    def _typed_by(self, name):
+        return self.on_machine(name) if name in self.hospitals else super()._typed_by(name)
