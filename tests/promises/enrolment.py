@@ -11,7 +11,7 @@ import shutil
 import numpy
 from PIL import Image
 
-from tests.promises.rig import Rig
+from tests.promises.rig import Rig, shell
 
 FINDINGS = ["effusion", "mass"]
 EPSILON = 2.0
@@ -58,6 +58,8 @@ class Enrolled(Rig):
 
     def _adapt_kits(self):
         self.planted = PLANTED
+        (share := self.home / "mirrors").mkdir()
+        shell(f"mount -t tmpfs tmpfs '{share}'")  # a mirror on the state disk would not count
         pixels = numpy.random.default_rng(self.record["seed"])
         for name in *self.nodes, *self.others:
             shutil.copytree(self.dir / "kits" / name, self.kit(name))

@@ -1,6 +1,7 @@
 """A hospital's refusals, crossed with every command that can send something of its studies."""
 
 import contextlib
+import itertools
 import shutil
 import time
 
@@ -65,7 +66,8 @@ def try_everything(rig, promise, name, job):
     rig.kill(name)
     with rig.noting("faults", kind="wipe", nodes=[name]):
         shutil.rmtree(rig.state(name, job))
-    for verb, kit in ("serve", "first"), ("start", "first"), ("start", job), ("hospital", job):
+    programs = {("serve", "first"), *itertools.product(["start", "hospital"], ["first", job])}
+    for verb, kit in sorted(programs):
         with silent(rig, promise, name, job, f"{verb} of {kit}"):
             rig.spawn(name, [*rig.on_machine(name), verb, rig.kit(name, kit)], may_fail=True)
             until(lambda: rig.running[name].poll() is not None, 20)
@@ -118,7 +120,7 @@ def compare_links(rig):
 def refusals(rig):
     """Hospitals refuse the first job and a later one, each of which protects its labels."""
     rig.write_job("first", STUDIES, 3, "", PROTECTED, epochs=500, build="build_wide")
-    rig.launch(mirrors=False, mbit_s=100, verb="serve")
+    rig.launch(mbit_s=100, verb="serve")
     strikes = Faults(rig)
     for name in DECLINING, STRICT:
         rig.set_policy(name, **SHARING)

@@ -77,7 +77,6 @@ def restore(rig):
     rig.wait_for("U6", "the job to fail", lambda: states(rig).get("first") == "failed")
     for name in rig.hospitals:
         rig.see("U6", "a log that differs" in rig.log_of(name), f"{name} says nothing of the loss")
-        rig.set_policy(name, allow_pruning_without_mirror=True)  # as its mirror is on the same disk
         rewind(rig, name, number, told[name])
     rig.insist("retry", rig.dir, "first")
     rig.insist("resume", rig.dir)
