@@ -119,10 +119,12 @@ ALONE = {
 def play_inside(seed, scenario, home):
     os.environ["PATH"] += ":/usr/sbin:/sbin"  # Debian has `tc` there, on root's path alone
     rig = RIGS.get(scenario, Rig)(home, scenario, seed)
-    with contextlib.suppress(Stuck):
-        SCENARIOS[scenario](rig)
-    rig.close()
-    (home / "record.json").write_text(json.dumps(rig.record))
+    try:
+        with contextlib.suppress(Stuck):
+            SCENARIOS[scenario](rig)
+        rig.close()
+    finally:  # a part of the record is evidence too
+        (home / "record.json").write_text(json.dumps(rig.record))
 
 
 def play(seed, scenario, keep):

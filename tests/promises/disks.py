@@ -159,6 +159,12 @@ def lose_models(kit):
         path.unlink()
 
 
+def egress(data):
+    """The time, peer, kind, step and size in each whole line of an egress record."""
+    fields = map(str.split, data[: data.rfind(b"\n") + 1].decode().splitlines())
+    return [[float(each[0]), *each[1:4], int(each[4])] for each in fields]
+
+
 def revocation_lists(kit):
     return {path: path.read_bytes() for path in kit.glob("credentials/*/*.crl")}
 

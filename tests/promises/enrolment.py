@@ -4,6 +4,7 @@ Each node runs from a copy of its kit. A hospital makes its own key and secret, 
 and policy, and gives its commands on its own machine, so that its link carries all that they send.
 """
 
+import collections
 import json
 import re
 import shutil
@@ -11,6 +12,7 @@ import shutil
 import numpy
 from PIL import Image
 
+from tests.promises import disks
 from tests.promises.rig import Rig, shell
 
 FINDINGS = ["effusion", "mass"]
@@ -56,6 +58,23 @@ class Enrolled(Rig):
         (draft := self.home / f"{name}.draft").write_text(f"{text}\n[policy]\n{table}")
         draft.replace(self.node_file(name))
 
+    def egress(self, name, job, records="*.log"):
+        """The lines of the node's egress record, and of those of `serve` and the commands."""
+        paths = (self.kit(name, job) / "egress").glob(records)
+        return [line for path in paths for line in disks.egress(path.read_bytes())]
+
+    def sent(self, name, job="first"):
+        """Counts the messages that can have a tensor or a score."""
+        kinds = "Activations", "FeatureGradient", "Propose"
+        return collections.Counter(line[2] for line in self.egress(name, job) if line[2] in kinds)
+
+    def close(self):
+        super().close()
+        for name, job in self.record["jobs"].items():
+            job["egress_of_commands"] = {
+                site: self.egress(site, name, "*.checks.log") for site in self.hospitals
+            }
+
     def _adapt_kits(self):
         self.planted = PLANTED
         (share := self.home / "mirrors").mkdir()
@@ -69,6 +88,18 @@ class Enrolled(Rig):
             shutil.copy(self.home / "tiny.py", self.kit(name) / "network")
             write_scans(self.scans(name), count, pixels)
             self.set_policy(name)
+
+    def gathered(self):
+        """Makes it a run on one machine, whose histories have the steps that `rewind` kept."""
+        folder = super().gathered()
+        for path in folder / "job.toml", *folder.glob("jobs/*/job.toml"):
+            path.write_text(
+                f'{path.read_text()}\n[scans]\nfolder = "{folder}/scans/{{hospital}}"\n'
+            )
+        for name in self.hospitals if "undone" in self.record["jobs"]["first"] else ():
+            told = "".join(f"{json.dumps(line)}\n" for line in self.told["first", name])
+            (folder / "history" / f"{name}.jsonl").write_text(told)
+        return folder
 
     def _typed_by(self, name):
         return self.on_machine(name) if name in self.hospitals else super()._typed_by(name)

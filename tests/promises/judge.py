@@ -531,7 +531,7 @@ def replay(job):
     verify, replayed = job.job["verify"], job.job["replay"]
     yield (
         "R4",
-        verify["status"] == (3 if "undone" in job.job else 0),  # `rewind` begins a new history
+        verify["status"] == 0,
         f"verify exits {verify['status']}: {(verify['out'] + verify['err'])[:400]}",
     )
     yield (
@@ -782,7 +782,12 @@ def whole_run(record):
             f"{name} has other sockets than those to trunk servers: {sorted(strange)}",
         )
     for name, sent in record["sent_bytes"].items():
-        lines = [line for job in record["jobs"].values() for line in job["egress"][name]]
+        lines = [
+            line
+            for job in record["jobs"].values()
+            for key in ("egress", "egress_of_commands")  # if they were given on that machine
+            for line in job.get(key, {}).get(name, ())
+        ]
         explained = sum(1.2 * line[4] + 1500 for line in lines) + 20_000 * (
             record["ended"] - record["began"]
         )  # headers, acknowledgements and keepalives

@@ -38,11 +38,6 @@ def swap_disk(rig, name, other):
         shutil.copytree(rig.state(other), rig.state(name))
         rig.start(name, other)
     rig.wait_for("A72", f"training with {name} on another disk", trains_again(rig, rig.hospitals))
-    rig.wait_for(
-        "A72",
-        f"{name} to set the files of {other} aside",
-        lambda: [*rig.state(name).parent.glob("**/foreign-*/records.sqlite")],
-    )
 
 
 def mistakes(rig):
@@ -70,6 +65,8 @@ def mistakes(rig):
     rig.wait_for("A32", "training on the sorted table", trains_again(rig, rig.hospitals))
     rig.pace(8, SITE)  # for its rebuild
     swap_disk(rig, SITE, "hospital-0")
+    aside = [*rig.state(SITE).glob("foreign-*/records.sqlite")]
+    rig.see("A72", aside, f"{SITE} has not set the other hospital's records aside")
     wait_until_whole(rig)
     swap_disk(rig, *rig.chance.sample(rig.servers, 2))
     rig.insist("stop", rig.dir)

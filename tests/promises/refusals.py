@@ -8,7 +8,7 @@ import time
 from tests.promises.enrolment import EPSILON, PROTECTED
 from tests.promises.faults import Faults
 from tests.promises.one_ledger import wait_until_finished, wait_until_training
-from tests.promises.rig import STILL_S, SetUpError, until
+from tests.promises.rig import STILL_S, until
 from tests.promises.scenarios import answer, finish_queue
 
 STUDIES = [160] * 3
@@ -43,7 +43,9 @@ def silent(rig, promise, name, job, doing):
 
 
 def give(rig, name, job, verb):
-    more = {"predict": [rig.scans(name)], "replay": ["--workers", 1]}.get(verb, [])
+    more = {"predict": sorted(rig.scans(name).glob("*.png"))[:16], "replay": ["--workers", 1]}.get(
+        verb, []
+    )
     return rig.call(verb, rig.kit(name, job), *more, by=name)
 
 
@@ -83,9 +85,14 @@ def refuse(rig, strikes, job):
     strikes.play(FAULTS, 20)
     strikes.join()
     wait_until_training(rig, "L4", job)
+    rig.insist("pause", folder)
     rig.insist("snapshot", folder, "--wait-s", STILL_S)
-    if (done := give(rig, DECLINING, job, "predict"))["status"]:
-        raise SetUpError(f"`predict` fails even with consent: {done['err']}")
+    before = rig.sent(DECLINING, job), rig.machines[DECLINING].sent_bytes()
+    rig.wait_for("L4", "`predict`", lambda: give(rig, DECLINING, job, "predict")["status"] == 0)
+    carried = rig.machines[DECLINING].sent_bytes() - before[1]
+    is_seen = (rig.sent(DECLINING, job) - before[0])["Activations"] and carried > CUT_BYTES
+    rig.see("B3", is_seen, "with consent, `predict` shows in neither the record nor the link")
+    rig.insist("resume", folder)
     rig.set_policy(STRICT, max_label_epsilon=EPSILON / 2, **SHARING)
     rig.insist("decline", rig.kit(DECLINING), job, by=DECLINING)
     about["absent"] = [DECLINING]
@@ -107,12 +114,7 @@ def compare_links(rig):
     """
     for name in rig.hospitals:
         carried = rig.machines[name].sent_bytes()
-        rig.read()
-        recorded = sum(
-            int(line.split()[4])
-            for job in rig.record["jobs"]
-            for line in rig.copies[job, name, "egress"].splitlines()
-        )
+        recorded = sum(line[4] for job in rig.record["jobs"] for line in rig.egress(name, job))
         said = f"{name}'s link carried {carried:,} bytes, and its record has {recorded:,}"
         rig.see("B3", carried <= 1.1 * recorded, said)
 

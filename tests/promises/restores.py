@@ -63,6 +63,7 @@ def restore(rig):
     rig.others = [SECOND]
     rig.write_job("first", STUDIES, 4, "", f"{PROTECTED}[training]\nround_steps = 4", epochs=200)
     rig.launch(mirrors=True, mbit_s=4, verb="serve")
+    rig.certify(SECOND)
     strikes, chance, jobs = Faults(rig), rig.chance, rig.record["jobs"]
     offer(rig, "b", STUDIES, PROTECTED)
     answer(rig, "approve", "b", 1)
@@ -127,5 +128,7 @@ def restore(rig):
     jobs["b"]["is_removed"] = True
     rig.wait_for("A67", "the servers to delete job b", lambda: not files_of_b())
     finish_queue(rig)
+    done = rig.call("verify", rig.kit("hospital-1"), "--history-lost", by="hospital-1")
+    rig.see("U6", done["status"] == 3, f"`verify` exits {done['status']}: {done['out']}")
     rig.check_apart("first", None, is_pruned=True)
     rig.check_apart("a", "hospital-0")

@@ -698,15 +698,6 @@ class Rig:
             yield bytes(self.copies.pop(("first", name, "history")))
             self.told["first", name] = told
 
-    def sent(self, name, job="first"):
-        """Counts the messages in an egress record that can have a tensor or a score."""
-        self.read()
-        kinds, copy = (
-            ("Activations", "FeatureGradient", "Propose"),
-            self.copies[job, name, "egress"],
-        )
-        return +collections.Counter({kind: copy.count(f" {kind} ".encode()) for kind in kinds})
-
     def saved(self, name=None, job="first", submitted_after=0):
         with self._reading:
             told = [
@@ -863,10 +854,7 @@ class Rig:
             if kind == "history":
                 job["told"][hospital] = self.told[name, hospital]
             else:
-                job["egress"][hospital] = [
-                    [float(f[0]), f[1], f[2], f[3], int(f[4])]
-                    for f in map(str.split, copy.decode().splitlines())
-                ]
+                job["egress"][hospital] = disks.egress(copy)
         for name, job in record["jobs"].items():
             if (self.kit("operator", name) / "config").exists():
                 self._read_disks(name, job, folder if name == "first" else folder / "jobs" / name)
@@ -889,9 +877,7 @@ class Rig:
         job["log"] = lines(self.call("log", folder, "--json")["out"])
         if not job["log"]:
             return
-        job["verify"] = self.call(
-            "verify", folder, "--json", *["--history-lost"] * ("undone" in job)
-        )
+        job["verify"] = self.call("verify", folder, "--json")
         job["replay"] = self.call(
             "replay", folder, "--json", "--workers", 8 if self.record["stalls"] else 4, within_s=400
         )
