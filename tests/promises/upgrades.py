@@ -23,6 +23,8 @@ from tests.promises.scenarios import (
 )
 from tests.stored import releases
 
+LABELS = {"0.2.0": "0.2.0", "0.3.0": "wire 15"}  # all that each tells a server on another wire
+
 
 def begin_with(rig, release):
     """Builds that release from the repository's history, and gives it to every party."""
@@ -58,7 +60,8 @@ def upgrade(rig, release):
     rig.see("U3", is_kept, f"{last} is retired while its old program runs")
     rig.see("U3", not rig.saved(last, submitted_after=since), f"{last} trains on another wire")
     said = rig.call("status", rig.dir)["out"]
-    is_named = re.search(f"{release}.* cannot work with the servers' release: {last}$", said, re.M)
+    label = LABELS[release]
+    is_named = re.search(f"{label}.* cannot work with the servers' release: {last}$", said, re.M)
     rig.see("U8", is_named, f"`status` does not name {last} alone under {release}: {said}")
     with strikes.holding("kill", [last], chance):
         rig.programs.pop(last)
