@@ -532,3 +532,66 @@ xfail for a narrower case. `test_shortages.py`, `test_starting.py` and `test_ide
 On 553e8cae, 37 of the 41 scenarios held, and these failed: lost-zone partial-cuts partitions side-by-side. Any others were stopped without a verdict.
 **L4 and Z2 broke in `lost-zone`, L9, L17 and L18 in `partial-cuts`, and C1 and Q16 in `side-by-side`.** We played 18 at once beside the test suite, at
 loads of up to 380 on 32 cores. We have not shown that the load is the cause, and have not played the seed again.
+
+## Making the check able to find what it missed
+
+The check passed on code with over a hundred bugs. All its alliances were trials, so no policy ever had to refuse anything. No scenario set
+`label_epsilon` or restored a backup. The round above also showed two faults of the checker: it had kept no evidence, and its `Z2` could
+mean either a lost step or a job that had not ended in time. A model that wrote none of the product made these changes:
+
+- `restore`, `refusals` and `mistakes` enrol hospitals as the guides say. A hospital gives its commands on its own machine, so its link counts them.
+- `make promises` plays all 46 scenarios, and builds 0.2.0 and 0.3.0 itself. It keeps the evidence, and says how each row broke.
+- The list has 294 rows. Of the 134 new ones, 132 are promises of the requirements and of 0.3.0's guides. **Most of those have no scenario yet.**
+- In `cancels`, the server that misses a removal has an old disk again. The checker had crashed because two sets of copies had the same name.
+- In a storm, `snapshot` waits until the snapshot is complete, while the operator goes on after 4 s. So N3 is judged on those snapshots again.
+- The checker gives a scenario up after 1,800 s instead of 800 s. That limit judges no row. The limits of the rows are unchanged.
+
+### Seed 1605 again, on eaf26aa5
+
+The computer had 32 cores and loads of up to 290. The code is later than the release, and a seed does not fix the timing. So this does not
+show what happened on 553e8cae, of which no record is left.
+
+| Scenario | On 553e8cae | On eaf26aa5 |
+|---|---|---|
+| `lost-zone` | L4 and Z2 broke. | Nothing broke. |
+| `side-by-side` | C1 and Q16 broke. | C1 held. Q16 broke by time: a gap of 4.2 s against 1.7 s, at a load of 275. |
+| `partial-cuts` | L9, L17 and L18 broke. | L17 held. Beside a slow server, at a load of 163, L9 broke with 7.2 s, and L18 with 43% of the speed. |
+| `partitions` | It failed for no recorded reason. | No verdict. All six jobs had finished after 1,020 s, with no error or traceback in a node's log. We ended it during its last checks. |
+
+The old judge broke Z2 whenever a job had not finished, and a lost step breaks S3 too. S3 was not reported on 553e8cae, so that Z2 most
+likely was L4's wait, and no loss. Why that job stood still, and what broke C1, are still unknown. The limits of time need a quiet machine.
+
+### Seed 1701
+
+| Commit | Nothing broke | Broken |
+|---|---|---|
+| eaf26aa5 | `no-consent`, `recover`, `prune-by-hand` | |
+| e75a6a60 | `restore`, `mistakes`, `cancels`, `faults`, `upgrade-queue-0.3.0` | P10 in `refusals`. U8 in `upgrade-0.3.0`, by the checker's mistake. |
+
+**P10:** in a declined job, `predict` printed a traceback from its pool of decoders after the right refusal. Nothing left either hospital in
+`refusals`: a link carried at most 124 kB under a refused command, and a batch has 2 MiB. Over the whole scenario, each link carried 4% more
+than its records have. The storm of `faults` happened to order no snapshot. The other scenarios were not played with this seed.
+
+The first plays of the new scenarios failed by these mistakes of ours:
+
+- `restore` revoked an operator who had no certificate. It also checked a gathered folder that named no scans and had only the new histories.
+- `refusals` ran `predict` before its snapshot was complete, and read only the node's own egress record.
+- `mistakes` demanded that a server set aside the files of another server of its run, as A72 says. By design, the server uses those files.
+- `upgrade-0.3.0` looked for `0.3.0` in `status`. That release tells a server on another wire only its wire, so the check now demands `wire 15`. We have not played it again.
+
+### Promises that are weaker than in 0.3.0
+
+| Row or page | What has changed |
+|---|---|
+| C13, C14 | The servers prune a new job by themselves only with `history_mib`. Pruning unasked had broken BR13. |
+| Q14 | A server under `start` also trains a later job that a server under `serve` has begun. |
+| L7 | In no job are silent hospitals retired while over half of them are silent. |
+| L1, L18 | With `keep_best`, hospitals may slow down for one that has not started, in the job's first 10 s. |
+| R3 | A hospital cannot `replay` a job that it has declined, as that would send its activations. |
+| A16 | Shared memory between weights, random numbers in a backward pass, a traced `register_hook` and Batch Renormalisation in the trunk are refused. |
+| A28 | A job with only some of the findings of NIH's table needs `other_findings`. |
+| BR10, BR12 | The guides now say that a server can compute the head's weights, and that a `Seal` may follow the lease. The code is unchanged. |
+| README, networks | Training continues through a crash only with three trunk machines. Only most models need no change. |
+| privacy, jobs, runbook, glossary | A job does not end without a hospital that has merely stopped. `retry` cannot continue a cancelled job with a final snapshot. `admit` is for the first job only. After pruning, a rebuild needs the mirror. |
+
+In the last three rows, two pages contradicted each other, and the weaker sentence was the true one.
