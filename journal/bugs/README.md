@@ -4,7 +4,7 @@ This folder has one file for each bug that was found in e50d3e7 or later. Each f
 it, how it was fixed, which test shows it, and what the fix cost. [Earlier bugs](../bugs.md) are in one list.
 
 The title or the first line of an open bug's file says that it is open, and [the page of known issues](../../docs/reference/known-issues.md)
-lists those bugs. [The checks of the promises](../promises.md) have a page of their own.
+lists those bugs. [The checks of the promises](../promises.md) have a page of their own, and so do [the faults that release 0.3.0 knew of](known-at-0.3.md).
 
 ## What the fixes cost in speed
 
@@ -78,6 +78,7 @@ Testers left these leads, mostly from reading the code. Each needs a reproductio
 | Full disks | A job that waits for room keeps writing empty entries, which may use up a small reserve within days. A closed job's repair ignores the running job's reserve. Replicas that were made for an absent server are never deleted. A member that has lost its state folder cannot start on a full disk. |
 | Restores | A server of the lost time that `recover` went without advises another `recover`. A hospital's note of its waivers is not mirrored, although a finished hospital needs it to withdraw them. |
 | Slow and cut links | A server that answers calls, but fails every pass, still gets a step from each hospital every 3 s. Detours were not measured under the main job's load, and the calls of `serve` take none. |
+| Overload | The limits of L9, L18 and Q16 break at loads of over 150, and have not been timed again on a quiet machine. |
 | `start` | It may exit with "could not repair" for a sound failed job while no server answers. |
 | `run` | It exits with 1 if its terminal has closed. It does not see a systemd unit's limit on processors. |
 | The budget of ε | A retry of an unprotected first job may spend the budget of a hospital that has joined only another job. A new total limit may not be checked against other jobs while the first job runs. `egress` may omit a deleted job that has no sealed model. |

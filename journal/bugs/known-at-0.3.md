@@ -1,0 +1,119 @@
+# What became of the known bugs of 0.3.0
+
+The journal, the docs and the tests of release 0.3.0 already knew or suspected these faults.
+
+## Losses
+
+| Fault | Outcome |
+|---|---|
+| A destroyed zone broke a promise once | [Not reproduced](../promises.md) with its seed |
+| A retired hospital cannot rebuild | [Fixed](a-retired-hospital-was-not-helped.md) |
+| A bootstrap may miss a commit | [Fixed](a-bootstrap-rested-on-a-member-that-had-left.md) |
+| A mirror on the state disk counts | [Fixed](a-mirror-on-the-state-disk-counted.md) |
+| A waiver outlives its mirror | [Fixed](a-waiver-outlived-its-mirror.md) for a hospital that runs |
+| A job is whole although a copy has rotted | [Fixed](whole-rested-on-an-old-reading.md) |
+| Earlier epochs' scores are lost | [Fixed](final-scores-had-one-copy.md) |
+| Nothing is taken back without a root page | [Fixed](records-that-could-not-be-taken-back.md) |
+
+## Wrong answers
+
+| Fault | Outcome |
+|---|---|
+| Offsets on probabilities | [Fixed](offsets-wrecked-probabilities.md) |
+| An unread study counts as healthy | [Fixed](an-unread-study-counted-as-healthy.md) |
+| Two spellings are two patients | [Fixed](two-spellings-parted-a-patient.md) |
+| Extreme pixels blank a picture | [Fixed](one-pixel-blanked-a-picture.md) |
+| One file is two studies | [Fixed](one-file-was-two-studies.md) |
+| CT is stretched | [Fixed](unsigned-ct-was-stretched.md) in part |
+| Other random constants with `[start]` | [Fixed](submit-trusted-another-pytorchs-draws.md) |
+| A stored job keeps wrong answers | [Open in part](stored-models-keep-three-faults.md) |
+| A held-out study trained the start | [Open](../../docs/reference/known-issues.md) |
+| Settling does not always cure a drift | [Unchanged](../settling.md) in single seeds |
+| Offsets hardly work at ε = 1 | [Not reproduced](../settling.md) |
+| An export ties its surest scores | [Open](an-exported-model-tied-its-surest-scores.md) |
+| An export forgets a branch on the batch's size | Fixed |
+| `evaluate` and `held-out` trust old records | [Fixed](a-blank-kit-ignored-its-mirror.md) wherever a record is left |
+| A step is saved after its lease | [Open](lease-stood-still-in-a-suspended-machine.md) |
+| One machine counts as two | [Cannot happen with unedited kits](tried-and-not-found.md) |
+| Lost records are blamed on the studies | [Fixed](lost-records-were-blamed-on-the-studies.md) |
+| A removed job is blamed on the servers | [Fixed](a-removed-job-was-blamed-on-the-servers.md) |
+| Three small false reports | [Fixed](a-server-judged-a-job-without-its-log.md) for `jobs`. The other two were not looked at. |
+
+## Privacy and hostile parties
+
+| Fault | Outcome |
+|---|---|
+| A liar hides a withdrawal | [Open](a-liar-hides-a-withdrawal.md) |
+| A liar misleads a server | [Open](a-liar-misleads-a-server-that-catches-up.md) |
+| A stolen server key does lasting harm | A [stated limit](../../docs/explanation/privacy.md), unchanged |
+| A revoked server writes for 20 s more | A [stated limit](../../docs/explanation/privacy.md), unchanged |
+| A revoked operator gives orders | [Fixed](revoked-operator-stops-a-run.md), unless three members have missed the revocation |
+| `revoke` from an old backup misses a certificate | [Fixed](revoke-from-an-old-backup-revoked-nothing.md) for any that a server has seen |
+| A shared score tells a label | [Stays](../what-privacy-leaves-open.md) |
+| `train` runs a planted file | [Fixed](train-ran-a-file-of-the-kit.md) |
+| The operator's node file replaces the policy | [Fixed](the-operator-wrote-the-policy.md) if the policy is lost. A planted one [stays](../what-privacy-leaves-open.md). |
+| A late hostile hospital moves the trunk | A [stated limit](../../docs/explanation/privacy.md), unchanged, and not measured |
+| Reconstruction and poisoning | A [stated limit](../../docs/explanation/privacy.md), unchanged |
+
+## Hangs and crashes
+
+| Fault | Outcome |
+|---|---|
+| Slow disks stop the ledger | [Fixed](slow-disks-stopped-the-ledger.md) |
+| A node stopped once in `side-by-side` | [Not reproduced](../promises.md) with its seed |
+| Two groups of servers close no round | [Fixed](split-servers-close-no-round.md) |
+| Closed jobs keep each other shut | [Fixed](closed-jobs-were-closed-before-they-opened.md) |
+| A full server holds up closed jobs | [Fixed](a-bad-disk-held-up-closed-jobs.md) |
+| A member missed the first job's removal | [Fixed](a-member-missed-the-first-jobs-removal.md) |
+| Snapshots took minutes under overload | Not yet looked at again |
+| `drain` did not return | [Not reproduced](tried-and-not-found.md) |
+| Two members of a zone wait for the fourth | Meant, for safety |
+| A cancelled job did not close | [Cannot happen](tried-and-not-found.md) |
+| A job stays waiting after a restore | Not reproduced. [A relative](a-job-of-the-lost-time-blocked-the-queue.md) is fixed. |
+| Elections without end | [Does not happen](../detours.md) |
+| The coordinator's `KeyError` | Was fixed in 0.3.0 |
+| `run` hung once, and a hospital once saved nothing for 150 s | Not yet looked at again |
+| A sector that never reads holds a node up | [Fixed](records-that-could-not-be-taken-back.md), but for [a mirror's checkpoint](an-unreadable-snapshot-held-a-hospital-up.md) |
+| A container runs out of memory at every start | [Fixed](records-that-could-not-be-taken-back.md) |
+| A slow job loses every turn | [Fixed](a-slow-job-lost-every-turn.md) |
+| A job passes its checks and then stops | [Fixed](two-threads-read-one-dataset.md) in part |
+
+## Other promises
+
+| Fault | Outcome |
+|---|---|
+| A mended hospital fails its job | [Fixed](a-mended-hospital-fails-a-paused-job.md) |
+| A running hospital is retired | [Fixed](a-running-hospital-was-retired-as-absent.md) |
+| A thin link at the leader | [Fixed](a-thin-link-at-the-leader.md) |
+| Thin links at servers | [Open](a-thin-zone-was-found-late.md), with three causes fixed |
+| Limits of time broke under overload | [Broke again](../promises.md) under overload, and not timed on a quiet machine |
+| A proxy that queues | [Fixed](a-proxy-that-queues.md) |
+| Slow hospitals add up with one or two steps | [Open](slow-hospitals-add-up-at-servers-of-one-room.md) |
+| They add up with nine steps | [Fixed](slow-downloads-crowd-out-the-workspaces.md) |
+| Gaps of 5.5 s on separate machines | Not yet looked at again |
+| A lone server starves slow hospitals | [Open](the-last-server-of-one-step-starves-slow-sites.md) |
+| A slow hospital misses its turns | [Fixed](a-slow-site-avoided-its-only-server.md) |
+| An older copy stops the newer | [Fixed](an-older-copy-stopped-the-newer.md) |
+| A server exceeds its memory | [Open](a-full-disk-costs-memory.md) |
+| A restart grows with the snapshots | [Fixed](a-restart-grows-with-the-snapshots.md) |
+| A retired hospital cannot `replay` | [Fixed](a-retired-hospital-was-not-helped.md). The bound on a feed stays. |
+| Some slow nodes are not named | [Open in part](some-slow-servers-were-not-named.md) |
+| An election without a fault under ViT | Not yet looked at again |
+| Two members lose a request as they change IDs | Not yet looked at again |
+| No clear error beyond the fault model | [Fixed](a-run-waited-for-a-lost-log.md) for the servers. The members' case is a [stated limit](../../docs/explanation/ledger.md). |
+| A waiting hospital logs errors | [Fixed](a-waiting-hospital-logged-errors.md) |
+| Small faults of messages | [Fixed](status-knew-no-releases-between-jobs.md) |
+| The targets for speed | [Missed](../missed-targets.md), and not worked on |
+
+## Promises and tests that were eased
+
+| Fault | Outcome |
+|---|---|
+| The README hid the last audit's failures | It now says so. |
+| Two broken promises were filed as limits | One is fixed, and the other is a known issue. |
+| Pruning was the default | [Fixed](a-passing-full-disk-pruned-every-server.md) |
+| Three known issues were deleted too soon | Two are fixed, and the lone server is listed again. |
+| The tests of slow sites had few seeds | Restored, as drills |
+| Two scenarios were made easier | [Restored](../promises.md) |
+| The promises on thefts, stalled hospitals and convolutions, and the changes to five further checks | Not yet looked at again |
+| Much was not checked on the release | The folders of 0.3.0 are stored. The drills and mutants have run only in part. |
