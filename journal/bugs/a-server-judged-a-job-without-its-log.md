@@ -15,3 +15,7 @@ passed only once every other server has been asked in vain.
 **Test.** The last three tests of `tests/installation/test_steward.py`.
 
 **Cost.** None. If no server can read the log, `jobs` still counts the hospitals that the queue knows of.
+
+A review of this fix found that a server with the finished log did not count while it lacked the ledger. It now does. A finished
+job still fails if most of its servers keep stopping before it is closed, since it could otherwise hold up the queue for ever.
+`retry` then closes it as finished.

@@ -258,7 +258,9 @@ def test_a_server_without_the_log_leaves_the_sites_to_one_that_has_it(lonely: Lo
         job = await (node := lonely("trunk-0")).hears_that_a_job_has_begun()
         report = SiteReport(job.run, job.attempt, 0, "failing")
         await node.hears(SITE, report if said == "failing" else Answer(job.run, said, bytes(16)))
-        assert await watched(node, None, None, another=training(SITE, finished=True)) == (None, [])
+        for is_ready in False, True:
+            finished = training(SITE, finished=True, ready=is_ready)
+            assert await watched(node, None, None, another=finished) == (None, [])
         assert (await watched(node, None, None))[0].failure
 
 

@@ -305,7 +305,7 @@ class _Watch:
         others = [*filter(None, (await self._operator.survey(but=self._name)).values())]
         for status in others:
             self._note(status)
-        return any(status.ready and not status.closed for status in others)
+        return any((status.ready or status.finished) and not status.closed for status in others)
 
     async def _is_late(self, stopping_s: float) -> bool:
         """With its final snapshot. This server may be the only one not to know of that."""
