@@ -16,11 +16,14 @@ it told. The hospital, whose disk was from before the withdrawal, was ready to s
   succeed with no copy anywhere. It now fails unless servers in two zones have taken the withdrawal, and warns unless two machines have
   read it from the ledger.
 
-**What cannot be fixed.** The withdrawal is made while the ledger is down, and its honest holder reaches neither the ledger nor the hospital
+**What is left.** The withdrawal is made while the ledger is down, and its honest holder reaches neither the ledger nor the hospital
 afterwards. The hospital then gets an image of its whole disk back, or a kit that it had never used and whose job is `first`. Its disk, the ledger and every
 answer are now exactly as they would be if it had never declined and one machine were down. It must train then, so it trains here too.
 We first made `decline` fail without the ledger, which closes the case by promising nothing. But the scenario `old-consent` needs
 `decline` to succeed and to hold then, with no liar at all, and that matters more. Release 0.2.0 had this case whenever only two machines had answered `decline`.
+
+A second reader found that this holds only if the hospital must train while a server is silent. It could instead wait at every start until all
+servers answer, or until the site approves again. One dead server would then stop every hospital that restarts, so we have not built that.
 
 **Test.** `tests/installation/test_withdrawals.py` has each part. The case "an image" of
 `test_a_restored_site_waits_for_the_only_honest_server_that_holds_its_withdrawal` is expected to fail.

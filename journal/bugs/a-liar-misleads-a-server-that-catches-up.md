@@ -19,10 +19,16 @@ an alliance may have only two. These are the other ways in which a server got re
   The servers also copy from each other during `recover`, with no ledger, so `recover` refuses if their queues then differ.
 - `jobs` in a server's kit stored what any server told it, and `serve` went by that. It now stores nothing there.
 
-**What cannot be fixed.** A server's key can also trim the ledger. Suppose that the liar erases every true sign while no honest server with
+**What is left.** A server's key can also trim the ledger. Suppose that the liar erases every true sign while no honest server with
 the queue reads the ledger. The ledger and the liar can then show exactly what they would show in an honest alliance in which the
 withdrawal was never made, and the other servers are down. There the server must catch up, so it does so here too. Two signatures on each
 sign would not help: the liar can leave no sign at all, as a kit does that ran `trunk` or release 0.2.0 before its first `serve`.
 Only members that read the queue themselves could refuse such a trim, and the members know nothing of what the ledger holds.
+
+A second reader found that this argument fails with three or more trunk machines. None of these three fixes has been tried yet:
+
+- A server could take trimmed records only from two machines that agree. A lone survivor would then need the operator's word.
+- A hospital could count a server that has copied from one source as the same machine, until another confirms its chain.
+- Servers could compare their chains, so that a misled one is put right when the honest ones return.
 
 **Test.** `tests/installation/test_scribe.py` has each case. `test_nor_is_a_liar_believed_that_has_erased_the_true_signs_from_the_ledger` is expected to fail.

@@ -12,5 +12,8 @@ etcd does, it gives that etcd up. With a limit of 0.8 s the gaps were 3.5 to 5.6
 old heartbeats. With 0.42 s they were 3.1 to 4.2 s. The cost is an election whenever the leader's link stalls for 0.4 to 0.7 s, which Raft
 alone would outlast.
 
-**The test.** `tests/ledger/test_slow_leader.py`: `test_only_a_leader_whose_own_link_turns_thin_gives_up`. It replaces an expected failure
-that demanded a hand-over, which cannot cross such a link.
+A leader whose link was thin from the start does not give up. The followers now ask it to hand over, although they cannot time it. We tried that
+only with stand-ins.
+
+**The test.** `tests/ledger/test_slow_leader.py`: `test_only_a_leader_whose_own_link_turns_thin_gives_up` and
+`test_a_leader_that_is_too_slow_to_be_timed_is_relieved`.

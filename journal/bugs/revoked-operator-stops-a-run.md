@@ -13,3 +13,4 @@ That still let a thief pause the run, take a snapshot or add a node. After relea
 **Test.** `tests/alliance/test_revoking.py`: `test_servers_that_missed_a_revocation_do_nothing_for_the_thief`.
 
 **Cost.** `stop`, `retire` and `drain` take up to about 3 s longer if the server has only just started.
+The same now holds for the other orders. An operator whose order is refused tries another server, as the members may be unable to call the nearest.

@@ -450,3 +450,20 @@ def test_revoke_finds_at_the_servers_a_members_certificate_that_the_folder_lacks
         splitledger("certificate", "revoke", kits.root, member)
     revoked = {each.serial_number for each in x509.load_der_x509_crl(own.revoked().core)}
     assert Certificate.read(renewed.certificate).serial in revoked and len(revoked) == 2
+
+
+def test_an_order_goes_to_another_server_if_the_nearest_refuses_it() -> None:
+    taken: list[str] = []
+
+    async def inspect(server: str) -> Mock:
+        await asyncio.sleep(0.01 * SERVERS.index(server))
+        return Mock(position=0)
+
+    async def ask(server: str, *_: object) -> Done | None:
+        taken.append(server)
+        assert len(taken) < 20
+        return Done() if server == SERVERS[1] else None
+
+    operator = object.__new__(Operator)
+    vars(operator).update(network=Mock(servers=SERVERS), _position=0, inspect=inspect, ask=ask)
+    asyncio.run(operator.propose(Pause(0), lambda _: SERVERS[1] in taken))

@@ -125,6 +125,16 @@ def test_servers_that_only_the_console_cannot_reach_are_not_too_few(tmp_path: Pa
     assert healths(overview)[0] == "saving" and not any(n.is_urgent for n in overview.notices)
 
 
+def test_a_job_of_rare_steps_is_not_idle_between_them(tmp_path: Path) -> None:
+    run = MadeUp(JOB, tmp_path)
+    lone = {"trunk-0": run.look().servers[0].vitals}
+    for _ in range(10):
+        run.save("hospital-0")
+        run.refuse("hospital-1", "lease-expired")
+        looks = [run.look(vitals=lone) for _ in range(4)]
+    assert all(healths(each) == ["saving", "refused"] and not each.lacks_servers for each in looks)
+
+
 def test_a_member_without_a_quorum_is_told_from_one_that_is_down() -> None:
     sightings = Sightings()
     for name, at_s in {"ledger-0": 99, "ledger-1": 99, "ledger-2": 80, "trunk-1": 99}.items():

@@ -66,4 +66,8 @@ async def test_the_long_timeouts_end_once_the_disks_are_quick_again(_) -> None:
     ending = await started(member._until_quick_again(), after_s=600)
     assert not ending.done()
     member._commits_s.append(0.01)
+    member._others["rejoining"] = other = mock.Mock(probe=asyncio.Event().wait)
+    await asyncio.sleep(600)
+    assert not ending.done()
+    other.probe = mock.AsyncMock()
     assert "quick again" in await asyncio.wait_for(ending, 100) and not never.done()

@@ -10,6 +10,7 @@ import pytest
 
 from splitledger.concurrency import now_s, stop
 from splitledger.ledger.gateway import Syncs
+from splitledger.ledger.member import slow_leader
 from splitledger.ledger.member.slow_leader import is_far_slower, keep_relieving, until_out_of_reach
 from tests.ledger.rig import MEMBERS, running_rig, waited
 from tests.trunk.lone import Lone, alone, started
@@ -55,6 +56,15 @@ async def test_two_members_with_a_slow_link_take_the_lead_ever_less_often(_: Lon
         await started(keep_relieving(str(own), members, lambda own=own: way_s(own, leaders[-1])))
     await asyncio.sleep(600)
     assert taken_s and sum(at_s > now_s() - 200 for at_s in taken_s) <= 2
+
+
+def test_a_leader_that_is_too_slow_to_be_timed_is_relieved() -> None:
+    members = {f"ledger-{number}": mock.AsyncMock() for number in range(4)}
+    for number, member in enumerate(members.values(), 1):
+        member.status.return_value = mock.Mock(leader=1, header=mock.Mock(member_id=number))
+    paces = [None, *(slow_leader._Pace(number, 0.001) for number in (2, 3, 4))]
+    with mock.patch.object(slow_leader, "_pace_of", side_effect=paces):
+        assert asyncio.run(slow_leader._relieve_if_slow("ledger-1", members))
 
 
 QUICK, THIN = [0.001, 0.02, 0.02, 0.2], [0.001, 5, 5, 5]

@@ -6,7 +6,7 @@ server answers it keeps asking, and the caller sets a limit.
 """
 
 import asyncio
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from splitledger.concurrency import race, stop
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
-from splitledger.config.timing import RETRY_S
+from splitledger.config.timing import LOOK_S, RETRY_S
 from splitledger.errors import ClosedError, FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import Mark, Order, Retire
@@ -166,10 +166,14 @@ class Operator:
         """The first status of a ready server that meets the condition."""
         return (await self._until(condition))[1]
 
-    async def _until(self, condition: Callable[[Status], bool]) -> tuple[str, Status]:
+    async def _until(
+        self, condition: Callable[[Status], bool], asked_last: Container[str] = ()
+    ) -> tuple[str, Status]:
         """The first server that is ready and meets the condition, and what it said."""
 
         async def ask(server: str) -> tuple[str, Status]:
+            if server in asked_last:
+                await asyncio.sleep(LOOK_S)
             while True:
                 status = await self.inspect(server)
                 is_current = status and status.ready and status.position >= self._position
@@ -230,10 +234,11 @@ class Operator:
         """A timeout means unknown, so this asks again until the log shows how it ended."""
 
         async def insist() -> Status:
+            refusing: set[str] = set()
             while True:
-                server, status = await self._until(lambda _: True)
-                if not is_settled(status):
-                    await self.ask(server, Propose(entry), Done)
+                server, status = await self._until(lambda _: True, refusing)
+                if not (is_settled(status) or await self.ask(server, Propose(entry), Done)):
+                    refusing.add(server)
                 await asyncio.sleep(RETRY_S)
 
         return await race(self.until(is_settled), insist())

@@ -100,8 +100,8 @@ class Activity(msgspec.Struct):
     reason: Reason | None = None  # of the last refusal, if no step has been saved since
     lately: list[Reason | None] = []  # its last outcomes, with None for a saved step
 
-    def is_on_time(self, time: float) -> bool:
-        usual_s = max(self.gaps_s, default=math.inf)
+    def is_on_time(self, time: float, guessed_gap_s: float = math.inf) -> bool:
+        usual_s = max(self.gaps_s, default=guessed_gap_s)
         return self.saved_at is not None and time - self.saved_at <= 1.5 * usual_s
 
     def note_outcome(self, reason: Reason | None) -> None:

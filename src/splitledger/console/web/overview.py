@@ -21,7 +21,7 @@ from splitledger.protocol.messages import Cause, RaftRole, Vitals
 from splitledger.protocol.steps import Reason
 
 GRACE_S = 5.0  # for failing over, and for the console's own delay
-_JUST_NOW_S = 3.0
+_QUICK_S = 2.0  # between two looks, each of which finds a new step
 OFTEN = 5  # refusals among a hospital's recent outcomes: more than one fault usually costs it
 
 Health = Literal[
@@ -190,8 +190,8 @@ def _overview(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
     ]
     staying = [each.name for each in servers if each.stage in ("serving", "draining")]
     working = [each.name for each in servers if each.name in staying and not each.trouble]
-    # A step that was just saved shows that it is only the console which cannot reach those nodes.
-    is_idle = all(look.time - (at.saved_at or 0) > _JUST_NOW_S for at in chronicle.sites.values())
+    # A step that was saved on time shows that only the console cannot reach those nodes.
+    is_idle = not any(each.is_on_time(look.time, _QUICK_S) for each in chronicle.sites.values())
     machines = look.machines or state.roster.machines
     lacks_servers = is_idle and not machines.survive_a_loss(working, staying)
     lacks_members = is_idle and sum(not member.trouble for member in members) < QUORUM

@@ -411,8 +411,11 @@ class _Member:
             await asyncio.sleep(LOOK_S)
             if self.waiting_on or self._commits_s[-1] >= self._pace.sync_s / 2:
                 since_s = now_s()
-        await self._until_its_turn()
-        return "its timeouts are for slow disks, and the disks are quick again"
+        while True:
+            await self._until_its_turn()
+            others = (self._briefly(other.probe) for other in self._others.values())
+            if all(await asyncio.gather(*others)):  # so they can do without this one
+                return "its timeouts are for slow disks, and the disks are quick again"
 
     async def _until_its_turn(self) -> None:
         place = sorted(self._config.members).index(self._config.name)

@@ -6,7 +6,7 @@ to answer and to sync. If the leader alone is far slower, the follower asks it t
 several are slow, as on an overloaded machine, nothing changes. Raft makes any hand-over safe, so a
 wrong judgement costs only an election. journal/slow-nodes.md has the measurements.
 
-A leader whose link is very thin can be neither timed nor asked, though enough of its heartbeats
+A leader whose link is very thin may never get that request, though enough of its heartbeats
 arrive. So a leader that suddenly hears from no other member in time gives its etcd up.
 """
 
@@ -116,6 +116,10 @@ async def _relieve_if_slow(name: str, members: Mapping[str, Gateway]) -> bool:
         return False
     found = await asyncio.gather(*map(_pace_of, members.values()))
     paces = {each: pace for each, pace in zip(members, found, strict=True) if pace}
+    if len(untimed := members.keys() - paces.keys()) == 1 and not any(
+        pace.member_id == status.leader for pace in paces.values()
+    ):
+        paces[untimed.pop()] = _Pace(status.leader, MEMBER_PATIENCE_S / (_FEWEST_ANSWERS + 2))
     leader = next((each for each in paces if paces[each].member_id == status.leader), None)
     followers_s = [pace.delay_s for each, pace in paces.items() if each != leader]
     if not (leader and name in paces and is_far_slower(paces[leader].delay_s, followers_s)):
