@@ -73,6 +73,7 @@ class Reading:
         self.retired: set[str] = set()
         self.is_trained = False
         self.pruned = 0  # the oldest version that a step may read
+        self._pruned_by_hand = 0
         self.addresses: set[str] = set()  # of the servers that were added
         self.pauses: list[list[float]] = []  # the positions at which each began and ended
         self.counted: dict[tuple, int] = {}  # the position of each round and change
@@ -307,10 +308,18 @@ class Reading:
         return [made for made, steps in enumerate(ends) if steps in unfiled]
 
     def _prunearound(self, version: int) -> None:
-        """What it spares for a hospital is not read here, so that goes unchecked."""
         if self.pruned < version <= min([len(self.rounds), *self._of_unfiled_snapshots()]):
             self.pruned = version
             self._count("prune", version)
+
+    def spared(self) -> set[tuple[str, int]]:
+        """The blobs that unwaived steps need. Only an operator's `Prune` may take those."""
+        read = set()
+        for name in self.cursors.keys() - self.retired:
+            own = [step.save.version for step in self.saved if step.hospital == name]
+            read |= {each for each in own[self._waived[name] :] if each >= self._pruned_by_hand}
+        sums = {("sum", at + 1) for each in read for at in range(each - each % 16, each)}
+        return sums | {("state", each - each % 16) for each in read}
 
     def _prune(self, number: int | None, version: int) -> None:
         if number is None:
@@ -327,7 +336,8 @@ class Reading:
             if any(count is not None and count <= number for count in counts):
                 return
             read = (step.save.version for step in self.saved[through[-1].steps :])
-            self.pruned = max(self.pruned, min([through[-1].rounds, *read]))
+            self._pruned_by_hand = max(self._pruned_by_hand, min([through[-1].rounds, *read]))
+            self.pruned = max(self.pruned, self._pruned_by_hand)
             self._count("prune", self.pruned)
 
     def _stop(self, _is_cancellation: bool) -> None:

@@ -166,9 +166,11 @@ def replicas(evidence: Evidence, reading: Reading, _):
     servers = [server for server in evidence.job.servers if server not in reading.retired]
     checkpoints = (each.version for each in reading.rounds[: reading.pruned] if each.state_digest)
     first = max(checkpoints, default=0)  # from which the oldest version that is not pruned is made
-    for closing in reading.rounds[max(0, first - 1) :] if reading.is_finished else ():
-        total = closing.sum_digest if closing.version > first else None
-        for kind, content in (("sum", total), ("state", closing.state_digest)):
+    spared = reading.spared()
+    for closing in reading.rounds if reading.is_finished else ():
+        for kind, content in (("sum", closing.sum_digest), ("state", closing.state_digest)):
+            if closing.version < first + (kind == "sum") and (kind, closing.version) not in spared:
+                continue
             name = f"blobs/{kind}.{closing.version}.{content}.safetensors"
             paths = {server: evidence.files[server].get(name) for server in servers}
             whole = [

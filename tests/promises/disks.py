@@ -114,8 +114,16 @@ def _plain(entry, run):
     match entry:
         case ["GroupCommit", inner]:
             return [plain for each in inner for plain in _plain(each, run)]
-        case ["Save", [step, _], _, shard, _, _, _, gradient, *_]:
-            return [{"kind": "Save", "step": name(step), "shard": shard, "digest": gradient.hex()}]
+        case ["Save", [step, _], _, shard, version, _, _, gradient, *_]:
+            return [
+                {
+                    "kind": "Save",
+                    "step": name(step),
+                    "shard": shard,
+                    "digest": gradient.hex(),
+                    "version": version,
+                }
+            ]
         case ["Seal", step, left_ms]:
             return [{"kind": "Seal", "step": name(step), "left_ms": left_ms}]
         case ["Round", version, steps, _, total, *_]:
@@ -126,6 +134,8 @@ def _plain(entry, run):
             return [_plain(["Part", *fields], run)[0] | {"settlement": settlement.hex()}]
         case ["Zoned", zones]:
             return [{"kind": "Zoned", "of": zones.get("of", {})}]
+        case ["Waive", hospital, steps, _, incarnation, *_]:  # without one, it is a withdrawal
+            return [{"kind": "Waive", "about": hospital, "steps": steps if incarnation else 0}]
         case ["PruneAround", version]:
             return [{"kind": "Prune", "snapshot": None, "version": version}] if version else []
         case ["Prune", snapshot, version]:

@@ -146,7 +146,7 @@ class Job:
             )
         )
 
-    def pruned(self, position=math.inf):
+    def pruned(self, position=math.inf, by_hand=False):
         """No version from this one on has been pruned.
 
         For an operator's `Prune` it is an upper bound.
@@ -156,9 +156,22 @@ class Job:
             if each["snapshot"] is None
             else max(r["version"] for r in self.entries["Round"] if r["at"] < each["at"])
             for each in self.entries["Prune"]
-            if each["at"] <= position
+            if each["at"] <= position and not (by_hand and each["snapshot"] is None)
         ]
         return max(versions, default=0)
+
+    def pruned_sums(self, position=math.inf):
+        """The rounds whose sums may be gone. The servers must spare those of unwaived steps."""
+        read = {each["step"]: each["version"] for each in reversed(self.entries["Save"])}
+        waivers = [each for each in self.entries["Waive"] if each["at"] <= position]
+        gone, by_hand = {*range(self.pruned(position) + 1)}, self.pruned(position, by_hand=True)
+        for name in {*self.hospitals} - {each["about"] for each in self.entries["Retire"]}:
+            waived = max((each["steps"] for each in waivers if each["about"] == name), default=0)
+            own = [step["step_id"] for step in self.saved if step["hospital"] == name]
+            for version in {read.get(step, 0) for step in own[waived:]}:
+                if version >= by_hand:
+                    gone -= {*range(version - version % 16 + 1, version + 1)}
+        return gone
 
 
 def number(step_id):
@@ -370,9 +383,9 @@ def _sums(job, promise, places):
             most[each["version"]],
             len(places(holders[f"sum.{each['version']}.{each['digest']}"])),
         )
-    wanted, pruned = min(3, len(places(job.servers))), job.pruned()
+    wanted, pruned = min(3, len(places(job.servers))), job.pruned_sums()
     for version, count in most.items():
-        if version > pruned:
+        if version not in pruned:
             yield (
                 promise,
                 count >= wanted,
@@ -572,7 +585,7 @@ def autopsies(job):
             for blob in server["blobs"]:
                 holders[blob].append(name)
         saves = {entry["step"]: entry for entry in reversed(job.entries["Save"])}
-        pruned = job.pruned(length + 50)
+        pruned = job.pruned_sums(length + 50)
 
         def is_safe(blob, holders=holders, lost=lost):
             places = job.zones(holders[blob])
@@ -585,7 +598,7 @@ def autopsies(job):
                 safe := [
                     each
                     for each in rounds
-                    if version <= pruned or is_safe(f"sum.{version}.{each['digest']}")
+                    if version in pruned or is_safe(f"sum.{version}.{each['digest']}")
                 ]
             ):
                 break
