@@ -1,4 +1,4 @@
-# One hospital's absence cost the others every early epoch
+# Open in part: one hospital's absence costs the others every early epoch
 
 **Who found it.** An independent test of a researcher's whole study, on release 0.3.0.
 
@@ -15,4 +15,4 @@ Under an earlier form of the fix, the case above kept a mean AUROC of 0.952. It 
 ahead of a slow one, which the report says too.
 
 **The test.** `test_the_best_is_an_epoch_that_every_hospital_has_had` and its neighbours in `tests/protocol/test_epochs.py`, and the last three tests of
-`tests/simulation/test_epoch_scores.py`.
+`tests/simulation/test_epoch_scores.py`. The longer absence in `test_an_absent_hospital_costs_the_others_no_early_epoch` is expected to fail, as no early epoch can be kept after it.

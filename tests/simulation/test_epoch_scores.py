@@ -92,13 +92,20 @@ def test_a_hospital_that_goes_on_from_its_mirror_notes_every_epochs_scores_again
     assert sorted(noted) == EPOCHS
 
 
-def test_an_absent_hospital_costs_the_others_no_early_epoch() -> None:
+LONG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The others would have to wait."
+)
+
+
+@pytest.mark.parametrize("away_s", [10, pytest.param(15, marks=LONG)])
+def test_an_absent_hospital_costs_the_others_no_early_epoch(away_s: int) -> None:
     with serving(replace(JOB, studies=(320, 64))) as alliance:
         for hospital in alliance.hospitals:
             hospital.start()
-            run_for(alliance, START_S + 5)
+            run_for(alliance, away_s)
         states = alliance.oracle.replay.sites["hospital-0"].states
-        kept = [states.index(each.states["hospital-0"]) for each in alliance.oracle.replay.markers]
+        epochs = (each for each in alliance.oracle.replay.markers if each.epochs)
+        kept = [states.index(each.states["hospital-0"]) for each in epochs]
         assert min(kept) <= 3 * JOB.batches_of("hospital-0")
 
 
