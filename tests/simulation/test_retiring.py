@@ -94,6 +94,16 @@ def test_absent_hospitals_are_retired_though_they_are_the_majority(monkeypatch) 
         assert len(alliance.oracle.replay.retired) == 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a cut uplink.")
+def test_so_is_a_majority_that_has_lost_power() -> None:
+    with running(640, 3_200_000, 3_200_000) as alliance:
+        for absent in alliance.hospitals[1:]:
+            absent.is_gone = True
+            absent.go_down(power=True)
+        run_for(alliance, 2.5 * RETIRE_AFTER_S)
+        assert len(alliance.oracle.replay.retired) == 2
+
+
 def test_a_hospital_whose_program_runs_is_not_retired_though_it_asks_for_nothing(monkeypatch):
     monkeypatch.setattr(Attendance, "roll", Roll(present=("hospital-1",)))
     with running(32, 32, absent=1) as alliance:
