@@ -93,7 +93,9 @@ def test_the_longest_lease_holds_no_memory_against_another_site(passes, hostile,
         monkeypatch.setattr(LeaseGauge, "lease_s", property(asked))
         monkeypatch.setattr(End, "receive_payload", dripping)
         world.run(lambda: world.now_s > 60)
-        saved_s = [*alliance.oracle.histories[honest.name].saved_s, world.now_s]
+        saved_s = [*alliance.oracle.histories[honest.name].saved_s]
+        if alliance.oracle.replay.sites[honest.name].untrained:  # or it has nothing to wait for
+            saved_s.append(world.now_s)
         assert not world.failure
         # A lease runs on the server's clock, and the seed decides whether that is fast or slow.
         clock_rate = alliance.servers[0].process.clock_rate
