@@ -1,15 +1,20 @@
 """Scans that go to the decoders in parcels are still answered, and blamed, one by one."""
 
+import asyncio
 import errno
 import functools
+import multiprocessing
 import os
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from splitledger.data import decoders
-from splitledger.errors import is_passing
+from splitledger.errors import FatalError, is_passing
 from splitledger.learning.studies import Floats
+from splitledger.results.exported import ExportedModel
+from splitledger.results.predict import predict
 
 SHAPE = (1, 2, 2)
 BAD = 261  # in the second batch, and in the middle of a parcel
@@ -44,3 +49,12 @@ def test_a_passing_error_comes_at_its_own_scans_turn() -> None:
     with pytest.raises(OSError, match="Input/output") as raised:
         next(results)
     assert is_passing(raised.value)
+
+
+def test_an_error_in_scoring_ends_the_decoders() -> None:
+    model = Mock(ExportedModel, batch_size=2, network=Mock(input_shape=SHAPE), untrained=Mock())
+    model.score.side_effect, before = FatalError("declined"), {*multiprocessing.active_children()}
+    scans = dict.fromkeys("abcdef", functools.partial(np.zeros, SHAPE))
+    with pytest.raises(FatalError, match="declined"):
+        asyncio.run(anext(predict(model, scans, in_parallel=True)))
+    assert {*multiprocessing.active_children()} <= before

@@ -6,7 +6,7 @@ import multiprocessing
 import os
 import signal
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from typing import TypeVar
@@ -27,18 +27,18 @@ _PIXELS_TOGETHER = 1 << 18  # in one parcel, which then has 1 MiB
 
 def decoded(
     scans: list[Decode], in_parallel: bool, shape: Shape | None = None
-) -> Iterator[Floats | str]:
+) -> Generator[Floats | str, None, None]:
     """Yields each scan in turn, or its problem and the fix."""
     return from_decoders(attempt, scans, in_parallel, shape)
 
 
 def from_decoders(
     read: Callable[[Source], Read], sources: list[Source], in_parallel: bool, shape: Shape | None
-) -> Iterator[Read | str]:
+) -> Generator[Read | str, None, None]:
     """Yields what `read` makes of each source in turn, or a problem if that crashes its decoder.
 
     A `Dataset` may not bear a fork. Scans of a small `shape` go to a decoder several at a time,
-    because handing one over can cost as much as decoding it.
+    because handing one over can cost as much as decoding it. Closing this ends the decoders.
     """
     if not in_parallel:
         yield from map(read, sources)

@@ -247,7 +247,13 @@ class OwnStudies:
                 lacking.append((study, stamp))
         read = functools.partial(scan_and_digests, self._wanted.has_masks, self._wanted.arithmetic)
         scans = from_decoders(read, [each for each, _ in lacking], in_parallel, self._wanted.shape)
-        said_s = time.monotonic()
+        with contextlib.closing(scans):
+            yield from self._keep(lacking, scans)
+
+    def _keep(
+        self, lacking: list[tuple[Study, bytes]], scans: Iterator[tuple[Floats, Known] | str]
+    ) -> Iterator[str]:
+        said_s, total = time.monotonic(), len(self.known) + len(lacking)
         for study, stamp in lacking:
             try:
                 found = next(scans)
@@ -262,8 +268,7 @@ class OwnStudies:
             if time.monotonic() - said_s > _SAY_EVERY_S:
                 said_s = time.monotonic()
                 # A warning, so that `preflight` and `run`, which keep no log, show it too.
-                log.warning("read %d of %d scans", len(self.known), len(listed))
-        next(scans, None)  # which ends the decoders
+                log.warning("read %d of %d scans", len(self.known), total)
 
     def _check_for_ct(self, listed: list[Study]) -> None:
         """Any one MRI may look like a CT by chance, but not most of a hospital's."""

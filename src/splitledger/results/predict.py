@@ -1,5 +1,6 @@
 """Scores new scans: they are prepared, and protected, as the hospital's held-out ones are."""
 
+import contextlib
 import functools
 import itertools
 import os
@@ -144,12 +145,16 @@ async def predict(
 
     size = model.batch_size if isinstance(model, ExportedModel) else model.job.batch_size
     shape = model.network.input_shape
-    results = zip(scans, map(checked, decoded([*scans.values()], in_parallel, shape)), strict=True)
-    while batch := list(itertools.islice(results, size)):
-        readable = [np.broadcast_to(each, shape) for _, each in batch if not isinstance(each, str)]
-        scores = iter([*await score(np.stack(readable))] if readable else [])
-        for name, each in batch:
-            yield name, each if isinstance(each, str) else next(scores)
+    read = decoded([*scans.values()], in_parallel, shape)
+    results = zip(scans, map(checked, read), strict=True)
+    with contextlib.closing(read):
+        while batch := list(itertools.islice(results, size)):
+            readable = [
+                np.broadcast_to(each, shape) for _, each in batch if not isinstance(each, str)
+            ]
+            scores = iter([*await score(np.stack(readable))] if readable else [])
+            for name, each in batch:
+                yield name, each if isinstance(each, str) else next(scores)
 
 
 def columns(model: Model) -> list[str]:

@@ -3,6 +3,7 @@
 Nothing is trained, chosen or sent, so this is an external test of a fixed model.
 """
 
+import contextlib
 import functools
 import itertools
 from collections.abc import Callable, Iterator, Sequence
@@ -150,27 +151,27 @@ def _scored(
     reader = functools.partial(scan_and_digests, wanted.has_masks, NEWEST.arithmetic)
     read = from_decoders(reader, every, scans.folder is not None, wanted.shape)
     waiting, batches = iter(listing.studies), []
-    while some := list(itertools.islice(waiting, model.batch_size)):
-        pairs = []
-        for study in some:
-            views = []
-            for view in study.views:
-                if isinstance(found := next(read), str):
-                    problems.append(f"{view.name}: {found}")
-                else:
-                    scan, known[view.name] = found
-                    views.append(scan)
-            if not views:
-                continue
-            pairs.append(pair := wanted.pair(study, views))
-            if model.untrained.takes_grey is False and is_grey(pair[0], model.network):
-                problems.append(f"{study.name}: {ONLY_GREY}")
-        if not problems:
-            pictures, labels = map(np.stack, zip(*pairs, strict=True))
-            scored = torch.from_numpy(model.score(pictures)), torch.from_numpy(labels)
-            batches.append(model.network.task.condense(*scored))
-        tell(f"read {len(known):,} of {len(every):,} scans")
-    next(read, None)  # which ends the decoders
+    with contextlib.closing(read):
+        while some := list(itertools.islice(waiting, model.batch_size)):
+            pairs = []
+            for study in some:
+                views = []
+                for view in study.views:
+                    if isinstance(found := next(read), str):
+                        problems.append(f"{view.name}: {found}")
+                    else:
+                        scan, known[view.name] = found
+                        views.append(scan)
+                if not views:
+                    continue
+                pairs.append(pair := wanted.pair(study, views))
+                if model.untrained.takes_grey is False and is_grey(pair[0], model.network):
+                    problems.append(f"{study.name}: {ONLY_GREY}")
+            if not problems:
+                pictures, labels = map(np.stack, zip(*pairs, strict=True))
+                scored = torch.from_numpy(model.score(pictures)), torch.from_numpy(labels)
+                batches.append(model.network.task.condense(*scored))
+            tell(f"read {len(known):,} of {len(every):,} scans")
     if problems:
         heading = f"{listing.origin}: {len(problems):,} studies cannot be used."
         raise BadInputError("\n  ".join([heading, *some_of(problems, scans)]))
