@@ -375,11 +375,15 @@ class TlsNetwork:
         since_s = now_s() - 2 * (CORE_REVOCATIONS_EVERY_S + timing().silence_s)
         told_by = self.trust.revocations.told_by
         fresh = [name for name in told_by if role_of(name) == "ledger" and told_by[name] > since_s]
-        if _is_for_an_operator(channel.peer, order) and len(fresh) < 2:
+        if _cannot_be_undone(order) and len(fresh) < 2:
             raise DeclinedError("not-ready")
         await self.swap_lists_with_all()
         if not self.trust.holds(channel):
             raise DeclinedError("revoked")
+        if isinstance(order, Propose) and role_of(channel.peer) == "operator" and len(fresh) < 2:
+            heard = {self.trust.own.name, *(name for name in told_by if told_by[name] > since_s)}
+            if not all(map(self.trust.has_left, {*self._servers} - heard)):
+                raise DeclinedError("not-ready")
         # One member is not enough, as it may have been away with this server, on its machine.
         machines = Machines.at(self._servers)
         servers = {self.trust.own.name, *told_by} & {*self._servers}
@@ -388,12 +392,9 @@ class TlsNetwork:
             raise DeclinedError("not-ready")
 
 
-def _is_for_an_operator(caller: str, order: Message) -> bool:
-    """A server's `serve` passes some of an operator's orders on."""
-    passed_on = Prune | Stop | StopWaiting | Retire | Drain
-    return isinstance(order, Propose) and (
-        role_of(caller) == "operator" or isinstance(order.entry, passed_on)
-    )
+def _cannot_be_undone(order: Message) -> bool:
+    final = Prune | Stop | StopWaiting | Retire | Drain
+    return isinstance(order, Propose) and isinstance(order.entry, final)
 
 
 def _is_order(caller: str, opening: Message) -> bool:
