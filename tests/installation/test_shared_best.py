@@ -10,25 +10,28 @@ from tests.clusters import splitledger, wait_until
 from tests.installation.served import OWN_NETWORK, Served
 
 QUICK, SLOW = "hospital-0", "hospital-1"
-# A hospital's scoring stands still while its kit has a file called `hold`. Its settling does not.
+# A hospital's scoring stands still while its kit has a file called `hold`. It must not wait inside
+# `forward`, as a user's code runs one call at a time, and the hospital may have yet to settle.
 HOLDING = """
-import time, traceback
+import time
 from pathlib import Path
 
 from torch import nn
 
 from splitledger import SplitNetwork
+from splitledger.learning.hospital import BottomAndHead
 
-class Holding(nn.Linear):
-    def forward(self, features):
-        is_scoring = any(call.name == "held_out_results" for call in traceback.extract_stack())
-        while is_scoring and (Path(__file__).parent.parent / "hold").exists():
-            time.sleep(0.1)
-        return super().forward(features)
+def held(*arguments, results=BottomAndHead.held_out_results):
+    while (Path(__file__).parent.parent / "hold").exists():
+        (Path(__file__).parent.parent / "held").touch()
+        time.sleep(0.1)
+    return results(*arguments)
+
+BottomAndHead.held_out_results = held
 
 def build(setting):
     bottom = nn.Sequential(nn.Conv2d(1, 2, 4, 4), nn.ReLU())
-    trunk, head = nn.Sequential(nn.Flatten(), nn.Linear(32, 8)), Holding(8, setting.findings)
+    trunk, head = nn.Sequential(nn.Flatten(), nn.Linear(32, 8)), nn.Linear(8, setting.findings)
     return SplitNetwork(bottom=bottom, trunk=trunk, head=head, input_shape=(1, 16, 16))
 """
 # All epochs then score alike, so the first is the best.
@@ -55,6 +58,7 @@ def kits(tmp_path: Path) -> Iterator[Served]:
             return any(each and each["finished"] for each in json.loads(said or "{}").values())
 
         wait_until(is_trained)
+        wait_until(hold.with_name("held").exists)
         yield kits
 
 

@@ -76,6 +76,8 @@ class Site(Node):
         except JobEndedError as end:
             if self._gauges and not end.status:
                 await self._gauges.write(None, is_done=True)
+            if not end.status:  # or its last line could be one that says what it waits for
+                log.info("has checked all that it keeps, and exits")
             raise
 
     async def _write_gauges(self) -> None:
