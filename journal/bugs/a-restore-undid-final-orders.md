@@ -14,6 +14,8 @@ so. `retry` forgets what it undoes. `submit` refuses a removed job that the serv
 
 We did not repeat whatever the old copy of the queue had, because a restore is also how an operator undoes a thief's orders.
 
+A removal is [now only named](an-old-order-removed-a-rescued-job.md), until the operator runs `remove` again.
+
 **Test.** `tests/installation/test_restored_queue.py`.
 
 **Cost.** The job is back until the operator's first such command. If the operator's folder is restored too, nobody

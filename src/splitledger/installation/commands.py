@@ -117,6 +117,14 @@ async def _repeat_lost_orders(copy: Copy, contacts: Contacts, only_tells: bool) 
         elif isinstance(order, LeftOut) and job.has_final_snapshot:
             log.warning("The servers have lost %s, and the job has ended since.", command)
             final_orders.forget(copy, order)
+        elif isinstance(order, Removed):
+            log.warning(
+                "Job %s was removed, but the servers have it again, as after a restore. Run "
+                "`splitledger remove DIR %s --yes` again. To keep the job, delete %s instead.",
+                job.name,
+                job.name,
+                copy.kit.queue / f"{job.run}.*.order",
+            )
         elif only_tells:
             log.warning(
                 "The servers have lost %s, as after a restore. Run it again, or else your next "
@@ -131,14 +139,11 @@ async def _repeat_lost_orders(copy: Copy, contacts: Contacts, only_tells: bool) 
                 log.warning("%s could not be repeated. %s", command, error)
 
 
-async def _repeat(copy: Copy, contacts: Contacts, job: Queued, order: final_orders.Final) -> None:
+async def _repeat(copy: Copy, contacts: Contacts, job: Queued, order: Cancelled | LeftOut) -> None:
     if isinstance(order, LeftOut):
         await say(copy, contacts, order)
     elif not job.is_over:
         await say(copy, contacts, Cancelled(job.run, job.attempt))
-    if isinstance(order, Removed):
-        await _until_ended(copy, contacts, job)
-        await say(copy, contacts, Removed(job.run, job.attempt))
 
 
 async def _delete_removed(copy: Copy) -> None:
@@ -549,7 +554,10 @@ async def _was_closed_by_a_thief(copy: Copy, job: Queued) -> bool:
 async def remove(copy: Copy, name: str, is_confirmed: bool) -> None:
     authorities_of(copy)
     async with up_to_date(copy, needs_the_ledger=is_confirmed) as contacts:
-        if not (job := job_named(copy, name)).is_over:
+        if final_orders.was_removed(copy, (job := job_named(copy, name)).run) and is_confirmed:
+            await _repeat(copy, contacts, job, Cancelled(job.run, job.attempt))  # after a restore
+            job = await _until_ended(copy, contacts, job)
+        if not job.is_over:
             raise BadInputError(
                 f"Job {name} has not ended. Cancel it first, with `splitledger cancel DIR {name}`."
             )

@@ -2,6 +2,7 @@
 
 Each order is noted with the length and the chain hash of a queue that had it. The order is *lost*
 if the servers' queue no longer begins like that, and the operator's next change gives it again.
+Only `remove` gives a removal again. The note may be from a backup, and the job rescued since.
 """
 
 import contextlib
@@ -46,11 +47,10 @@ def lost(copy: Copy) -> list[Final]:
             order, count, chain = noted
             if not (job := copy.queue.by_run.get(order.run)):
                 continue
-            if copy.queue.chains[count : count + 1] != [chain]:
+            is_retried = not isinstance(order, LeftOut) and job.attempt > order.attempt
+            if copy.queue.chains[count : count + 1] != [chain] and not is_retried:
                 orders.append(order)
-            elif not copy.queue.is_in_force(order, copy.config.name) or (
-                isinstance(order, Cancelled) and order.attempt != job.attempt
-            ):
+            elif is_retried or not copy.queue.is_in_force(order, copy.config.name):
                 forget(copy, order)  # as `retry` has undone it
     return sorted(orders, key=lambda each: (isinstance(each, Removed), -runs.index(each.run)))
 
