@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 import subprocess
 from pathlib import Path
 from unittest import mock
@@ -15,6 +16,8 @@ from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.errors import BadInputError
 from splitledger.installation import commands, consent
+from splitledger.installation.copy import Copy
+from splitledger.installation.duties import Duty
 from splitledger.installation.folders import folder_of, lay_out
 from splitledger.operations.provision import provision
 from splitledger.protocol.notices import (
@@ -298,3 +301,22 @@ def test_the_first_jobs_process_keeps_the_total_without_serve(site: Site) -> Non
         [*SPLITLEDGER, "hospital", path], capture_output=True, timeout=120, check=False
     )
     assert done.returncode == 2 and b"epsilon 3" in done.stderr
+
+
+@pytest.mark.parametrize("joins", [False, True])
+def test_a_retried_first_job_counts_only_once_the_site_is_about_to_join_it(site, joins) -> None:
+    """If it joins, the job counts even after the site has lost every trace of that."""
+    node, first = site.node, site.copy.queue.first
+    asyncio.run(node.hears_it_end(first.run, "broken"))
+    assert site.accepts(job := site.is_offered(0.5), 0.5)
+    site.copy.credentials.note_joined()  # in the later job
+    site.hears(OPERATOR, first.offer(attempt := site.copy.queue.next_attempt))
+    asyncio.run(node.hears_it_open(first.run))
+    limit = f"[policy]\nmax_label_epsilon = {1 if joins else 0.5}"
+    site.copy.node_file.write_text(site.copy.node_file.read_text().replace("[policy]", limit))
+    with contextlib.suppress(BadInputError):
+        asyncio.run(node.as_site()._prepare(Duty(first.run, attempt, share="start")))
+    shutil.rmtree(site.copy.kit.queue)
+    records, site.copy = site.copy.queue.records, Copy(site.copy.node_file)
+    site.copy.take(0, records)
+    assert site.accepts(job, 0.5) != joins

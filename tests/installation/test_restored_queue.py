@@ -1,5 +1,6 @@
 """A restore of all servers undoes no final order, and leaves no job in the way."""
 
+import asyncio
 from unittest import mock
 
 import pytest
@@ -8,7 +9,7 @@ from splitledger.config.folder import OPERATOR
 from splitledger.errors import BadInputError
 from splitledger.installation import commands
 from splitledger.installation.duties import Duty
-from splitledger.protocol.notices import LeftOut
+from splitledger.protocol.notices import Close, LeftOut
 from tests.installation.lonely import SITE, alliance, desks, lonely, played
 
 __all__ = ["alliance", "desks", "lonely"]  # fixtures
@@ -30,7 +31,7 @@ def backed_up(desks):
 
 
 @pytest.mark.parametrize("at_the_backup", ["finished", "waiting", "unknown"])
-def test_a_removed_job_stays_removed(lonely, desks, at_the_backup):
+def test_a_lost_removal_is_named_until_it_is_given_again(lonely, desks, at_the_backup, caplog):
     @played
     async def _():
         backups, copy = {"unknown": backed_up(desks)}, lonely(OPERATOR).copy
@@ -44,10 +45,15 @@ def test_a_removed_job_stays_removed(lonely, desks, at_the_backup):
             count = desks.nodes["trunk-1"].copy.count
             await commands.look(copy)
             assert desks.nodes["trunk-1"].copy.count == count  # as `jobs` only looks
-            await begins_a_change(copy)
-            assert at_the_backup == "unknown" or desks.nodes["trunk-1"].copy.job(job.run).is_removed
             with pytest.raises(BadInputError, match="has been removed"):
                 commands._require_free(copy, job.plan)
+            if at_the_backup != "unknown":
+                assert f"splitledger remove DIR {job.name}" in caplog.text
+                await commands.remove(copy, job.name, is_confirmed=True)
+                assert desks.nodes["trunk-1"].copy.job(job.run).is_removed
+            caplog.clear()
+            await commands.look(copy)
+            assert "splitledger remove" not in caplog.text
 
 
 @pytest.mark.parametrize("retried_by", [None, "itself", "another"])
@@ -118,3 +124,43 @@ def test_a_job_is_rescued_once_the_note_of_its_removal_is_deleted(lonely, desks,
         desks.cut_off = set()
         await begins_a_change(copy)
         assert not copy.queue.first.is_removed
+
+
+@pytest.mark.parametrize("is_retried", [False, True])
+def test_an_old_backup_of_the_operators_folder_harms_no_rescued_job(lonely, desks, is_retried):
+    @played
+    async def _():
+        job, copy = await desks.all(lambda node: node.hears_of_an_offer()), lonely(OPERATOR).copy
+        restore = backed_up(desks)
+        await commands.cancel(copy, job.name)
+        await commands.remove(copy, job.name, is_confirmed=True)
+        notes = {path: path.read_bytes() for path in copy.kit.queue.glob("*.order")}
+        restore()
+        for path in notes:
+            path.unlink()
+        await desks.all(lambda node: node.hears_it_end(job.run, "broken" * is_retried))
+        if is_retried:
+            await commands.retry(copy, job.name)
+        for path, content in notes.items():
+            path.write_bytes(content)
+        await begins_a_change(copy)
+        assert not (copy.job(job.run).is_removed or copy.job(job.run).is_cancelled)
+
+
+def test_nor_does_it_need_a_server_for_a_failed_job_that_is_as_it_was_when_checked(lonely):
+    async def asks():
+        await site._prepare(closed := duty._replace(is_closed=True))
+        return "--asks" in site._arguments(closed)
+
+    site = (node := lonely(SITE)).as_site()
+    asyncio.run(node.hears("trunk-0", Close(node.first, 0, "broken", (SITE,), saved=9)))
+    duty = site._keeping(node.copy.queue.first)
+
+    @played
+    async def _():
+        (node.state / "weights").write_bytes(b"whole")
+        assert await asks()
+        await site._note_whole(duty)
+        assert not await asks()
+        (node.state / "weights").unlink()
+        assert await asks()

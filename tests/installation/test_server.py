@@ -42,6 +42,7 @@ from splitledger.protocol.queue import Queued
 from splitledger.storage import queue_log
 from splitledger.storage.files import make_folder
 from splitledger.storage.ownership import own_records
+from splitledger.storage.records import records_path
 from splitledger.trunk.share import Closing, Share
 from tests.installation.lonely import (
     SERVERS,
@@ -441,3 +442,20 @@ def test_a_damaged_record_ends_the_copy_until_it_is_fetched_again(lonely: Loneli
         copy.take(1, node.copy.queue.records[1:])
         await copy.save()
         assert Copy(node.copy.node_file).chain == node.copy.chain
+
+
+def test_a_server_names_the_files_of_a_removed_job_whose_owner_it_cannot_tell(lonely) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        model = await model_in(node.state, node.first)
+        for path in node.state / "owner", records_path(node.state):
+            path.write_bytes(bytes(path.stat().st_size))
+        await node.hears_that_first_has_finished()
+        await node.hears(OPERATOR, Removed(node.first, 0))
+        await (server := server_of(node))._see_to_duties()
+        assert model.exists() and str(node.state) in server._describe_leftovers()
+        shutil.rmtree(node.state)
+        server._emptied_s.clear()
+        await server._see_to_duties()
+        assert not server._describe_leftovers()

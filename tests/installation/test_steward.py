@@ -8,6 +8,7 @@ import pytest
 from splitledger.config.folder import OPERATOR
 from splitledger.console.terminal import jobs as shown
 from splitledger.installation import rulings, steward
+from splitledger.installation.duties import Duty
 from splitledger.protocol.entries import Order, Retire, Stop, StopWaiting
 from splitledger.protocol.notices import (
     Answer,
@@ -17,6 +18,7 @@ from splitledger.protocol.notices import (
     Grown,
     LeftOut,
     Offer,
+    Open,
     Plan,
     ServerReport,
     SiteReport,
@@ -289,3 +291,34 @@ def test_no_job_passes_one_whose_code_is_on_its_way(lonely: Lonelies, monkeypatc
         node.contacts._fetch_code_from, meanwhile = fetch, []
         await node.contacts.fetch_code(earlier.plan, node.state)
         assert meanwhile == [None] * 3 and own._next_job() is later
+
+
+@pytest.mark.parametrize("may_change_best", [False, True])
+def test_a_finished_job_does_not_fail_when_its_servers_then_keep_stopping(lonely, may_change_best):
+    """Unless its best epoch is still to be chosen, which `retry` then lets it do."""
+
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        for server in "trunk-0", "trunk-1":
+            await node.hears(server, ServerReport(node.first, 0, 0, "broken"))
+        status = training(SITE, finished=True, settled=False, cancelled=False)
+        status.may_change_best, status.snapshots = may_change_best, [mock.Mock(epochs=())]
+        ended, _ = await watched(node, status, None, None)
+        assert bool(ended.failure) == may_change_best != ended.has_final_snapshot
+
+
+def test_a_hospital_that_one_job_has_retired_can_begin_another(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        site = (node := lonely(SITE)).as_site()
+        await node.hears_that_first_has_finished()
+        left, later = [await node.answers(await node.hears_of_an_offer(), "approved") for _ in "ab"]
+        await node.hears_it_open(left.run)
+        await site._report_retirements()
+        assert not node.copy.queue.ready
+        await site._finish(Duty(left.run, left.attempt), is_retired=True)
+        await site._report_retirements()
+        assert [job.run for job in node.copy.queue.ready] == [later.run]
+        await node.hears("trunk-0", Open(later.run, later.attempt, 1))
+        assert [duty.run for duty in site._duties()] == [later.run]

@@ -292,3 +292,22 @@ def test_nor_does_the_policy_approve_such_a_job_while_the_command_declines(
             await site._answer()
         heir = node.copy.job(run)
         assert (heir.approved, heir.declined) == (set(), {SITE})
+
+
+@pytest.mark.parametrize("has_the_ledger", [False, True])
+def test_one_honest_server_tells_a_site_of_its_withdrawal_though_the_others_outvote_it(
+    lonely: Lonelies, desks: Desks, has_the_ledger: bool
+) -> None:
+    """A liar has misled the other two as they caught up, and their queue has grown since."""
+
+    @played
+    async def _() -> None:
+        await commands.decline((node := lonely(SITE)).copy, "first")
+        shutil.rmtree(node.copy.kit.queue)
+        for misled in (desks.nodes[name].copy for name in SERVERS[1:]):
+            misled.take(0, misled.queue.records[:-1])
+        await desks.all(lambda server: server.hears_of_an_offer())
+        desks.down = {"trunk-0"}
+        assert (await awaited_by(node)).startswith("trunk-0")
+        desks.down, desks.cut_off = set(), set() if has_the_ledger else {"trunk-0"}
+        assert await awaited_by(node) and SITE in node.copy.queue.first.declined

@@ -32,6 +32,7 @@ from splitledger.protocol.queue import Queued
 from splitledger.storage.files import read_line, with_checksum
 
 ALL_LABELS = "all labels"  # of a job that names no findings
+_FOR_GOOD = b"declined"  # in the note that the site was never in the first job
 _BUILDING_S = 120.0  # for which an answer waits. The job's own process waits without a limit.
 
 
@@ -141,7 +142,7 @@ def require_within_total(copy: Copy, job: Queued, policy: Policy) -> None:
     The site gets that share back by declining the job.
     """
     gate.require_own_policy(_kit_now(copy))
-    _note_unjoined_first(copy)
+    _note_unjoined_first(copy, policy)
     if (most := policy.max_total_label_epsilon) is None:
         return
     total, finding = _most_spent_with(copy, job, policy)
@@ -163,17 +164,17 @@ def _most_spent_with(copy: Copy, job: Queued, policy: Policy) -> tuple[float, st
 
 def _counted_with(copy: Copy, job: Queued, policy: Policy) -> list[Queued]:
     """Returns the job, and every other in which something has left the site or may yet leave."""
-
-    def may_yet_run(other: Queued) -> bool:
-        if other.is_first:  # which nobody was asked to approve
-            try:
-                require_terms(copy, other, policy)
-            except BadInputError:
-                return False
-        return not (other.stays_away(copy.config.name) or (other.is_first and other.is_over))
-
     others = (each for each in approved_jobs(copy) if each.run != job.run)
-    return [job, *(each for each in others if may_have_run(copy, each) or may_yet_run(each))]
+    return [job, *(e for e in others if may_have_run(copy, e) or _may_yet_run(copy, e, policy))]
+
+
+def _may_yet_run(copy: Copy, job: Queued, policy: Policy) -> bool:
+    if job.is_first:  # which nobody was asked to approve
+        try:
+            require_terms(copy, job, policy)
+        except BadInputError:
+            return False
+    return not (job.stays_away(copy.config.name) or (job.is_first and job.is_over))
 
 
 def doubt_about_total(contacts: Contacts, policy: Policy) -> str:
@@ -271,29 +272,28 @@ def may_have_run(copy: Copy, job: Queued) -> bool:
 
 def _was_never_in_first(copy: Copy) -> bool:
     """By its credentials and by the queue, so that neither an old disk nor a server can fake it."""
-    first = copy.queue.first
-    if read_line(_unjoined(copy)) in (_absence(copy), b"attempt %d" % first.attempt):
-        return True
-    has_finished = first.has_final_snapshot and copy.config.name in first.hospitals
-    return not (copy.has_joined or copy.had_another_secret or has_finished)
+    first, name = copy.queue.first, copy.config.name
+    has_finished = first.has_final_snapshot and name in first.hospitals
+    may_have_joined = copy.has_joined or copy.had_another_secret or has_finished
+    if (noted := read_line(_unjoined(copy))) and noted != _FOR_GOOD and name in first.approved:
+        return name in first.declined and not may_have_joined  # as it has set out to join after all
+    return bool(noted) or not may_have_joined
 
 
-def _note_unjoined_first(copy: Copy) -> None:
+def has_noted_absence(copy: Copy) -> bool:
+    return bool(read_line(_unjoined(copy)))
+
+
+def _note_unjoined_first(copy: Copy, policy: Policy) -> None:
     """Once the site joins another job, nothing else shows that it was never in the first."""
-    first = copy.queue.first
-    has_left = first.is_over or first.stays_away(copy.config.name)
-    if has_left and _was_never_in_first(copy) and read_line(_unjoined(copy)) != _absence(copy):
-        write_private(_unjoined(copy), with_checksum(_absence(copy)))
+    how = _FOR_GOOD if copy.config.name in copy.queue.first.declined else b"so far"
+    is_news = _was_never_in_first(copy) and read_line(_unjoined(copy)) != how
+    if is_news and not _may_yet_run(copy, copy.queue.first, policy):
+        write_private(_unjoined(copy), with_checksum(how))
 
 
 def _unjoined(copy: Copy) -> Path:
     return copy.credentials.enrolment / "unjoined-first"
-
-
-def _absence(copy: Copy) -> bytes:
-    """Says how the site is out of the first job. Unless it has declined, `retry` may end that."""
-    first = copy.queue.first
-    return b"declined" if copy.config.name in first.declined else b"attempt %d" % first.attempt
 
 
 def spent(copy: Copy, jobs: Iterable[Queued]) -> dict[str, float]:

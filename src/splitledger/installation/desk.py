@@ -153,7 +153,7 @@ class Desk:
             saved=self.saved,
             waiting=words[:MAX_WAITING_CHARACTERS],
             revoked=copy.revoked,
-            withdrawals=self._withdrawals_for(channel.peer),
+            withdrawals=self._withdrawals_for(channel.peer, agrees()),
             unheard_s=self._unheard_s() if role_of(channel.peer) == "trunk" else {},
             generation=copy.queue.generation,
             read_to=scribe.position * agrees(),
@@ -164,8 +164,11 @@ class Desk:
     def _unheard_s(self) -> dict[str, int]:
         return {site: int(now_s() - at_s) for site, at_s in self._called_s.items()}
 
-    def _withdrawals_for(self, caller: str) -> list[tuple[str, Answer]]:
+    def _withdrawals_for(self, caller: str, agrees: bool) -> list[tuple[str, Answer]]:
+        """A site whose copy differs may go by a liar's queue, so it is told all its own answers."""
         held = self.withdrawals.held
+        if role_of(caller) == "hospital" and not agrees:
+            held += [each for job in reversed(self._copy.queue.jobs) for each in job.answers]
         return [e for e in held if caller == e[0] or role_of(caller) == "operator"][:MOST_HELD]
 
     async def _take(self, channel: Channel, told: Notice | SiteNotice) -> None:

@@ -36,6 +36,7 @@ from splitledger.installation.folders import folder_of, lay_out, state_of
 from splitledger.outcomes import Outcome, outcome_of
 from splitledger.protocol.notices import Inheritance
 from splitledger.protocol.queue import Queued
+from splitledger.storage.ownership import has_an_unknown_owner
 from splitledger.transport.upkeep import keep_up
 
 log = logging.getLogger(__name__)
@@ -72,6 +73,7 @@ class Node:
         self._given_up: set[Duty] = set()
         self._failed_s: dict[str, float] = {}  # when, of the jobs that have ended
         self._emptied_s: dict[str, float] = {}  # when last, of the jobs that are removed
+        self._leftovers: dict[str, Path] = {}  # the folders of those that may not be emptied
         self._told: dict[str, str] = {}  # the last thing that was logged of each matter
         self._waits = Waits()
         self._lacking: dict[str, float] = {}  # by run: how long its next turn at refilling is
@@ -98,7 +100,7 @@ class Node:
 
         through = contacts.revoked if self._role == "hospital" else None
         try:
-            with self._waits.on(self._describe_repairs):
+            with self._waits.on(self._describe_repairs), self._waits.on(self._describe_leftovers):
                 await race(once_started(), keep_up(contacts.network, self._waits, through), *beside)
         finally:
             await stop(*self._children.values())
@@ -198,11 +200,24 @@ class Node:
             if job.is_removed and self._role != "hospital" and is_due:  # a disk may come back
                 try:
                     await asyncio.to_thread(removal.at_a_server, self._copy, job)
+                    state = state_of(self._copy, job)
+                    if await asyncio.to_thread(has_an_unknown_owner, state):
+                        self._leftovers[job.name] = state
+                    else:
+                        self._leftovers.pop(job.name, None)
                     self._emptied_s[job.run] = now_s()
                 except OSError as error:
                     errors.append(error)
         if errors:
             raise errors[0]
+
+    def _describe_leftovers(self) -> str:
+        """The folder may be a wrong disk, with the only copy of another run's model."""
+        return "; ".join(
+            f"a person to delete the files of the removed job {name} in {state}, which are too "
+            "damaged to show whose they are"
+            for name, state in self._leftovers.items()
+        )
 
     def _ends_with(self, duty: Duty) -> bool:
         """Says whether `start` exits with the status of this duty's process."""

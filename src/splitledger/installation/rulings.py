@@ -75,6 +75,8 @@ def ended(
 ) -> Close:
     if job.finished and job.finished.close and not has_final_snapshot:
         return replace(job.finished.close, turn=job.turn)  # no later error can fail it
+    if status and status.finished and not status.may_change_best:  # likewise
+        failure, has_final_snapshot = failure_in(status), True
     sites = unretired(status) if status else job.job.hospitals
     hospitals = tuple(site for site in sites if has_final_snapshot or not job.stays_away(site))
     known, saved = (tuple(status.saved_by_hospital), status.saved) if status else ((), 0)

@@ -63,6 +63,7 @@ class Site(Node):
         self._mirrored: dict[str, tuple[set[str], float]] = {}  # its files, and when to look again
         self._sealed: dict[str, tuple[object, float]] = {}  # by run: as it stood, and until when
         self._awaiting: set[str] = set()  # the runs for which the job of their start is refilled
+        self._unasked: set[str] = set()  # runs that are as last checked, while no server answers
         self._allowed_pruning: dict[str, bool] = {}  # by run: without a mirror, when last seen
         self._sealing = asyncio.Lock()  # as `start` also seals before it exits
         self._twins = Twins(copy, contacts)
@@ -126,7 +127,8 @@ class Site(Node):
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         talking = self._contacts.keep_comparing, self._twins.announce, self._hand_in_answers
         upkeep = self._note_addresses, self._check_mirrors, self._seal_models, self._renew_waivers
-        return [*super()._chores(), *talking, self._answer, *upkeep, self._exit_once_all_is_kept]
+        answering = self._answer, self._report_retirements
+        return [*super()._chores(), *talking, *answering, *upkeep, self._exit_once_all_is_kept]
 
     def _ends_with(self, duty: Duty) -> bool:
         return duty.share == _OF_START
@@ -240,10 +242,14 @@ class Site(Node):
         One server's word ends a job, and the site may then still share a score.
         """
         if duty.is_unfinished:  # it needs neither the code nor consent, as it computes nothing
-            lay_out(self._copy, self._job(duty))
+            state, kept = self._state_of(self._job(duty)), duty._replace(is_closed=False)
+            self._unasked.discard(duty.run)
+            is_alone = not self._contacts.current
+            if is_alone and await asyncio.to_thread(keeping.is_whole, state, kept):
+                self._unasked.add(duty.run)
             return ""
         if self._ends_with(duty):  # whoever types `start` consents anew, so it waits for no server
-            return await super()._prepare(duty)
+            return await self._enter_late(self._job(duty)) or await super()._prepare(duty)
         may_tell = not (job := self._job(duty)).is_over or policy_of(self._copy).share_scores
         only_rebuilds = isinstance(duty.share, int) and self._name not in job.declined
         consents = only_rebuilds or self._takes_part_in(job)
@@ -263,7 +269,21 @@ class Site(Node):
             if awaited := self._check_secret(job):
                 return awaited
             consent.require_within_total(self._copy, job, policy_of(self._copy))
-        return await super()._prepare(duty)
+        return await self._enter_late(job) or await super()._prepare(duty)
+
+    async def _enter_late(self, job: Queued) -> str:
+        """A site that has noted that it was never in the first job takes that back in the queue.
+
+        A backup with that note could otherwise hide what the site is about to spend.
+        """
+        copy = self._copy
+        if not job.is_first or job.is_over or not consent.has_noted_absence(copy):
+            return ""
+        if (self._name, approval := consent.answer(copy, job, "approved")) in job.answers:
+            return ""
+        consent.require_acceptable(copy, job, policy_of(copy))
+        is_told = await self._contacts.say(approval) and await self._contacts.confirm()
+        return "" if is_told else f"the ledger to record that this site joins job {job.name}"
 
     async def _inherit(self, duty: Duty, start: Inheritance, heir: Credentials) -> str:
         """Copies the sealed model. If that is lost, it waits while the earlier job is mended."""
@@ -365,14 +385,23 @@ class Site(Node):
         may_have_trained = job.saved or lay_out(self._copy, job).history_path.exists()
         if job.is_removed or self._name in job.declined or not may_have_trained:
             return []
-        return ["--asks"]
+        return [] if job.run in self._unasked else ["--asks"]
 
     async def _report(self, duty: Duty, error: str) -> None:
         """The error itself may name a study, and stays here."""
         if not duty.is_closed and (error or self._job(duty).site_is(self._name, "failing")):
             await self._say(duty, "failing" if error else "running")
 
-    async def _say(self, duty: Duty, says: Literal["running", "failing", "done"]) -> bool:
+    async def _report_retirements(self) -> None:
+        """Only the job's log has them, and the queue would keep the site from its next job."""
+        for job in self._copy.queue.open:
+            is_due = (duty := Duty(job.run, job.attempt)) in self._given_up and not job.is_first
+            if is_due and not await self._say(duty, "retired"):
+                await asyncio.sleep(10 * LOOK_S)
+
+    async def _say(
+        self, duty: Duty, says: Literal["running", "failing", "done", "retired"]
+    ) -> bool:
         """Returns whether the queue has heard it, or need not."""
         job = self._job(duty)
         if job.is_over or job.site_is(self._name, says):

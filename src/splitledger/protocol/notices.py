@@ -146,7 +146,7 @@ class SiteReport(Tagged, frozen=True):
     run: RunId
     attempt: Count
     turn: Count
-    says: Literal["running", "failing", "done"]
+    says: Literal["running", "failing", "done", "retired"]
 
 
 class Serving(Tagged, frozen=True):

@@ -131,8 +131,11 @@ class Queued:
     def excludes(self, other: "Queued") -> bool:
         """Says whether the two cannot be open together. A hospital is in one job at a time."""
         shared = (site for site in self.job.hospitals if site in other.job.hospitals)
-        share_a_site = any(self.takes_part(site) and other.takes_part(site) for site in shared)
+        share_a_site = any(self._occupies(site) and other._occupies(site) for site in shared)
         return share_a_site or self.needs_the_servers or other.needs_the_servers
+
+    def _occupies(self, site: str) -> bool:
+        return self.takes_part(site) and not self.site_is(site, "retired")
 
     @property
     def has_no_site(self) -> bool:

@@ -49,10 +49,18 @@ def server_of(run: str) -> str:
 
 def owned_by(state: Path, owner: str) -> list[Path]:
     """All that the owner has written there. What names the owner comes last."""
-    path = state / "owner"
-    if (_owner_on_record(state) or (read_line(path) or b"").decode()) != owner:
+    if _owner_of(state) != owner:
         return []
-    return [*written_in(state), *filter(Path.exists, [path])]
+    return [*written_in(state), *filter(Path.exists, [state / "owner"])]
+
+
+def has_an_unknown_owner(state: Path) -> bool:
+    """Says whether a node has written there, but all that named that node is damaged."""
+    return bool(written_in(state)) and not _owner_of(state)
+
+
+def _owner_of(state: Path) -> str:
+    return _owner_on_record(state) or (read_line(state / "owner") or b"").decode()
 
 
 def written_in(state: Path) -> list[Path]:

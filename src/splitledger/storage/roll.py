@@ -1,12 +1,14 @@
 """The file by which `serve` or `run` tells a trunk server's process which hospitals run."""
 
 import contextlib
+import os
 from pathlib import Path
 
 import msgspec
 
 from splitledger.protocol.sightings import Roll
-from splitledger.storage.files import write_durably
+
+_ROOM_BYTES = 1 << 14
 
 
 def read_roll(folder: Path) -> Roll:
@@ -16,5 +18,13 @@ def read_roll(folder: Path) -> Roll:
 
 
 def write_roll(folder: Path, roll: Roll) -> None:
-    if read_roll(folder) != roll:
-        write_durably(folder / "roll", msgspec.json.encode(roll))
+    """Writes in place, which a full disk allows. An old roll is worse than none."""
+    if (path := folder / "roll").exists() and read_roll(folder) == roll:
+        return
+    try:
+        with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+            size_bytes = max(_ROOM_BYTES, path.stat().st_size)
+            os.pwrite(file.fileno(), msgspec.json.encode(roll).ljust(size_bytes), 0)
+    except OSError:
+        path.unlink(missing_ok=True)
+        raise
