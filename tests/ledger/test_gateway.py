@@ -8,6 +8,7 @@ import pytest
 
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
 from tests.ledger.rig import waited
+from tests.simulation.world import Process, World
 
 
 class LaggingLeader(Gateway):
@@ -55,3 +56,19 @@ async def test_closing_during_a_look_up_fails_the_call_and_cancels_nobody(is_can
                 calling.cancel()
     with pytest.raises(asyncio.CancelledError if is_cancelled else MemberError):
         await calling
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_a_change_that_met_another_members_is_given_up_but_a_slow_one_is_not(is_dropped) -> None:
+    async def call(path: str, *_: object) -> mock.Mock:
+        await asyncio.sleep(0.01 if is_dropped else 2)
+        if is_dropped and path != "kv/deleterange":
+            await asyncio.sleep(3600)
+        return mock.Mock()
+
+    (gateway := Gateway(mock.Mock(), "a:1"))._call = call
+    task = (process := Process(world := World(0), "ledger-0")).create_task(gateway.remove(1))
+    world.run(task.done)
+    error, took_s = task.exception(), world.now_s
+    process.unwind()
+    assert isinstance(error, MemberError) == is_dropped == (took_s < 1)

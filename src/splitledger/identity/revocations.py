@@ -94,7 +94,7 @@ class Revocations:
         self.core, self.edge = lists_of(credentials)
         self.succession = Succession(credentials.core_authority, credentials.generation)
         self._on_news = on_news
-        self._saved = Signal()
+        self._saved, self._heard = Signal(), Signal()
         self._saving = asyncio.Lock()
         self._unsaved: dict[RevokedList | Succession, int] = {}  # with the failed writes
         self.told_by: dict[str, float] = {}  # when this process last took each node's lists
@@ -113,6 +113,9 @@ class Revocations:
     async def until_later_than(self, number: int, is_ending: bool) -> None:
         """Waits for news of the ledger's generation."""
         await self._saved.until(lambda: self.generation.rank > (number, is_ending))
+
+    async def until_core_differs_from(self, content: bytes) -> None:
+        await self._heard.until(lambda: self.core.content != content)
 
     def include(self, certificate: Certificate) -> bool:
         return certificate.serial in self.core.serials or certificate.serial in self.edge.serials
@@ -136,6 +139,7 @@ class Revocations:
 
     def _note_news(self, own: RevokedList | Succession) -> None:
         self._unsaved[own] = 0
+        self._heard.notify()
         self._on_news()
 
     async def _save_and_tell(self) -> None:
@@ -162,6 +166,7 @@ class Revocations:
         """Another process of this node may have had news."""
         for own in self.core, self.edge:
             if own.read_again():
+                self._heard.notify()
                 self._on_news()
 
     async def answer(self, channel: Channel, opening: AskRevoked | SwapRevoked | Revoked) -> None:

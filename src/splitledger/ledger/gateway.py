@@ -17,6 +17,7 @@ import msgspec
 from aiohttp.abc import AbstractResolver, ResolveResult
 from msgspec import Struct
 
+from splitledger.concurrency import race
 from splitledger.ledger.layout import (
     BOOTSTRAP_KEY,
     BOOTSTRAP_REVISION,
@@ -30,6 +31,7 @@ from splitledger.transport.routes import Names
 
 Reply = TypeVar("Reply")
 
+_OVERTAKING_WRITES, _OVERTAKING_APART_S = 3, 0.25
 _SYNCS = re.compile(
     rb"\netcd_disk_wal_fsync_duration_seconds_sum ([\d.e+-]+)\n\w+_count ([\d.e+]+)"
 )
@@ -255,9 +257,18 @@ class Gateway:
 
         etcd answers a change just before its Raft counts that as applied. Raft drops another that
         comes in between, and etcd never answers it. A write commits only after that moment.
+
+        Another member's change may still come in between. Later writes then overtake this one.
         """
+
+        async def until_overtaken() -> Reply:
+            for _ in range(_OVERTAKING_WRITES):
+                await asyncio.sleep(_OVERTAKING_APART_S)
+                await self.probe()
+            raise MemberError(f"{self.address}: it has dropped a change of members")
+
         await self.probe()
-        return await self._call(f"cluster/member/{change}", request, kind)
+        return await race(self._call(f"cluster/member/{change}", request, kind), until_overtaken())
 
     async def _call(self, path: str, request: object, kind: type[Reply]) -> Reply:
         with _as_member_error(self.address):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import logging
+import os
 import re
 import shutil
 import socket
@@ -12,10 +13,12 @@ from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
+from splitledger.concurrency import stop
 from splitledger.config.job import MEMBERS
 from splitledger.config.node import NodeConfig, split_address
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials
+from splitledger.identity.revocations import Revocations
 from splitledger.ledger.member.pace import Pace
 from splitledger.process import dying_with_us
 
@@ -105,7 +108,6 @@ def flags(config: NodeConfig, folder: Path, cluster: Cluster) -> dict[str, objec
         "trusted-ca-file": credentials.core_authority,
         "client-cert-auth": "true",
     }
-    revoked = credentials.core_revoked  # etcd reads this, and its certificate, at every handshake
     return {
         "name": config.name,
         "data-dir": folder,
@@ -118,8 +120,6 @@ def flags(config: NodeConfig, folder: Path, cluster: Cluster) -> dict[str, objec
         "initial-cluster-token": cluster.token or "joining",
         **tls,
         **{f"peer-{flag}": value for flag, value in tls.items()},
-        "client-crl-file": revoked,
-        "peer-crl-file": revoked,
         # Behind a relay or NAT a peer's address is not the one in its certificate.
         "experimental-peer-skip-client-san-verification": "true",
         "election-timeout": round(1000 * cluster.pace.election_s),
@@ -129,7 +129,33 @@ def flags(config: NodeConfig, folder: Path, cluster: Cluster) -> dict[str, objec
 
 @contextlib.asynccontextmanager
 async def running(
-    program: Path, settings: Mapping[str, object]
+    program: Path, settings: Mapping[str, object], revocations: Revocations
+) -> AsyncIterator[asyncio.subprocess.Process]:
+    """etcd reads the revocation list at every handshake: from memory, as a disk may refuse it."""
+
+    def write_list() -> bytes:
+        os.pwrite(revoked.fileno(), content := revocations.core.content, 0)  # a list only grows
+        return content
+
+    async def keep_writing(written: bytes) -> None:
+        while True:
+            await revocations.until_core_differs_from(written)
+            written = write_list()
+
+    with os.fdopen(os.memfd_create("revoked"), "wb") as revoked:
+        path = f"/proc/self/fd/{revoked.fileno()}"
+        settings = {**settings, "client-crl-file": path, "peer-crl-file": path}
+        writing = asyncio.create_task(keep_writing(write_list()))
+        try:
+            async with _child(program, settings, revoked.fileno()) as process:
+                yield process
+        finally:
+            await stop(writing)
+
+
+@contextlib.asynccontextmanager
+async def _child(
+    program: Path, settings: Mapping[str, object], descriptor: int
 ) -> AsyncIterator[asyncio.subprocess.Process]:
     """etcd stays in our process group, so that a signal to the group reaches both."""
     process = await asyncio.create_subprocess_exec(
@@ -138,6 +164,7 @@ async def running(
         stdin=subprocess.DEVNULL,
         stderr=subprocess.PIPE,
         env={"GOMAXPROCS": "2"},  # and none of the ETCD_* or proxy settings of whoever started us
+        pass_fds=[descriptor],
         preexec_fn=dying_with_us(),
     )
     assert process.stderr is not None

@@ -248,7 +248,8 @@ class _Member:
             log.info("joining the ledger as a learner")
             self._say_waiting("its etcd to catch up with the others")
         self._pace, folder = cluster.pace, await self._at_disk.run(self._disk.fresh_folder)
-        async with etcd.running(self._program, etcd.flags(self._config, folder, cluster)) as child:
+        flags = etcd.flags(self._config, folder, cluster)
+        async with etcd.running(self._program, flags, self._trust.revocations) as child:
 
             async def exited() -> str:
                 status = await child.wait()
