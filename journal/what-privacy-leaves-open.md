@@ -8,4 +8,3 @@ These stay, for the reasons given. We weighed the options by reasoning, and buil
 | A lying server reads one held-out label from each shared score. | Nothing is shared by default, and it takes a server that computes dishonestly. A score against randomised labels would close it. But with 1,000 held-out studies, a prevalence of 2% and ε = 2, we calculate a standard error of 0.2 for its AUROC, so it could choose no epoch. |
 | A server can follow the head's weights. | The head learns only from what the server already has. The attack that knows the head reaches [exactly the bound of ε](label-protection.md), and no more. A secret start for the head cost accuracy, and a few known labels undid it. |
 | A job can name any column as a finding, or one column by two names. | A person approves each job's findings, or the policy lists them by name. The first job's findings are in the kit that the hospital chooses to start. Identifiers are refused. |
-| A hospital that replaces its node file with the operator's takes on any `[policy]` in it. | `provision` writes none, and the guide now has a hospital copy only the lists of servers and zones. A replaced file looks like an edited one. A seal in the file would tell them apart, but would refuse every script that writes the file anew. |

@@ -11,9 +11,11 @@ import pytest
 from msgspec.structs import replace
 
 from splitledger import train
+from splitledger.audit.egress import summarise_all
 from splitledger.audit.sources.feed import Feed
+from splitledger.cli import nodes
 from splitledger.concurrency import Waits
-from splitledger.config.files import read_toml, write_toml
+from splitledger.config.files import as_toml, read_toml, write_toml
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import Disks
 from splitledger.config.network import NetworkChoice
@@ -29,7 +31,7 @@ from splitledger.hospital.rewinding import rewind
 from splitledger.identity.new_kits import RISKS_IN_SCANS, require_as_provisioned
 from splitledger.installation import commands, consent
 from splitledger.installation.copy import Copy
-from splitledger.installation.folders import lay_out
+from splitledger.installation.folders import folder_of, lay_out, policy_of
 from splitledger.learning.network.building import BuiltNetwork
 from splitledger.learning.network.origin import is_bottom_known
 from splitledger.learning.network.user_code import code_digest
@@ -331,3 +333,81 @@ def test_a_job_stays_spent_if_its_folder_and_the_servers_forget_it(site: Site) -
         assert not consent.may_have_run(site.copy, job)
         asyncio.run(record.note(mock.Mock(kind=kind)))
     assert consent.may_have_run(site.copy, site.says(job, "declined"))
+
+
+@pytest.mark.parametrize("kind", ["Activations", "FeatureGradient"])
+def test_egress_misses_the_deleted_record_of_a_job_that_has_no_model(site: Site, kind) -> None:
+    config = lay_out(site.copy, job := site.approves(SAFE))
+    assert not summarise_all(site.kit.root, None)[SITE].problems
+    record = gate.Gate(config, config.own_job()).guarding(mock.AsyncMock(), Waits())
+    asyncio.run(record.note(mock.Mock(kind=kind)))
+    shutil.rmtree(folder_of(site.copy, job).root)
+    [problem] = summarise_all(site.kit.root, None)[SITE].problems
+    assert problem == f"the record of job {job.run} is missing"
+
+
+def test_a_new_total_stops_the_first_job_if_another_has_taken_its_share(tmp_path: Path) -> None:
+    lines = "studies = [4]", "trunk_servers = 2", "batch_size = 2", "epochs = 9000"
+    with Kits(tmp_path, *lines, SAFE) as kits:
+        kits.provision("--trial")
+        copy = Copy(RunFolder(kits.kit(SITE)).node_file(SITE))
+        plan = Plan(copy.config.run, "later", f"studies = [8]\n{SAFE}", "stand-in", {}, {})
+        copy.answers.add(consent.answer(copy, Queued(plan.run, plan.job, plan), "approved"), plan)
+        copy.answers.store()
+        kits.start(*kits.job.nodes)
+        kits.until_more_saved(SITE)
+        kits.edit(SITE, "[policy]", "[policy]\nmax_total_label_epsilon = 1.5")
+        assert kits.processes[SITE].wait(120) == 2
+        assert "would spend epsilon 2" in kits.said_by(SITE)
+
+
+def has_started(site: Site) -> None:
+    quiet = mock.patch.multiple(nodes, start_logging=mock.DEFAULT, adopt=mock.DEFAULT)
+    with quiet, nodes._started("hospital", site.kit.root, "text"):
+        pass
+
+
+def takes_the_operators_file(site: Site, real: Kits, **keys: object) -> None:
+    theirs = read_toml(RunFolder(real.kit("hospital-1")).node_file("hospital-1"), NodeConfig)
+    text = as_toml(replace(theirs, servers={"trunk-7": "new:1"}, **keys))
+    site.kit.node_file(SITE).write_bytes(text.replace(b"hospital-1", SITE.encode()))
+
+
+@pytest.mark.parametrize(
+    "planted",
+    [
+        {"policy": replace(WILLING, answer_automatically=True)},
+        {"policy": replace(WILLING, max_label_epsilon=None)},
+        {"policy": replace(WILLING, model_code=("0" * 32,)), "own_mark": "a guess"},
+        {"scans": Scans(dataset="theirs:studies")},
+        {"policy_from": "../network/terms.toml"},
+        {"mirror": "/dev/shm"},
+    ],
+)
+def test_a_node_file_from_elsewhere_changes_no_setting_of_the_hospital(site, real, planted) -> None:
+    has_started(site)
+    config = lay_out(site.copy, site.approves(SAFE))
+    running = gate.Gate(config, config.own_job())
+    takes_the_operators_file(site, real, **{"policy": WILLING} | planted)
+    assert "own_mark" in running._try_to_read() and running.policy == config.policy
+    for place in site.kit.root, Path(config.read_from):
+        with pytest.raises(BadInputError, match=f"`{max(planted)}"):
+            load_kit(place)
+    with pytest.raises(BadInputError, match="own_mark") as refusal:
+        policy_of(site.copy)
+    mark = str(refusal.value).split('"')[-2]
+    takes_the_operators_file(site, real, **{"policy": WILLING} | planted | {"own_mark": mark})
+    assert policy_of(site.copy) == planted.get("policy", WILLING)
+
+
+@pytest.mark.parametrize("is_from_a_template", [False, True])
+def test_a_hospital_may_copy_its_own_settings_into_a_new_file(site, real, is_from_a_template):
+    if is_from_a_template:
+        takes_the_operators_file(site, real, policy=WILLING)
+    has_started(site)
+    looser = replace(WILLING, share_scores=True)
+    if not is_from_a_template:
+        site.sets(looser)
+        assert policy_of(site.copy) == looser
+    takes_the_operators_file(site, real, policy=looser)
+    assert load_kit(site.kit.root).policy == looser

@@ -15,6 +15,7 @@ from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.node import NodeConfig, load_node, role_of
 from splitledger.errors import BadInputError
 from splitledger.hospital.egress import Line, TornError, is_begun, read_record
+from splitledger.hospital.gate import runs_with_traces
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import Saved
 from splitledger.protocol.ports import DamagedError, HistoryLine
@@ -75,6 +76,7 @@ def summarise_all(place: Path, seal: str | None) -> dict[str, Summary]:
 
 def _sum_up_kit(summary: Summary, node: NodeConfig, log: Log | None, seal: str) -> None:
     """Each later job has records of its own, in its folder."""
+    trained = runs_with_traces(Credentials(Path(node.credentials)))  # first, as a job may begin
     own, *others = seal.split(_BETWEEN_JOBS)
     sought = {run: seals for run, _, seals in (each.partition(_AFTER_JOB) for each in others)}
     summary.seal = _sum_up(summary, node, log, own)
@@ -88,10 +90,6 @@ def _sum_up_kit(summary: Summary, node: NodeConfig, log: Log | None, seal: str) 
             summary.seal += f"{_BETWEEN_JOBS}{job.run}{_AFTER_JOB}{seals}"
         if is_begun(job.egress_path):
             recorded.add(job.run)
-    # The kit keeps each job's model with its credentials, also if the job's folder is gone.
-    trained = {
-        path.name.partition(".")[0] for path in files_in(Path(node.credentials), "*.model-*")
-    }
     for run in sorted(trained - recorded | sought.keys()):
         summary.problems.append(f"the record of job {run} is missing")
 

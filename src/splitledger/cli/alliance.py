@@ -11,6 +11,7 @@ import typer
 from splitledger.cli.arguments import AsJson, Kit, prints_aside
 from splitledger.config.folder import OPERATOR, RunFolder, load_kit, node_file_in
 from splitledger.config.node import role_of, split_address
+from splitledger.config.own_settings import add_mark
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import numerics
 from splitledger.monitoring import escaping
@@ -118,6 +119,9 @@ def request(
         require_no_lost_secret(folder, config)
     own = Credentials(Path(config.credentials))
     content = own.request(config.name)
+    if role_of(config.name) == "hospital":
+        with contextlib.suppress(OSError):  # a file that is read-only is managed by other means
+            add_mark(node_file_in(kit), config)
     write_whole(out, content)
     print(f"Send {out} to the operator. The file contains nothing secret.")
     print(

@@ -17,7 +17,8 @@ from splitledger.cli.arguments import Kit
 from splitledger.concurrency import SparingLoop, WakefulLoop, both
 from splitledger.config.folder import RunFolder, load_kit, node_file_in
 from splitledger.config.job import load_job
-from splitledger.config.node import NodeConfig, role_of
+from splitledger.config.node import NodeConfig, read_node, role_of
+from splitledger.config.own_settings import begin_noting
 from splitledger.config.timing import adopt
 from splitledger.config.versions import FIRST
 from splitledger.errors import BadInputError, FatalError
@@ -227,6 +228,7 @@ def _started(role: str, kit: Path, form: LogFormat) -> Iterator[NodeConfig]:
     adopt(load_job(Path(config.job)).timing_of_nodes)
     try:
         Credentials(Path(config.credentials)).require_valid(config.name)
+        begin_noting(path := node_file_in(kit), read_node(path))
         yield config
     except (BadInputError, FatalError) as error:
         if form == "json":

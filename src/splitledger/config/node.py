@@ -13,6 +13,7 @@ from splitledger.config.chosen import Machine
 from splitledger.config.files import Section, read_toml
 from splitledger.config.job import Job, check_members, load_job
 from splitledger.config.names import Sites, check_names, is_hospital, name_problem
+from splitledger.config.own_settings import require_own
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.config.versions import require_known_format
@@ -61,6 +62,7 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     policy: Policy | None = None  # a hospital's, or the code of a later job at a server
     policy_from: str | None = None  # in a later job's folder: the node file of the hospital's kit
     scans: Scans | None = None  # hospitals only
+    own_mark: str | None = None  # hospitals only: see `own_settings.py`
     read_from: str | None = None  # set by `load_node`, so that the policy can be read again
 
     def __post_init__(self) -> None:
@@ -110,9 +112,15 @@ class NodeConfig(Section, frozen=True, kw_only=True):
         return self.egress_path.with_suffix(".answers.log")
 
 
+def read_node(path: Path) -> NodeConfig:
+    """Reads a node file as it is written, unless it is a stranger's in a hospital's kit."""
+    require_own(path, node := read_toml(path, NodeConfig))
+    return node
+
+
 def load_node(path: Path) -> NodeConfig:
     """Reads a node file. A path in it is relative to the file."""
-    node = read_toml(path, NodeConfig)
+    node = read_node(path)
     if not role_of(node.name):
         raise BadInputError(f"{path}: `name`: {name_problem(node.name)}")
     if node.policy_from:
@@ -139,7 +147,7 @@ def _with_policy_of(path: Path, node: NodeConfig) -> NodeConfig:
     """The site's terms as they are now. Its answer to the job has settled which code may run."""
     if not path.exists():
         return node
-    kits, approved = read_toml(path, NodeConfig), (node.policy or Policy()).model_code
+    kits, approved = read_node(path), (node.policy or Policy()).model_code
     policy = msgspec.structs.replace(kits.policy or Policy(), model_code=approved)
     return msgspec.structs.replace(node, policy=policy, proxy=kits.proxy)
 

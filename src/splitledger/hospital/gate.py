@@ -17,10 +17,9 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from splitledger.concurrency import Waits
-from splitledger.config.files import read_toml
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
-from splitledger.config.node import NodeConfig, load_node
+from splitledger.config.node import NodeConfig, load_node, read_node
 from splitledger.config.policy import ACCEPT_KNOWN_BOTTOM, Policy
 from splitledger.config.timing import LOOK_S
 from splitledger.errors import BadInputError
@@ -37,7 +36,7 @@ log = logging.getLogger(__name__)
 _OF_THE_SCANS = {Activations.__name__, Propose.__name__}
 _OF_THE_LABELS = {FeatureGradient.__name__, Vote.__name__}
 _LIMITS = "policy-limits"  # with the credentials
-_SPENT = "spent"  # likewise, for each job
+_SENT, _SPENT = "sent", "spent"  # likewise, for each job: something of its scans, and of its labels
 
 
 class Gate:
@@ -52,7 +51,7 @@ class Gate:
         self._kit = _kit_of(config)
         self._withdrawal = _withdrawal_path(self._kit, config.run)
         self._stamp: object = None  # of the node file, when it was last read
-        self._has_noted = False
+        self._traces: set[str] = set()
         self._passed: set[tuple[Policy | None, bool]] = set()
 
     @property
@@ -79,13 +78,13 @@ class Gate:
         require_secret_bottoms(config, chain)
         self._passed.add(case)
 
-    def note_spending(self) -> None:
+    def leave_trace(self, what: str) -> None:
         """Leaves a trace of the job that outlasts its folder, and a restore of the servers."""
-        if not self._has_noted:
+        if what not in self._traces:
             with contextlib.suppress(OSError):  # it is tried again with the next message
-                if not has_spent(self._own, self._config.run):
-                    write_private(self._own.enrolment / f"{self._config.run}.{_SPENT}", b"")
-                self._has_noted = True
+                if not (path := self._own.enrolment / f"{self._config.run}.{what}").exists():
+                    write_private(path, b"")
+                self._traces.add(what)
 
     def as_accepted(self, job: Job) -> Job:
         """Returns the job with this hospital's own word on pruning in place of its author's."""
@@ -114,7 +113,7 @@ class Gate:
             status = (path := Path(self._kit.read_from)).stat()
             if (stamp := (status.st_ino, status.st_ctime_ns, status.st_size)) == self._stamp:
                 return ""
-            policy = read_toml(path, NodeConfig).policy
+            policy = read_node(path).policy
         except (OSError, BadInputError) as error:
             return str(error)
         self._stamp = stamp
@@ -140,13 +139,21 @@ class _Guarded:
             self._gate.require(with_labels=departure.kind in _OF_THE_LABELS)
         self._check()
         if departure.kind in _OF_THE_LABELS:
-            self._gate.note_spending()
+            self._gate.leave_trace(_SPENT)
+        elif departure.kind == Activations.__name__:
+            self._gate.leave_trace(_SENT)
         await self._record.note(departure)
 
 
 def has_spent(own: Credentials, run: str) -> bool:
     """Returns whether the credentials show that gradients have left in that job."""
     return any(files_in(own.enrolment, f"{run}.{each}") for each in (_SPENT, "model-*"))
+
+
+def runs_with_traces(own: Credentials) -> set[str]:
+    """Returns the jobs in which the credentials show that tensors have left."""
+    traces = (files_in(own.enrolment, f"*.{each}") for each in (_SENT, _SPENT, "model-*"))
+    return {path.name.partition(".")[0] for paths in traces for path in paths}
 
 
 def has_declined(config: NodeConfig) -> bool:

@@ -186,7 +186,8 @@ async def _take_part(
 
         def follow_policy() -> None:
             gate.require(with_labels=True)  # so that it ends even if it has nothing to send
-            if credentials.job and gate.policy.max_total_label_epsilon not in (None, total):
+            is_total_new = gate.policy.max_total_label_epsilon not in (None, total)
+            if is_total_new and (credentials.job or is_served):
                 raise FatalError("`policy.max_total_label_epsilon` is new, and must be checked.")
             if _acted_on(gate.policy) != _acted_on(began_with):
                 raise StartAgainError("its site's policy has changed")

@@ -85,7 +85,7 @@ def _require_no_detour(kit: RunFolder, name: str) -> None:
             "set that key, add `--used-kit`."
         )
     table = tomllib.loads(node_file.read_text("utf-8")).get("policy", {})
-    given = [f"`policy.{key}`" for key in table]
+    given = [f"`policy.{key}`" for key in table] + ["`own_mark`"] * (config.own_mark is not None)
     given += [f"`scans.{key}`" for key in RISKS_IN_SCANS if getattr(config.scans, key, False)]
     if given:
         raise BadInputError(

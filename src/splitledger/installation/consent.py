@@ -15,10 +15,9 @@ from typing import Literal
 import filelock
 from msgspec.structs import replace
 
-from splitledger.config.files import read_toml
 from splitledger.config.job import Job
 from splitledger.config.names import plain
-from splitledger.config.node import NodeConfig
+from splitledger.config.node import NodeConfig, read_node
 from splitledger.config.policy import WEAKEST_EPSILON, Policy
 from splitledger.errors import BadInputError
 from splitledger.hospital import gate, origins
@@ -100,7 +99,7 @@ def _chain(copy: Copy, job: Queued) -> list[origins.Origin]:
 
 
 def _kit_now(copy: Copy) -> NodeConfig:
-    return replace(copy.config, policy=read_toml(copy.node_file, NodeConfig).policy)
+    return replace(copy.config, policy=read_node(copy.node_file).policy)
 
 
 def require_one_secret(copy: Copy) -> None:

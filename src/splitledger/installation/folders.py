@@ -16,10 +16,10 @@ from msgspec.structs import replace
 
 from splitledger.audit.disks import read_hospital_state
 from splitledger.buffers import aligned_buffer
-from splitledger.config.files import as_toml, read_toml
+from splitledger.config.files import as_toml
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
-from splitledger.config.node import NodeConfig, load_node, role_of
+from splitledger.config.node import NodeConfig, load_node, read_node, role_of
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.errors import BadInputError
@@ -114,7 +114,7 @@ def mirror_of(copy: Copy, config: NodeConfig) -> tuple[MirrorFolder, Seals]:
 
 
 def _own_node_file(copy: Copy) -> NodeConfig:
-    return read_toml(copy.node_file, NodeConfig)
+    return read_node(copy.node_file)
 
 
 def _placed_job(plan: Plan, may_run: bool) -> Job:
@@ -161,6 +161,7 @@ def _node_file(copy: Copy, job: Queued, plan: Plan, folder: RunFolder) -> NodeCo
         mirror=own.mirror and from_here(own.mirror),
         servers=_servers_of(copy, job, plan),
         admitted={},
+        own_mark=None,
         scans=None,
     )
     if role_of(name) != "hospital":  # a server runs only the code that the sites were shown

@@ -148,7 +148,7 @@ def write_node_file(folder: RunFolder, config: NodeConfig, job: Job, is_trial: b
     if path.exists() and path.stat().st_size:
         written = read_toml(path, NodeConfig)
         # `run` finds its nodes' things by the folder's layout, so there they cannot be moved.
-        kept = ("policy", "proxy", *(() if folder.is_on_one_machine else _PLACES))
+        kept = ("policy", "proxy", "own_mark", *(() if folder.is_on_one_machine else _PLACES))
         config = replace(config, **{key: getattr(written, key) for key in kept})
         config = replace(config, scans=written.scans or config.scans)
     elif is_trial and role_of(config.name) == "hospital":
