@@ -73,17 +73,12 @@ Testers left these leads, mostly from reading the code. Each needs a reproductio
 
 | Where | What may happen |
 |---|---|
-| The queue | A finished job fails if most servers keep stopping before it closes. A hospital that `retire` took out of a later job cannot begin another until that job ends. `leave-out` frees it. A server with a full disk may never retire an absent hospital. |
-| `remove` | It leaves a server's files without a word if both its records and its file `owner` are damaged. An operator's folder that is restored with an old order may remove a job that was rescued. |
 | Full disks | A job that waits for room keeps writing empty entries, which may use up a small reserve within days. A closed job's repair ignores the running job's reserve. Replicas that were made for an absent server are never deleted. A member that has lost its state folder cannot start on a full disk. |
 | Mirrors | `approve` counts a mirror on the state disk as a second copy of the model that a job starts from. |
 | `keep_best` | The estimates of disk space leave out the extra snapshots of an absence. An absent hospital slows the others for the job's first 10 s. |
 | Restores | A hospital that was left out is never told to rewind. A server of the lost time that `recover` went without advises another `recover`. A hospital's note of its waivers is not mirrored, although a finished hospital needs it to withdraw them. |
 | Slow and cut links | A server that answers calls, but fails every pass, still gets a step from each hospital every 3 s. One of four detours cost a gap of 6 s, under load. Detours were not measured under the main job's load, and the calls of `serve` take none. |
 | Overload | The limits of L9, L18 and Q16 break at loads of over 150, and have not been timed again on a quiet machine. |
-| `start` | It may exit with "could not repair" for a sound failed job while no server answers. |
 | `run` | It exits with 1 if its terminal has closed. It does not see a systemd unit's limit on processors. |
-| The budget of ε | A retry of an unprotected first job may spend the budget of a hospital that has joined only another job. A new total limit may not be checked against other jobs while the first job runs. `egress` may omit a deleted job that has no sealed model. |
-| Certificates | A member with read-only credentials may keep admitting a revoked server. |
 | Alerts | A second job that runs side by side has none, and nor have the certificates of servers and members. |
 | Results | A protected `Regression` with a variable and 60% missing labels once had an R² of -1.3, against 0.65. With `one_model`, `[start]` and all rates at 0, the score once fell. `[start]` accepts a change from `Findings` to `Classes`. |

@@ -51,7 +51,7 @@ The journal, the docs and the tests of release 0.3.0 already knew or suspected t
 | `revoke` from an old backup misses a certificate | [Fixed](revoke-from-an-old-backup-revoked-nothing.md) for any that a server has seen |
 | A shared score tells a label | [Stays](../what-privacy-leaves-open.md) |
 | `train` runs a planted file | [Fixed](train-ran-a-file-of-the-kit.md) |
-| The operator's node file replaces the policy | [Fixed](the-operator-wrote-the-policy.md) if the policy is lost. A planted one [stays](../what-privacy-leaves-open.md). |
+| The operator's node file replaces the policy | Fixed, whether the policy is [lost](the-operator-wrote-the-policy.md) or [planted](the-operators-node-file-brought-its-policy.md) |
 | A late hostile hospital moves the trunk | A [stated limit](../../docs/explanation/privacy.md), unchanged, and not measured |
 | Reconstruction and poisoning | A [stated limit](../../docs/explanation/privacy.md), unchanged |
 
@@ -99,7 +99,7 @@ The journal, the docs and the tests of release 0.3.0 already knew or suspected t
 | A retired hospital cannot `replay` | [Fixed](a-retired-hospital-was-not-helped.md). The bound on a feed stays. |
 | Some slow nodes are not named | [Open in part](some-slow-servers-were-not-named.md) |
 | An election without a fault under ViT | Not yet looked at again |
-| Two members lose a request as they change IDs | Not yet looked at again |
+| Two members lose a request as they change IDs | Reproduced, and [fixed](etcd-dropped-a-change-of-members.md) |
 | No clear error beyond the fault model | [Fixed](a-run-waited-for-a-lost-log.md) for the servers. The members' case is a [stated limit](../../docs/explanation/ledger.md). |
 | A waiting hospital logs errors | [Fixed](a-waiting-hospital-logged-errors.md) |
 | Small faults of messages | [Fixed](status-knew-no-releases-between-jobs.md) |
