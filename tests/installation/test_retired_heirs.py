@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import shutil
+import tempfile
 from pathlib import Path
 from unittest import mock
 
@@ -191,7 +192,14 @@ def test_a_site_needs_a_second_copy_to_approve_a_job_that_starts_from_its_model(
         with pytest.raises(BadInputError, match="set `mirror`"):
             await commands.approve(copy, "another", None)
         if has == "a mirror":
-            copy.config = replace(copy.config, mirror="/mnt/share")
+            for mirror in copy.node_file.parent, "/mnt/not-mounted":
+                copy.config = replace(copy.config, mirror=str(mirror))
+                with pytest.raises(BadInputError, match="on the state folder's disk, or cannot"):
+                    await commands.approve(copy, "another", None)
+                assert not consent.may_approve(copy, heir, policy)
+            with tempfile.TemporaryDirectory(dir="/dev/shm") as apart:
+                copy.config = replace(copy.config, mirror=apart)
+                await commands.approve(copy, "another", None)
         else:
             policy = replace(policy, has_backup=True)
             with pytest.raises(FatalError, match="a backup would lack that model"):

@@ -25,7 +25,13 @@ from splitledger.identity.credentials import Credentials, write_private
 from splitledger.installation import code, consent, final_orders, offers, removal, upgrade
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
-from splitledger.installation.folders import fetch_trunk, folder_of, lay_out, policy_of
+from splitledger.installation.folders import (
+    fetch_trunk,
+    folder_of,
+    lay_out,
+    look_for_mirror,
+    policy_of,
+)
 from splitledger.monitoring.escaping import one_line
 from splitledger.operations.operator import Operator
 from splitledger.protocol.alliance import MOST_OFFERS
@@ -362,13 +368,7 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
             if not job.is_over:  # or its own log checks the secret
                 consent.require_one_secret(copy)
             consent.require_acceptable(copy, job, policy := policy_of(copy))
-            if not job.is_over and consent.lacks_a_copy_for(copy, job, policy):
-                raise BadInputError(
-                    f"Job {name} starts from this site's model of an earlier job, and could not be "
-                    f"rebuilt if that model were lost. In {copy.node_file}, set `mirror` and start "
-                    "`serve` again. Or, if you back up the credentials folder after each approval, "
-                    "set `has_backup = true` under `[policy]`. Then approve the job."
-                )
+            await _require_second_copy(copy, job)
             if doubt := consent.doubt_about_total(contacts, policy):
                 raise FatalError(f"{doubt} Run the command again when more servers answer.")
             if not await contacts.fetch_code(job.plan, folder := folder_of(copy, job).code):
@@ -384,6 +384,22 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
         copy.approval_mark(job.run).make()
         lay_out(copy, job := copy.job(job.run))
         return job
+
+
+async def _require_second_copy(copy: Copy, job: Queued) -> None:
+    if job.is_over or not consent.lacks_a_copy_for(copy, job, policy := policy_of(copy)):
+        return
+    await look_for_mirror(copy)
+    if consent.lacks_a_copy_for(copy, job, policy):
+        mirror = copy.config.mirror
+        why = f" The mirror {mirror} is on the state folder's disk, or cannot be reached."
+        raise BadInputError(
+            f"Job {job.name} starts from this site's model of an earlier job, and could not be "
+            f"rebuilt if that model were lost.{why if mirror else ''} In {copy.node_file}, set "
+            "`mirror` to a folder on another disk, and start `serve` again. Or, if you back up the "
+            "credentials folder after each approval, set `has_backup = true` under `[policy]`. "
+            "Then approve the job."
+        )
 
 
 def _require_labels_understood(copy: Copy, job: Queued) -> None:

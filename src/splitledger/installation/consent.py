@@ -25,7 +25,7 @@ from splitledger.identity.credentials import write_private
 from splitledger.installation import code
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
-from splitledger.installation.folders import folder_of, lay_out
+from splitledger.installation.folders import folder_of, has_mirror_apart, lay_out
 from splitledger.protocol.notices import Answer
 from splitledger.protocol.queue import Queued
 from splitledger.storage.files import read_line, with_checksum
@@ -131,7 +131,7 @@ def started_from(copy: Copy, job: Queued) -> Queued | None:
 
 def lacks_a_copy_for(copy: Copy, job: Queued, policy: Policy) -> bool:
     """Returns whether the job starts from a model of this site that one lost disk would destroy."""
-    has_copy = copy.config.mirror or policy.has_backup
+    has_copy = has_mirror_apart(copy) or policy.has_backup
     return bool(started_from(copy, job)) and not (has_copy or copy.credentials.is_of_a_trial())
 
 

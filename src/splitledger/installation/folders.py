@@ -22,6 +22,7 @@ from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, load_node, read_node, role_of
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
+from splitledger.config.timing import FAILING_APART_S
 from splitledger.errors import BadInputError
 from splitledger.hospital.mirror import Seals, has_finished_job
 from splitledger.hospital.state import HospitalState
@@ -111,6 +112,21 @@ def mirror_of(copy: Copy, config: NodeConfig) -> tuple[MirrorFolder, Seals]:
     disk = MirrorDisk(Path(config.state), own.mirror_note)
     files = MirrorFolder(Path(str(config.mirror)), config.run, config.name, disk)
     return files, Seals(config.run, config.name, functools.partial(private_digest, own.secret()))
+
+
+def has_mirror_apart(copy: Copy) -> bool:
+    """Whether a hospital has been seen to have a mirror that would outlast its state disk."""
+    config = copy.config
+    disk = MirrorDisk(Path(config.state), copy.credentials.mirror_note)
+    return config.mirror is not None and disk.was_found_apart(Path(config.mirror))
+
+
+async def look_for_mirror(copy: Copy) -> None:
+    """Notes on which disk the mirror is, if it answers. `serve` may not have used it yet."""
+    with contextlib.suppress(OSError):
+        async with asyncio.timeout(FAILING_APART_S):
+            if copy.config.mirror and not has_mirror_apart(copy):
+                await mirror_of(copy, copy.config)[0].names()
 
 
 def _own_node_file(copy: Copy) -> NodeConfig:

@@ -24,7 +24,7 @@ from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials, write_private
 from splitledger.installation.consent import started_from
 from splitledger.installation.copy import Copy
-from splitledger.installation.folders import lay_out, mirror_of
+from splitledger.installation.folders import has_mirror_apart, lay_out, mirror_of
 from splitledger.protocol.notices import Inheritance
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.queue import Queued
@@ -212,14 +212,16 @@ class Models:
 async def seal_start(copy: Copy, job: Queued) -> bool:
     """Returns whether a backup of the credentials would now have all that the job starts from.
 
-    A hospital that has a mirror relies on no such backup, and nor does a trial.
+    A hospital that has a mirror on another disk relies on no such backup, and nor does a trial.
     """
     start, earlier = job.plan.start, started_from(copy, job)
-    if not (start and earlier) or job.is_over or copy.config.mirror:
+    is_a_trial = copy.credentials.is_of_a_trial()  # in which one disk stands for all
+    has_mirror = copy.config.mirror if is_a_trial else has_mirror_apart(copy)
+    if not (start and earlier) or job.is_over or has_mirror:
         return True
     digest = start.parts[copy.config.name]
     model = await Models(copy, with_mirror=False)._model(earlier, start.snapshot, digest)
-    return bool(model) or copy.credentials.is_of_a_trial()
+    return bool(model) or is_a_trial
 
 
 def _parts_in(state: Path) -> list[tuple[int, bytes]]:

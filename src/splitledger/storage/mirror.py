@@ -59,6 +59,15 @@ class MirrorDisk:
     def is_shared(self, root: Path) -> bool:
         return not self._is_a_trial and root.stat().st_dev == self._state.stat().st_dev
 
+    def was_found_apart(self, root: Path) -> bool:
+        """Whether it was on another disk at the last look. A share that hangs cannot delay this."""
+        found = self._last_found()
+        return found.root == str(root) and found.is_apart
+
+    def _last_found(self) -> _Mount:
+        line = read_line(self._note)
+        return msgspec.json.decode(line, type=_Mount) if line else _Mount("", "/", False)
+
     def require_mounted(self, root: Path, to_read: bool = False) -> None:
         """Copies may be read even if the state folder has come to share their disk."""
         place = root.resolve()
@@ -73,8 +82,7 @@ class MirrorDisk:
         meant = {at: what for at, what in named.items() if not state.resolve().is_relative_to(at)}
         if bare := _unmounted(place, meant):
             raise OSError(f"the disk of {root} is not mounted at {bare}")
-        line = read_line(self._note)
-        before = msgspec.json.decode(line, type=_Mount) if line else _Mount("", "/", False)
+        before = self._last_found()
         if before == _Mount(now.root, now.point, True) != now:  # either disk may be the lost one
             if to_read:
                 return
@@ -88,7 +96,7 @@ class MirrorDisk:
                 f"the disk of {root} is not mounted at {before.point}. If the mirror was moved to "
                 f"another disk on purpose, delete {self._note}"
             )
-        if now != before and (line or now.is_apart or point != point.parent):
+        if now != before and (before.root or now.is_apart or point != point.parent):
             write_durably(self._note, with_checksum(msgspec.json.encode(now)), is_shared=True)
 
 
