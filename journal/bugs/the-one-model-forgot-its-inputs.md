@@ -1,4 +1,4 @@
-# The one model's export forgot its inputs (partly open)
+# The one model's export forgot its inputs
 
 **Found by** an independent test of the clients.
 
@@ -7,9 +7,10 @@ were untrue, and `predict` scored a grey file.
 
 **Cause.** The export guessed both, as it read nothing of the hospitals.
 
-**Fix.** In a run's folder, the export reads every hospital's node file and record. An operator's export says that both
-are not known, and the commands that use the file ask for a check. That file still scores a grey scan, because most
-models with three channels train on grey X-rays. To know, the operator needs a new kind of entry from the hospitals,
-which has not been built.
+**Fix.** In a job with one model, a hospital files a `DescribedPart`, which has both facts, and every export reads them from the log.
+For a snapshot of 0.3.0, an export from a run's folder reads the hospitals' disks. An operator has no way to learn the facts of such a snapshot,
+so that file says that they are not known.
 
-**Test.** `tests/learning/test_exports.py`. `tests/learning/test_open_faults_of_exports.py` shows the open part.
+**Test.** `tests/learning/test_exports.py`, `tests/protocol/test_what_parts_tell.py`, and the operator's export in `tests/learning/test_one_model.py`.
+
+**Cost.** A new kind of entry. Two bits leave the hospital with each snapshot, but only in a job whose servers can reconstruct the scans anyway.

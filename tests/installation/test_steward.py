@@ -24,7 +24,7 @@ from splitledger.protocol.notices import (
     SiteReport,
 )
 from splitledger.protocol.queue import CANCELLED, NO_SITE
-from splitledger.protocol.snapshots import Snapshot
+from splitledger.protocol.snapshots import SKIPPED, Snapshot
 from tests.installation.lonely import SITE, Lonelies, Lonely, alliance, lonely, played, ready
 
 __all__ = ["alliance", "lonely"]  # fixtures
@@ -109,6 +109,17 @@ def test_so_does_a_job_whose_last_hospital_is_retired(lonely: Lonelies, monkeypa
         status.may_change_best = False
         ended, _ = await watched(lonely("trunk-0"), status)
         assert (ended.failure, ended.has_final_snapshot) == (NO_SITE * (ADMITTED in retired), True)
+
+
+def test_a_job_fails_if_its_trunk_has_skipped_its_last_round(lonely: Lonelies, monkeypatch):
+    monkeypatch.setattr(steward._Watch, "_may_close", mock.AsyncMock(return_value=True))
+
+    @played
+    async def _() -> None:
+        status = training(SITE, finished=True, cancelled=False, may_change_best=False)
+        status.snapshots = [Snapshot(9, True, 9, [], is_spoilt=True)]
+        ended, _ = await watched(lonely("trunk-0"), status)
+        assert ended.failure == SKIPPED
 
 
 def test_an_admitted_hospital_can_be_left_out(lonely: Lonelies) -> None:
@@ -303,7 +314,10 @@ def test_a_finished_job_does_not_fail_when_its_servers_then_keep_stopping(lonely
         for server in "trunk-0", "trunk-1":
             await node.hears(server, ServerReport(node.first, 0, 0, "broken"))
         status = training(SITE, finished=True, settled=False, cancelled=False)
-        status.may_change_best, status.snapshots = may_change_best, [mock.Mock(epochs=())]
+        status.may_change_best, status.snapshots = (
+            may_change_best,
+            [mock.Mock(epochs=(), is_spoilt=False)],
+        )
         ended, _ = await watched(node, status, None, None)
         assert bool(ended.failure) == may_change_best != ended.has_final_snapshot
 

@@ -1,7 +1,6 @@
 """An exported file is the trained model, and says no more of itself than is known."""
 
 import io
-from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -14,6 +13,7 @@ from splitledger.errors import BadInputError
 from splitledger.learning.network.joined import OFFSETS
 from splitledger.learning.own_statistics import Origin, side_by_side
 from splitledger.learning.tensors import decode, encode
+from splitledger.learning.untrained import inputs_of
 from splitledger.protocol.entries import TRUNK
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.protocol.steps import digest
@@ -41,15 +41,22 @@ def after_a_step(scans, **network):
 def test_the_one_model_says_what_its_hospitals_gave_it_or_that_this_is_not_known():
     given = COLOURS, COLOURS[:, [0, 0, 0]]
     coloured, grey = (after_a_step(each, one_model=True) for each in given)
-    files, dataset = Mock(scans=Scans(folder="scans")), Mock(scans=Scans(dataset="our:studies"))
+    files, dataset = Scans(folder="scans"), Scans(dataset="our:studies")
 
-    def said(*hospitals):
-        about = export.described(one_model(grey.job, grey.trunk_part, {}, *hospitals))
+    def said(*inputs):
+        about = export.described(one_model(grey.job, grey.trunk_part, {}, inputs))
         return about["reading"]["from_dataset"], about["takes_grey"]
 
-    assert said([files, dataset], [coloured.state] * 2) == (True, False)
-    assert said([files, files], [coloured.state, grey.state]) == (False, True)
-    assert said() == (None, None)
+    first = inputs_of(coloured.state, files)
+    assert said(first, inputs_of(coloured.state, dataset)) == (True, False)
+    assert said(first, inputs_of(grey.state, files)) == (False, True)
+    assert said(first, None) == said() == (None, None)
+
+
+def test_a_hospital_tells_of_its_scans_only_for_one_model():
+    one, usual = after_a_step(COLOURS, one_model=True), after_a_step(COLOURS)
+    assert one.site.inputs_to_tell(one.state).takes_grey is False
+    assert usual.site.inputs_to_tell(usual.state) is None
 
 
 def test_no_offset_is_added_to_a_bias_before_a_mean_of_probabilities():

@@ -139,4 +139,8 @@ def test_a_run_fails_if_its_trunk_skips_the_last_round(tmp_path) -> None:
         "\n".join([*keys, 'network = { build = "net:build", path = "." }'])
     )
     ended = splitledger("run", job, "--dir", tmp_path / "run", status=1)
-    assert "Saved 9 steps" in ended.stdout and "skipped one of its last rounds" in ended.stderr
+    assert "Saved 9 steps" in ended.stdout and "has skipped a round" in ended.stderr
+    options = "--hospital", "hospital-0", "--out", tmp_path / "model.pt2"
+    assert (
+        "has skipped a round" in splitledger("export", tmp_path / "run", *options, status=1).stderr
+    )

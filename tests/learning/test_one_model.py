@@ -287,6 +287,7 @@ def test_an_operator_exports_the_whole_model_without_any_hospital(tmp_path) -> N
         assert [kits.processes[name].wait(300) for name in kits.job.hospitals] == [0, 0]
         splitledger("export", kits.root, "--out", paths[0])
         folder = kits.gather()
+        assert read_facts(folder).state.snapshots[-1].inputs.keys() == {*kits.job.hospitals}
         splitledger("replay", folder.root)
         splitledger("export", folder.root, "--out", paths[1])
         splitledger("export", folder.root, "--hospital", "hospital-1", "--out", paths[2])

@@ -7,8 +7,6 @@ import torch
 from torch import nn
 
 from splitledger import SplitNetwork
-from splitledger.errors import BadInputError, FatalError
-from splitledger.learning.adding import HALTED
 from splitledger.learning.network.one_model import TAUGHT
 from splitledger.learning.tensors import decode, encode
 from splitledger.learning.trunk import Trunk
@@ -32,19 +30,7 @@ def exported():
 
 
 @expected
-def test_an_operators_export_knows_whether_the_one_model_has_trained_on_a_grey_scan():
-    assert export.described(exported()[0])["takes_grey"] is False
-
-
-@expected
 def test_a_program_tells_its_surest_scores_apart():
     program = torch.export.load(io.BytesIO(export.as_program(*exported()))).module()
     dark, bright = program(torch.tensor([-1.0, 1]).view(2, 1, 1, 1).repeat(1, 3, 8, 8))
     assert not dark.equal(bright)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The log has no such mark.")
-def test_a_trunk_that_has_skipped_its_last_round_does_not_pass_for_a_result():
-    model, part = exported()
-    with pytest.raises((BadInputError, FatalError), match="skipped"):
-        export.as_program(model, encode(decode(part) | {HALTED: torch.ones(1)}))

@@ -128,9 +128,9 @@ def _plain(entry, run):
             return [{"kind": "Seal", "step": name(step), "left_ms": left_ms}]
         case ["Round", version, steps, _, total, *_]:
             return [{"kind": "Round", "version": version, "steps": steps, "digest": total.hex()}]
-        case ["Part", snapshot, party, _, part, *_]:
+        case ["Part" | "SpoiltPart", snapshot, party, _, part, *_]:
             return [{"kind": "Part", "snapshot": snapshot, "party": party, "digest": part.hex()}]
-        case ["SettledPart", *fields, settlement]:
+        case ["SettledPart", *fields, settlement] | ["DescribedPart", *fields, settlement, _]:
             return [_plain(["Part", *fields], run)[0] | {"settlement": settlement.hex()}]
         case ["Zoned", zones]:
             return [{"kind": "Zoned", "of": zones.get("of", {})}]

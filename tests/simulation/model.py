@@ -120,6 +120,9 @@ class HospitalHashes:
         self._on_apply(after := PRIVATE + mix(state, gradient, progress))
         return after
 
+    def inputs_to_tell(self, state: bytes) -> None:
+        return None
+
     def begin_settling(self, state: bytes, batches: list[int], fits: bool) -> SettlingHashes:
         return SettlingHashes(state, batches, fits)
 
@@ -181,6 +184,9 @@ class TrunkHashes:
 
     def whole(self, state: bytes) -> bytes:
         return state
+
+    def is_spoilt(self, state: bytes) -> bool:
+        return False
 
     def shared(self, served: Buffer) -> bytes:
         return bytes(served)

@@ -449,7 +449,7 @@ async def test_a_part_is_proposed_only_once_its_trunk_is_on_two_disks(
     with noting_points() as reached:
         for name in T1, T2, T3, T4:
             server.others[name].is_down = True
-        await started(snapshots_of(server).keep_filing(), 3)
+        await started(snapshots_of(server).keep_filing(MODEL), 3)
         assert not snapshot.trunk_blob and not reached
         server.others[T1].is_down, server.ledger.is_down = False, True
         await asyncio.sleep(3)
@@ -473,7 +473,7 @@ async def test_a_part_that_another_server_has_filed_holds_up_no_later_one(server
     server.ledger.entries += encoded(Mark(0))
     await server.follows_the_ledger()
     with mock.patch.object(States, "at", state_at):
-        await started(snapshots_of(server).keep_filing(), 3)
+        await started(snapshots_of(server).keep_filing(MODEL), 3)
         await server.reader.propose(Part(0, TRUNK, 0, digest(INITIAL)))
         await server.reader.propose(Mark(1))
         await asyncio.sleep(3)

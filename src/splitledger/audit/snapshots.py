@@ -29,6 +29,7 @@ def load_part(folder: RunFolder, log: Log, number: int, party: str) -> bytes:
     if not snapshot.complete:
         pending = describe_pending(log, number)
         raise FatalError(f"The {pending}. Let the run continue, or use an earlier snapshot.")
+    snapshot.require_every_round(number)
     if party not in snapshot.parts:
         raise BadInputError(f"Snapshot {number} does not include {party}. Use an earlier snapshot.")
     holders = log.holders if party == TRUNK else [party]

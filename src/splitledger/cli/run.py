@@ -44,7 +44,7 @@ def run(
     from splitledger.console.report.figures import summary, write_report
     from splitledger.console.terminal.progress import Printer
     from splitledger.console.web.page import write_page
-    from splitledger.results.halting import require_every_round
+    from splitledger.protocol.snapshots import SpoiltError
 
     logging.basicConfig(level=logging.INFO, handlers=[Printer()])
     try:
@@ -54,7 +54,7 @@ def run(
             "Stopped, with no saved step lost. Run the same command to resume."
         ) from None
     folder = RunFolder(root)
-    print(*summary(write_report(folder)), sep="\n")
+    print(*summary(report := write_report(folder)), sep="\n")
     asyncio.run(write_page(folder, folder.page))
     print(f"The report is {folder.report}. To see it in a browser, open {folder.page}.")
     print(
@@ -62,7 +62,9 @@ def run(
     )
     if losses:
         raise losses[0]
-    require_every_round(folder)
+    for number, snapshot in enumerate(report["snapshots"]):
+        if "spoilt" in snapshot:
+            raise SpoiltError(number)
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -23,7 +23,7 @@ from splitledger.hospital.home import HomeServer
 from splitledger.hospital.measuring import Measurement, Measuring
 from splitledger.hospital.settling import Settler
 from splitledger.hospital.store import CHECKED_AT_START, OtherStudiesError, Store
-from splitledger.protocol.entries import TRUNK, Filed, Marked, Part, SettledPart
+from splitledger.protocol.entries import TRUNK, DescribedPart, Filed, Marked, Part, SettledPart
 from splitledger.protocol.models import HospitalModel, NonFiniteError
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Parts
@@ -199,16 +199,20 @@ class OwnParts:
     async def _file(self, snapshot: int) -> None:
         state, model = self._store.state, self._model
         batches, measurement, settled = state.unmeasured.get(snapshot), None, None
+        inputs = None
 
         def part_with(statistics: bytes | None) -> Part:
             own = snapshot, self._hospital, state.incarnation, state.parts[snapshot], statistics
             part = SettledPart(*own, settlement=settled) if settled else Part(*own)
+            if settled and inputs:
+                part = DescribedPart(*own, settlement=settled, inputs=inputs)
             return self._store.signer.signed(part)
 
         def is_filed() -> bool:
             return snapshot not in state.unfiled
 
         if (batches or model.settles) and (weights := await self.read(snapshot)):
+            inputs = model.inputs_to_tell(weights)
             if batches and model.has_trunk_statistics:
                 measurement = self._measuring(weights, state.versions[snapshot], batches)
             try:

@@ -218,6 +218,7 @@ async def _inheritance(copy: Copy, path: Path, job: Job, start: Start) -> tuple[
         raise BadInputError(
             f"{path}: `start.snapshot` cannot be {number}. Use 0 to {len(snapshots) - 1}."
         )
+    snapshots[number].require_every_round(number)
     parts = {site: part for site, part in sorted(snapshots[number].parts.items()) if site != TRUNK}
     trained = tuple(site for site, saved in sorted(final.saved_by_hospital.items()) if saved)
     return earlier.name, Inheritance(earlier.run, number, trunk, parts, trained)

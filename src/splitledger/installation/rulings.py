@@ -12,6 +12,7 @@ from splitledger.protocol.entries import Order, Retire, Stop
 from splitledger.protocol.messages import Status
 from splitledger.protocol.notices import MOST_WORDS, Close
 from splitledger.protocol.queue import CANCELLED, NO_SITE, Queued
+from splitledger.protocol.snapshots import SKIPPED
 
 
 def next_job(
@@ -89,6 +90,8 @@ def failure_in(status: Status) -> str:
     """Of a log that has a final snapshot."""
     if status.cancelled:
         return CANCELLED
+    if any(each.is_spoilt for each in status.snapshots):
+        return SKIPPED
     return NO_SITE if status.retired and not unretired(status) else ""
 
 

@@ -35,6 +35,10 @@ MISSING = -0.0
 _BLOCK_VALUES = 1 << 17  # a block of the sum stays in a core's cache while its terms are added
 
 
+def is_halted(state: Buffer) -> bool:
+    return HALTED in views(state)
+
+
 def served_of(state: Buffer, allocate: Allocate = private_memory) -> memoryview:
     """Returns the weights that passes read, as a table in memory that `allocate` gives."""
     arrays = views(state)

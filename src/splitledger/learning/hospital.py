@@ -27,6 +27,7 @@ from splitledger.protocol.accounts import Batches
 from splitledger.protocol.models import (
     Buffer,
     HospitalPass,
+    Inputs,
     Measure,
     NonFiniteError,
     Scores,
@@ -178,6 +179,9 @@ class BottomAndHead:
 
     def settled(self, state: bytes, settlement: bytes) -> bytes:
         return settling.settled(state, settlement, self._network, self._job, self._name)
+
+    def inputs_to_tell(self, state: bytes) -> Inputs | None:
+        return untrained.inputs_of(state, self._job.scans) if self._job.network.one_model else None
 
     def held_out_activations(self, state: bytes, batch: int) -> memoryview:
         images = self._images(self._held_out(batch))

@@ -39,7 +39,7 @@ from splitledger.config.job import Job
 from splitledger.config.versions import FIRST, SECOND
 from splitledger.errors import BadInputError
 from splitledger.learning import hyperparameters, optimisers, owners, pooling
-from splitledger.learning.adding import HALTED, KEPT, add_up, pack_narrowly, served_of
+from splitledger.learning.adding import HALTED, KEPT, add_up, is_halted, pack_narrowly, served_of
 from splitledger.learning.chains.routing import giving_up
 from splitledger.learning.fine_tuning import FineTuning, last_layer_rules
 from splitledger.learning.layout import Allocate, Arrays, header_of, pack, private_memory, views
@@ -195,6 +195,9 @@ class Trunk:
     def whole_in(self, state: Buffer, allocate: Allocate) -> memoryview:
         frozen = {name: weight.numpy() for name, weight in self.frozen_weights.items()}
         return pack(frozen | views(state), allocate)
+
+    def is_spoilt(self, state: Buffer) -> bool:
+        return is_halted(state)
 
     def shared(self, served: Buffer) -> bytes:
         return bytes(served)

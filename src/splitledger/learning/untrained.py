@@ -25,13 +25,14 @@ import torch
 from torch import Tensor
 
 from splitledger.config.job import Job
+from splitledger.config.scans import Scans
 from splitledger.learning.adding import KEPT
 from splitledger.learning.network.building import BuiltNetwork
 from splitledger.learning.packing import Packing
 from splitledger.learning.studies import Floats, Shape
 from splitledger.learning.tasks.task import Task
 from splitledger.learning.tensors import Tensors, decode_unaligned, encode
-from splitledger.protocol.models import Measure
+from splitledger.protocol.models import Inputs, Measure
 
 # A flag is a float, since `baseline` averages gradients as one array of floats.
 _FINDINGS = f"{KEPT}seen.findings"  # for each finding, that a label has trained it
@@ -78,17 +79,17 @@ def as_taught(outputs: Tensor, network: BuiltNetwork) -> Tensors:
     return {_FINDINGS: outputs if is_one_each else outputs.amax().repeat(network.findings)}
 
 
-def of_one_model(outputs: Tensor, network: BuiltNetwork, states: Sequence[bytes]) -> Tensors:
-    """Returns a whole record, given the states of all hospitals or of none.
+def inputs_of(state: bytes, scans: Scans | None) -> Inputs:
+    grey = record_in(decode_unaligned(state)).get(_GREY, True)
+    return Inputs(takes_grey=bool(grey), from_dataset=bool(scans and scans.dataset))
 
-    Without them, it is not known whether three channels have ever been grey, and that flag is NaN.
-    """
+
+def of_one_model(outputs: Tensor, network: BuiltNetwork, takes_grey: bool | None) -> Tensors:
+    """Returns a whole record. Its flag for grey scans is NaN if that is not known."""
     channels = network.packing.view_shape(network.input_shape)[0]
-    grey = torch.tensor([torch.nan if channels == 3 else float(channels == 1)])
-    if states:
-        flags = [record_in(decode_unaligned(state)).get(_GREY, grey) for state in states]
-        grey = torch.stack(flags).amax(0)
-    return as_taught(outputs, network) | {_GREY: grey}
+    unless_told = torch.nan if channels == 3 else float(channels == 1)
+    grey = unless_told if takes_grey is None else float(takes_grey)
+    return as_taught(outputs, network) | {_GREY: torch.tensor([grey])}
 
 
 def note(state: Tensors, gradients: Tensors) -> None:

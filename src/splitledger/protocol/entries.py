@@ -15,7 +15,7 @@ from splitledger.config.names import MOST_STUDIES
 from splitledger.config.node import Address
 from splitledger.config.zones import Zones
 from splitledger.errors import FatalError, OtherTermsError
-from splitledger.protocol.models import RoundFacts
+from splitledger.protocol.models import Inputs, RoundFacts
 from splitledger.protocol.release import RELEASE
 from splitledger.protocol.steps import (
     UNSIGNED,
@@ -244,6 +244,16 @@ class SettledPart(Part, frozen=True):
     settlement: Digest = bytes(16)  # keyed, as `digest` is
 
 
+class DescribedPart(SettledPart, frozen=True):
+    """A `SettledPart` of a job with one model, whose export must say what scans it takes."""
+
+    inputs: Inputs = Inputs()
+
+
+class SpoiltPart(Part, frozen=True):
+    """The `Part` of a trunk that has skipped a round, and so lacks steps that were saved."""
+
+
 class Score(Tagged, frozen=True):
     """A hospital's mean held-out score, if its policy lets the alliance know.
 
@@ -424,7 +434,7 @@ class PruneAround(Tagged, frozen=True):
 # What only an operator may propose.
 Order = Mark | Retire | Admit | Add | Drain | Pause | Resume | Stop | StopWaiting | Prune
 # What a hospital may propose, of itself.
-Proposal = Join | Refuse | Part | SettledPart | Score | NoScore | Evaluation | Waive
+Proposal = Join | Refuse | Part | SettledPart | DescribedPart | Score | NoScore | Evaluation | Waive
 Entry = (
     Begin
     | Join
@@ -435,6 +445,8 @@ Entry = (
     | Round
     | Part
     | SettledPart
+    | DescribedPart
+    | SpoiltPart
     | Score
     | NoScore
     | Evaluation
@@ -487,7 +499,7 @@ class Marked(Tagged, frozen=True):
 
 
 class Filed(Tagged, frozen=True):
-    part: Part | SettledPart
+    part: Part | SettledPart | DescribedPart | SpoiltPart
     version: Number | None  # the trunk's in that snapshot, once its round has closed
 
 

@@ -118,6 +118,13 @@ class Scores(msgspec.Struct, frozen=True):
         return statistics.fmean(known) if known else None
 
 
+class Inputs(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """What kind of scans a hospital has trained on."""
+
+    takes_grey: bool = False  # one has had the same picture in all its channels
+    from_dataset: bool = False  # whose own code has scaled them
+
+
 class HospitalPass(Protocol):
     """One batch on its way through a hospital's bottom and head."""
 
@@ -178,6 +185,9 @@ class HospitalModel(Protocol):
     def settled(self, state: bytes, settlement: bytes) -> bytes:
         """Returns the state that scores. It cannot be trained on."""
 
+    def inputs_to_tell(self, state: bytes) -> Inputs | None:
+        """None unless the job has one model, whose servers can reconstruct the scans anyway."""
+
     def held_out_activations(self, state: bytes, batch: int) -> memoryview: ...
 
     def held_out_results(self, state: bytes, batch: int, features: bytes) -> bytes:
@@ -235,6 +245,9 @@ class TrunkModel(Protocol):
 
     def whole(self, state: Buffer) -> Buffer:
         """The state as a snapshot keeps it: with the frozen weights, which rounds leave out."""
+
+    def is_spoilt(self, state: Buffer) -> bool:
+        """Whether a round before this state was skipped. This does not block."""
 
     def shared(self, served: Buffer) -> Buffer:
         """The same bytes, in memory from which all passes can read them without a copy."""

@@ -10,9 +10,20 @@ from msgspec.structs import replace
 
 from splitledger.errors import FatalError, PendingError
 from splitledger.protocol.entries import TRUNK, WhyNoScore
+from splitledger.protocol.models import Inputs
 from splitledger.protocol.steps import Blob
 
 MOST_MARKS = 5000  # a hospital must be able to list all snapshots in one message
+SKIPPED = "the trunk has skipped a round, which would have put NaN or infinity in its weights"
+
+
+class SpoiltError(FatalError):
+    def __init__(self, number: int) -> None:
+        super().__init__(
+            f"Snapshot {number} cannot be used, because {SKIPPED}. The trunk therefore lacks steps "
+            "that the hospitals have applied. Check the learning rates and the trunk's optimiser, "
+            "and train a new job."
+        )
 
 
 class Snapshot(msgspec.Struct, omit_defaults=True):
@@ -28,6 +39,8 @@ class Snapshot(msgspec.Struct, omit_defaults=True):
     statistics: dict[str, bytes] = {}  # the digest of each hospital's own, if the trunk has any
     settlements: dict[str, bytes] = {}  # the digest of each hospital's, if it has filed one
     behind: list[str] = []  # the hospitals that had not ended that epoch
+    inputs: dict[str, Inputs] = {}  # of each hospital, if the job has one model
+    is_spoilt: bool = False  # its trunk has skipped a round
 
     @property
     def complete(self) -> bool:
@@ -64,7 +77,11 @@ class Snapshot(msgspec.Struct, omit_defaults=True):
             for digests in (self.statistics, self.settlements)
         )
         told = replace(self, awaited=awaited, parts=parts, oldest_read=0, scores={}, behind=[])
-        return replace(told, statistics=statistics, settlements=settlements)
+        return replace(told, statistics=statistics, settlements=settlements, inputs={})
+
+    def require_every_round(self, number: int) -> None:
+        if self.is_spoilt:
+            raise SpoiltError(number)
 
 
 def usual_snapshot(snapshots: list[Snapshot]) -> int:

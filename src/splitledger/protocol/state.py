@@ -39,6 +39,7 @@ from splitledger.protocol.entries import (
     Begin,
     Begun,
     Closed,
+    DescribedPart,
     Drain,
     Elect,
     Enlist,
@@ -71,6 +72,7 @@ from splitledger.protocol.entries import (
     Score,
     Seal,
     SettledPart,
+    SpoiltPart,
     Stop,
     Stopped,
     StopWaiting,
@@ -469,6 +471,10 @@ class State(msgspec.Struct, dict=True):
             snapshot.statistics[part.party] = part.statistics
         if isinstance(part, SettledPart):
             snapshot.settlements[part.party] = part.settlement
+        if isinstance(part, DescribedPart):
+            snapshot.inputs[part.party] = part.inputs
+        if part.party == TRUNK:
+            snapshot.is_spoilt = isinstance(part, SpoiltPart)
         return [Filed(part, snapshot.version)]
 
     @property

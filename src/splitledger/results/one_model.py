@@ -1,7 +1,7 @@
 """The one model of a run with `network.one_model`: the public bottom, and a snapshot's trunk.
 
 The bottom follows from the job, and the offsets are zero, so no hospital's weights are needed. But
-only the hospitals know what scans they gave it. An operator's export says that this is not known.
+only the hospitals know what scans they gave it. They tell the log, which release 0.3.0 did not.
 """
 
 import contextlib
@@ -25,6 +25,7 @@ from splitledger.learning.network.building import network_of
 from splitledger.learning.network.one_model import TAUGHT
 from splitledger.learning.tensors import decode_unaligned, encode
 from splitledger.protocol.entries import TRUNK
+from splitledger.protocol.models import Inputs
 from splitledger.results.about import Reading
 from splitledger.results.model import OwnModel, require_usable
 from splitledger.results.places import has_several_nodes, snapshot_at_servers
@@ -57,31 +58,38 @@ def open_one_model(
     if has_several_nodes(folder):
         chosen = choose_in(log := read_facts(folder), number)
         part = load_part(folder, log, chosen.number, TRUNK)
-        names = sorted(chosen.snapshot.parts.keys() - {TRUNK})
-        nodes, states = [*map(folder.node, names)], _states(folder, log, chosen.number, names)
+        hospitals = chosen.snapshot.parts.keys() - {TRUNK} - chosen.snapshot.inputs.keys()
+        at_hand = {name: _inputs_on_disk(folder, log, chosen.number, name) for name in hospitals}
     else:
-        nodes, states = [], []
+        at_hand = {}
         with snapshot_at_servers(operator, number) as (servers, log, chosen):
             assert chosen.snapshot.trunk_blob is not None
             part = servers.fetch(chosen.snapshot.trunk_blob)
     assert log.state.terms, "a run with a snapshot has begun"
     require_usable(log.state.terms, job)  # which shows that this machine builds the same bottom
     origin = {"run": operator.run, "snapshot": chosen.number}
-    return one_model(job, part, origin, nodes, states), part, chosen
+    known = {**at_hand, **chosen.snapshot.inputs}
+    inputs = [known.get(name) for name in chosen.snapshot.parts.keys() - {TRUNK}]
+    return one_model(job, part, origin, inputs), part, chosen
 
 
-def _states(folder: RunFolder, log: Log, number: int, hospitals: list[str]) -> list[bytes]:
+def _inputs_on_disk(folder: RunFolder, log: Log, number: int, hospital: str) -> Inputs | None:
     with contextlib.suppress(FatalError):  # the one model outlasts a hospital's lost part
-        return [load_part(folder, log, number, name) for name in hospitals]
-    return []
+        state = load_part(folder, log, number, hospital)
+        return untrained.inputs_of(state, folder.node(hospital).scans)
+    return None
+
+
+def _any_of(answers: list[bool | None]) -> bool | None:
+    """None stands for an answer that is not known."""
+    return any(answers) or (False if answers and None not in answers else None)
 
 
 def one_model(
     job: Job,
     trunk_part: bytes,
     origin: Mapping[str, object],
-    hospitals: Sequence[NodeConfig] = (),
-    their_states: Sequence[bytes] = (),
+    inputs: Sequence[Inputs | None] = (),  # of each hospital
 ) -> OwnModel:
     """Returns what must be joined to the trunk's part to make the one model."""
     if job.data.npz:  # which only the hospitals have
@@ -89,10 +97,10 @@ def one_model(
     else:
         findings = findings_of(job, job.hospitals[0])
     network = network_of(job, len(findings))
-    record = untrained.of_one_model(decode_unaligned(trunk_part)[TAUGHT], network, their_states)
+    takes_grey = _any_of([each.takes_grey if each else None for each in inputs])
+    record = untrained.of_one_model(decode_unaligned(trunk_part)[TAUGHT], network, takes_grey)
     public = encode(network.bottom.initial | network.head.initial | record)
-    is_known = hospitals or not job.data.findings
-    from_dataset = (
-        any(each.scans and each.scans.dataset for each in hospitals) if is_known else None
+    from_dataset = bool(job.data.findings) and _any_of(
+        [each.from_dataset if each else None for each in inputs]
     )
     return _OneModel(job, b"", findings, network, public, origin, from_dataset)

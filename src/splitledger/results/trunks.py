@@ -80,6 +80,7 @@ def choose(snapshots: list[Snapshot], number: int | None) -> Chosen:
             "parts yet. Let the run "
             f"continue{f', or use snapshot {complete[-1]}' if complete else ''}."
         )
+    snapshots[number].require_every_round(number)
     return Chosen(number, snapshots[number])
 
 

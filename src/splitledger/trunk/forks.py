@@ -37,7 +37,7 @@ from splitledger.config.job import Job
 from splitledger.config.numerics import PORTABLE
 from splitledger.config.timing import LOOK_S
 from splitledger.errors import BadInputError, FatalError
-from splitledger.learning.adding import add_up, served_of
+from splitledger.learning.adding import add_up, is_halted, served_of
 from splitledger.monitoring.logs import started_as
 from splitledger.process import dying_with_us
 from splitledger.protocol.budget import room_bytes
@@ -218,6 +218,9 @@ class ForkedTrunk:
         if not self.sizes.frozen_bytes:
             return shared_memory.checked(state)
         return self._for_rounds(Order("whole"), state)
+
+    def is_spoilt(self, state: Buffer) -> bool:
+        return is_halted(state)
 
     def _for_rounds(self, order: Order, state: Buffer, *more: Buffer) -> Buffer:
         fork = self._take("rounds")

@@ -102,6 +102,7 @@ class TrunkServer(Keeper):
         self._stranding = Stranding(state, peers, lambda: reader.ready, waits)
 
         # Rounds.
+        self._model = model
         self._states = states = States(name, model, archive, replicas, workers, waits)
         self._versions = versions = Versions(
             model, archive, peers, replicas, states, network, workers, waits, job.epochs > 1
@@ -268,7 +269,7 @@ class TrunkServer(Keeper):
             self.archive.until(lambda: self._state.elections != election),
             coordinator.run(),
             rounds.run(),
-            self._snapshots.keep_filing(),
+            self._snapshots.keep_filing(self._model),
             self._pruning.run(),
             self._census.keep_mending(),
             reader.keep_trimming(),

@@ -51,7 +51,10 @@ def write_report(folder: RunFolder) -> Report:
         "added_servers": log.job.servers[log.job.trunk_servers :],
         "pauses": log.state.pauses + log.state.paused,
         "oldest_version": log.state.pruned,
-        "snapshots": [{"steps": s.steps, "complete": s.complete} for s in log.state.snapshots],
+        "snapshots": [
+            {"steps": s.steps, "complete": s.complete} | ({"spoilt": True} if s.is_spoilt else {})
+            for s in log.state.snapshots
+        ],
         "events_fired": len(logbook.fired),
         "events": [
             msgspec.to_builtins(each.event)

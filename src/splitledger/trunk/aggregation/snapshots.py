@@ -6,8 +6,8 @@ from typing import Any
 
 from splitledger.concurrency import Signal, race
 from splitledger.errors import FatalError
-from splitledger.protocol.entries import TRUNK, Part
-from splitledger.protocol.models import Buffer
+from splitledger.protocol.entries import TRUNK, Part, SpoiltPart
+from splitledger.protocol.models import Buffer, TrunkModel
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Parts
 from splitledger.protocol.snapshots import Snapshot
@@ -58,7 +58,7 @@ class Snapshots:
             self._stamps[number] = stamp
         return is_whole
 
-    async def keep_filing(self) -> None:
+    async def keep_filing(self, model: TrunkModel) -> None:
         """On the coordinator."""
 
         def unfiled() -> list[tuple[int, Snapshot]]:
@@ -72,19 +72,20 @@ class Snapshots:
         while await self._log.until(unfiled):
             # Once another server has filed a part, what it is made from may be pruned.
             number, snapshot = unfiled()[0]
-            await race(self._file(number, snapshot), self._until_filed(snapshot))
+            await race(self._file(number, snapshot, model), self._until_filed(snapshot))
 
     async def _until_filed(self, snapshot: Snapshot) -> None:
         await self._log.until(lambda: snapshot.trunk_blob)
 
-    async def _file(self, number: int, snapshot: Snapshot) -> None:
+    async def _file(self, number: int, snapshot: Snapshot, model: TrunkModel) -> None:
         assert snapshot.version is not None
         trunk = await self._compute_state(snapshot.version)
         blob = Blob("state", str(snapshot.version), await digest_by_chunks(trunk))
         await self._replicas.keep_for_good(blob, trunk)
         reach("trunk.part-recorded")
+        kind = SpoiltPart if model.is_spoilt(trunk) else Part
         while not snapshot.trunk_blob:
-            await self._reader.propose(Part(number, TRUNK, 0, blob.digest))
+            await self._reader.propose(kind(number, TRUNK, 0, blob.digest))
 
     async def _hold(self, number: int, snapshot: Snapshot) -> None:
         blob = snapshot.trunk_blob
