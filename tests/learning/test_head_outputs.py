@@ -17,7 +17,8 @@ from splitledger.errors import BadInputError
 from splitledger.learning import privacy
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.check import check_network
-from splitledger.learning.tensors import decode
+from splitledger.learning.network.one_model import TAUGHT
+from splitledger.learning.tensors import decode, encode
 from splitledger.results import export
 from tests.learning.one_site import OneSite, job_of
 
@@ -98,6 +99,42 @@ def test_it_trains_settles_and_predicts_as_its_twin_does(ending):
 def test_its_kind_is_told_wherever_its_head_lies(network):
     job = job_of(build, {"ending": "softmax"}, network | {"cut_after": ("0", "1")})
     assert network_of(job).ending.in_scoring.kind == "probabilities"
+
+
+def with_views(ending, network, **keys):
+    draws = np.random.default_rng(0)
+    scans = 8 * draws.normal(size=(128, 3, 8, 8))  # so that the views' logits lie far apart
+    scans[:, 2, 0, :2] = np.c_[np.ones(128), np.arange(128) % 4 > 0]
+    job = job_of(build, {"ending": ending}, network | {"cut_after": ("0", "1"), "views": 2}, **keys)
+    return OneSite(job, scans, draws.multinomial(1, [0.6, 0.2, 0.2], 128))
+
+
+@pytest.mark.parametrize("network", [{}, {"one_model": True}], ids=str)
+@pytest.mark.parametrize("ending", [*ENDINGS][2:])
+def test_a_study_has_the_mean_of_its_views_logits(ending, network):
+    own, twin = (with_views(each, network) for each in (ending, ALL[ending][0].__name__.lower()))
+    steps = (list(map(decode, each.step())) for each in (own, twin))
+    torch.testing.assert_close(*steps, atol=1e-4, rtol=1e-4)
+    for each in (own, twin) if network else ():  # as if a round had taught every output
+        each.served = encode(decode(each.served) | {TAUGHT: torch.ones(3)})
+    np.testing.assert_allclose(own.predictions(own.state), twin.predictions(twin.state), atol=1e-5)
+
+
+def test_so_it_has_in_every_export(tmp_path):
+    own, path = with_views("sigmoid", {}), tmp_path / "model.safetensors"
+    check_network(own.job)
+    model = own.model(state := own.site.apply(own.state, own.step()[0], 0))
+    path.write_bytes(export.as_weights(model, own.trunk_part))
+    program = torch.export.load(io.BytesIO(export.as_program(model, own.trunk_part))).module()
+    wanted = with_views("findings", {}).predictions(state)
+    for exported in program, load_model(path, build):
+        np.testing.assert_allclose(exported(torch.tensor(own.scans)), wanted, atol=1e-5)
+
+
+def test_a_stored_job_keeps_the_mean_of_probabilities_that_trained_it():
+    own, one = with_views("sigmoid", {}, versions=SECOND), site_of("sigmoid", versions=SECOND)
+    views = (OneSite(one.job, own.scans[:, [n]], own.labels).predictions(one.state) for n in (0, 1))
+    np.testing.assert_allclose(own.predictions(own.state)[1], sum(views)[1] / 2, atol=1e-5)
 
 
 @pytest.mark.parametrize("ending", ["sigmoid", "log-softmax"])

@@ -3,7 +3,8 @@
 It is called as MONAI calls a dictionary transform: with one study's `image` and `label`. MONAI's
 transforms keep generators of their own, so each batch gets a copy in which every generator is
 seeded afresh, however deep it lies. Whatever draws from torch's default generator instead is keyed
-as dropout is.
+as dropout is. A function's closure and globals cannot be copied, so only one batch is augmented
+at a time.
 """
 
 import copy
@@ -17,6 +18,7 @@ from torch import Tensor
 from splitledger.config.versions import NEWEST
 from splitledger.learning import draws
 from splitledger.learning.network.definition import Augment
+from splitledger.learning.network.isolation import alone
 from splitledger.learning.network.torch_draws import as_in_plain_pytorch, draws_of
 from splitledger.learning.studies import Batch, Floats
 
@@ -32,7 +34,7 @@ def augmented(
     is_plain: bool = False,  # for the trial that compares it with plain PyTorch
 ) -> Batch:
     own = _seeded_copy(augment, key)
-    with (as_in_plain_pytorch if is_plain else draws_of(arithmetic))("augmentation", *key):
+    with alone(), (as_in_plain_pytorch if is_plain else draws_of(arithmetic))("augmentation", *key):
         studies = [
             own({"image": image.clone(memory_format=torch.contiguous_format), "label": label})
             for image, label in zip(images, torch.tensor(labels), strict=True)

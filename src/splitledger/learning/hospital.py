@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.versions import SECOND
@@ -22,6 +23,7 @@ from splitledger.learning.network.zeros import last_arithmetic, without_minus_ze
 from splitledger.learning.optimisers import Rule
 from splitledger.learning.protection import Protection
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
+from splitledger.learning.tasks.missed import missed
 from splitledger.learning.tensors import Tensors, decode, encode, from_wire, require_finite, to_wire
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.models import (
@@ -227,8 +229,15 @@ class BottomAndHead:
     def score(self, state: bytes, results: list[bytes]) -> Scores:
         predictions, labels, loss = self.held_out(results)
         measures = self.task.measure(predictions, labels, self.findings)
-        measures = untrained.Untrained(state, self._network, self.findings).measured(measures)
-        return Scores(loss, self.task.metric, measures, self.task.higher_is_better)
+        record = untrained.Untrained(state, self._network, self.findings)
+        lacking = missed(self.task, measures, predictions, labels, self.findings)
+        if self.task.higher_is_better:
+            measures = {
+                n: replace(e, value=0.0) if n in lacking else e for n, e in measures.items()
+            }
+        is_partial = not self.task.higher_is_better and bool(lacking.difference(record.findings))
+        shown = record.measured(measures)
+        return Scores(loss, self.task.metric, shown, self.task.higher_is_better, is_partial)
 
     def unlearned(self) -> dict[str, Measure]:
         """What the held-out labels allow to be measured, whatever is predicted."""

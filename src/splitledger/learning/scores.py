@@ -90,7 +90,11 @@ def _over(findings: list[str], scores: Mapping[str, Scores]) -> dict[str, Any]:
 
 def _warnings(scores: Mapping[str, Scores], measures: dict[str, list[Measure]]) -> list[str]:
     warnings = []
-    if unscored := [name for name, each in scores.items() if each.mean is None]:
+    if partial := [name for name, each in scores.items() if each.is_partial]:
+        warnings.append(
+            f"the predictions at {_some(partial)} leave a metric undefined: left out of the mean."
+        )
+    if unscored := [name for name, e in scores.items() if e.mean is None and not e.is_partial]:
         warnings.append(
             f"too few studies are held out to score at {_some(unscored)}: left out of the mean."
         )

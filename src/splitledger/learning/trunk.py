@@ -54,6 +54,7 @@ from splitledger.learning.tensors import (
     from_wire,
     in_place,
     is_missing,
+    pull_back,
     require_finite,
     to_wire,
 )
@@ -338,6 +339,21 @@ def _key(network: BuiltNetwork, received: torch.Tensor) -> bytes:
     return blake3(to_wire(received)).digest() if network.trunk.keys_draws else b""
 
 
+def _mean_pull(network: BuiltNetwork, features: torch.Tensor, pulled: torch.Tensor) -> torch.Tensor:
+    """Returns what all studies ask of the features alike.
+
+    The one model's features may be probabilities. A study that is surely wrong pulls on those
+    without bound, so the mean is taken of the pulls on the logits.
+    """
+    is_output = network.choice.one_model and network.arithmetic > SECOND.arithmetic
+    if not is_output or (given := network.ending.in_training).kind == "logits":
+        return pulled.mean(0)
+    with torch.enable_grad():
+        logits = given.as_logits(outputs := features.detach().requires_grad_())
+        on_logits = pull_back([(given.of_logits(logits), pulled)], {"": logits})[""]
+        return pull_back([(logits, on_logits.mean(0).expand_as(logits))], {"": outputs})[""]
+
+
 class _Pass:
     def __init__(
         self,
@@ -378,7 +394,7 @@ class _Pass:
             taught = pooling.taught_by(pulled, network.pools_classes, logits)
             reported = pooling.report(network.trunk, weights, forward.statistics, taught)
         if self._centring and not is_missing(pulled):
-            pulled = pulled.sub(pulled.mean(0), alpha=self._centring)
+            pulled = pulled.sub(_mean_pull(network, forward.output, pulled), alpha=self._centring)
         with spare:
             wanted = {"activations": received} if network.cut.has_gradient else {}
             found = forward.gradients(forward.output, pulled, None, **wanted)

@@ -110,12 +110,13 @@ class Scores(msgspec.Struct, frozen=True):
     metric: str  # the name of the measures' values
     measures: dict[str, Measure]  # by finding
     higher_is_better: bool = True
+    is_partial: bool = False  # the model has left an error undefined, so a mean would flatter it
 
     @property
     def mean(self) -> float | None:
         values = (each.value for each in self.measures.values())
         known = [value for value in values if value is not None and math.isfinite(value)]
-        return statistics.fmean(known) if known else None
+        return statistics.fmean(known) if known and not self.is_partial else None
 
 
 class Inputs(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):

@@ -42,6 +42,7 @@ from splitledger.learning.network.joined import (
 from splitledger.learning.network.one_model import as_one_model
 from splitledger.learning.network.recording import tensors_in
 from splitledger.learning.network.user_code import folder_of, load_function, sources
+from splitledger.learning.network.views import LOGITS
 from splitledger.learning.offsets import shifted
 from splitledger.learning.packing import Packing
 from splitledger.learning.tensors import Tensors, decode, tensors_of
@@ -77,7 +78,7 @@ def as_program(model: OwnModel, trunk_part: bytes) -> bytes:
 
 def as_weights(model: OwnModel, trunk_part: bytes) -> bytes:
     """Of a model that was given whole, they are its `state_dict`."""
-    choice, (trained, offsets) = model.job.network, _trained(model, trunk_part)
+    choice, (trained, offsets) = model.job.network, _trained(model, trunk_part, _blanks(model))
     held = tensors_of(nn.ModuleDict(trained.parts))
     if trained.model is not None:
         common = as_cut(choice, model.network.setting)
@@ -94,6 +95,8 @@ def as_weights(model: OwnModel, trunk_part: bytes) -> bytes:
     recipe = {"build": choice.build, "options": choice.options, "seed": model.job.seed}
     if (outputs := model.network.ending.in_scoring).kind != "logits":
         recipe["head_gives"] = outputs
+    if model.network.of_a_view != LOGITS:
+        recipe["view_gives"] = model.network.of_a_view
     about = msgspec.json.encode(described(model) | recipe).decode()
     tensors = {name: each.detach().contiguous().clone() for name, each in held.items()}
     fix = (
@@ -112,18 +115,32 @@ def as_weights(model: OwnModel, trunk_part: bytes) -> bytes:
 
 
 def _untrained(network: BuiltNetwork, secret: bytes | None) -> SplitNetwork:
-    common = as_cut(network.choice, network.setting)
+    common = as_cut(network.choice, network.setting, of_a_view=network.of_a_view)
     if secret is None:
         return common
     own = as_cut(network.choice, Setting(network.setting.findings, (network.seed, secret)))
     return dataclasses.replace(common, bottom=own.bottom)
 
 
-def _trained(model: OwnModel, trunk_part: bytes) -> tuple[SplitNetwork, Tensor | None]:
+def _blanks(model: OwnModel) -> Tensor | None:
+    """Returns offsets that make an untrained finding NaN, for a model that has no task after it."""
+    flags = torch.tensor([each in model.untrained.findings for each in model.findings])
+    if not flags.any() or len(flags) != model.network.logit_shape[0]:
+        return None
+    task, logits = model.network.task, torch.zeros(1, *model.network.logit_shape)
+    blanks, wanted = torch.where(flags, torch.nan, 0), task.withhold(task.predict(logits), flags)
+    return blanks if task.predict(shifted(logits, blanks)).isnan().equal(wanted.isnan()) else None
+
+
+def _trained(
+    model: OwnModel, trunk_part: bytes, blanks: Tensor | None = None
+) -> tuple[SplitNetwork, Tensor | None]:
     """Returns the network, and the offsets if those must still be added to its logits."""
     # The trunk as it is served, with its lead: that is what the hospital was scored through.
     weights = decode(model.own_part) | decode(Trunk(model.job).served(trunk_part))
     network, offsets = _filled(model, weights), weights.get(OFFSETS)
+    if blanks is not None:
+        offsets = blanks if offsets is None else offsets + blanks
     if offsets is None or not offsets.any():
         return network, None
     # It is sought in a twin, as a layer may merge its weights in `eval`, or keep what it made.
@@ -246,8 +263,9 @@ def _require_alike(copy: nn.Module, original: nn.Module, scans: Tensor) -> None:
 
 def _require_same_logits(copy: nn.Sequential, original: nn.Sequential, scans: Tensor) -> None:
     """Predictions would hide a difference wherever they are sure."""
-    wanted = _logits(original, scans)
-    if not (_logits(copy, scans) - wanted).norm() <= 1e-4 * wanted.norm() + 1e-6:
+    wanted, found = _logits(original, scans), _logits(copy, scans)
+    wanted, found = (each[~wanted.isnan()] for each in (wanted, found))  # of trained findings
+    if not (found - wanted).norm() <= 1e-4 * wanted.norm() + 1e-6:
         raise ValueError("the copy gives other logits")
 
 

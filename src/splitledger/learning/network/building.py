@@ -37,7 +37,7 @@ from splitledger.learning.network.parts import Part, Skips
 from splitledger.learning.network.pretrained import load_weights, loaded_matrices
 from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.network.user_code import file_digest, folder_of, load_function
-from splitledger.learning.network.views import REGRESSION, for_studies
+from splitledger.learning.network.views import LOGITS, REGRESSION, OfAView, for_studies
 from splitledger.learning.network.zeros import why_zeros_matter
 from splitledger.learning.packing import packing_of
 from splitledger.learning.products import reroute_products
@@ -52,17 +52,26 @@ _TRIAL_STUDIES = 2  # BatchNorm may need more than one
 
 
 def build_network(
-    choice: NetworkChoice, setting: Setting, chance: KeyedDraws | None = None
+    choice: NetworkChoice,
+    setting: Setting,
+    chance: KeyedDraws | None = None,
+    of_a_view: OfAView = LOGITS,
 ) -> SplitNetwork:
     """Returns the network with the bottom, the trunk and the head that the parties run."""
-    network = as_cut(choice, setting, chance)
+    network = as_cut(choice, setting, chance, of_a_view)
     return as_one_model(network, setting.findings) if choice.one_model else network
 
 
 def as_cut(
-    choice: NetworkChoice, setting: Setting, chance: KeyedDraws | None = None
+    choice: NetworkChoice,
+    setting: Setting,
+    chance: KeyedDraws | None = None,
+    of_a_view: OfAView = LOGITS,
 ) -> SplitNetwork:
-    """Returns the network with its own bottom, trunk and head, however the function gave them."""
+    """Returns the network with its own bottom, trunk and head, however the function gave them.
+
+    A caller that runs the head must give the `of_a_view` of the job's `BuiltNetwork`.
+    """
     network = as_defined(choice, setting, chance)
     if network.model is None:
         if choice.cut_after or choice.weights:
@@ -71,7 +80,7 @@ def as_cut(
                 "bottom, a trunk and a head."
             )
             raise fault(choice, f"{problem} Remove the keys, or return `SplitNetwork(model=...)`.")
-        return for_studies(network, packing_of(choice), setting.findings)
+        return for_studies(network, packing_of(choice), setting.findings, of_a_view)
     if choice.cut_after is None:
         raise CutError(
             "it is missing", "Name the bottom's last layer and the trunk's last layer in that key."
@@ -83,7 +92,7 @@ def as_cut(
     if choice.weights:
         load_weights(network.model, [bottom, trunk], folder_of(choice) / choice.weights)
     network = dataclasses.replace(network, bottom=bottom, trunk=trunk, head=head)
-    return for_studies(network, packing_of(choice), setting.findings)
+    return for_studies(network, packing_of(choice), setting.findings, of_a_view)
 
 
 def as_defined(
@@ -160,7 +169,11 @@ class BuiltNetwork:
             kernel()  # which refuses an installation that lacks it
         self.arithmetic, self.uses_chains = arithmetic, uses_chains
         self.choice, self.seed, self.setting = choice, seed, Setting(findings, (seed,))
-        network = build_network(choice, self.setting)
+        self.of_a_view = LOGITS  # as release 0.3.0 assumed, and as variables require
+        if choice.views > 1 and not choice.variables and arithmetic > SECOND.arithmetic:
+            one = replace(choice, views=1)
+            self.of_a_view = BuiltNetwork(one, seed, findings, arithmetic).ending.in_each_mode
+        network = build_network(choice, self.setting, of_a_view=self.of_a_view)
         self.packing = packing_of(choice)
         self.input_shape = tuple(network.input_shape)  # of a whole study, as it is packed
         self.task, self.optimisers = network.task, network.optimisers
@@ -187,7 +200,7 @@ class BuiltNetwork:
         self.logit_shape = tuple(logits.shape[1:])
         self.trained_head = head = self.in_rounds[-1] if choice.one_model else self.head
         made_up = None if choice.build == STAND_IN else self._made_up_for
-        self.ending = Ending(
+        self.ending: Ending = Ending(
             self.task, network.loss, head, made_up, choice.outputs, arithmetic, self.trunk
         )
         # Whether the one model tells which classes a label has had. Release 0.3.0 counted them all.
@@ -222,7 +235,7 @@ class BuiltNetwork:
     def uncut(self) -> SplitNetwork:
         """Builds the network anew, so that it takes whole studies but runs as it was written."""
         network = as_defined(self.choice, self.setting)
-        return for_studies(network, self.packing, self.setting.findings)
+        return for_studies(network, self.packing, self.setting.findings, self.of_a_view)
 
     def fits(self, findings: int) -> bool:
         return self.logit_shape == self.task.logit_shape(findings, self.input_shape)

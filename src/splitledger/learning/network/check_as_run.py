@@ -39,7 +39,7 @@ _BY_HAND = "Move whatever `forward` does besides calling layers into a layer of 
 
 
 def checks_as_run(network: BuiltNetwork, batch_size: int) -> list[Callable[[], None]]:
-    checks = [_check_ties, _check_draws_apart, _check_statistics_unread, _check_steps_apart]
+    checks = [_check_ties, _check_the_trace, _check_statistics_unread, _check_steps_apart]
     sizes = sorted({1, min(batch_size, _MOST_WITH_GRADIENTS), batch_size})
     return [
         *(functools.partial(check, network) for check in checks),
@@ -74,12 +74,30 @@ def _overlap(one: Tensor, other: Tensor) -> bool:
     return bool(marks.as_strided(other.shape, other.stride(), other.storage_offset()).any())
 
 
-def _check_draws_apart(network: BuiltNetwork) -> None:
-    """Each part computes for itself whatever does not depend on the scans, with its own draws."""
+def _check_the_trace(network: BuiltNetwork) -> None:
     if not network.choice.cut_after:
         return
     modules = nn.ModuleDict(as_cut(network.choice, network.setting).parts).modules()
     pieces = [each for each in modules if isinstance(each, Piece)]
+    for recording in pieces[0].recordings:
+        if recording.counting:
+            whose = f"`{layer}`" if (layer := min(recording.counting)) else "the model"
+            raise CutError(
+                f"the `forward` of {whose} reads a size that depends on a tensor's values, as "
+                "after `nonzero`, `unique` or a mask. A trace would keep one size for all scans",
+                "Move that code into a layer of its own, which then runs as it is.",
+            )
+        if recording.has_other_logits:
+            raise fault(
+                network.choice,
+                "the model returns another tensor before its `logits`, and only the first tensor "
+                "is trained. Return the logits first, or alone.",
+            )
+    _check_draws_apart(pieces)
+
+
+def _check_draws_apart(pieces: list[Piece]) -> None:
+    """Each part computes for itself whatever does not depend on the scans, with its own draws."""
     if rewinding := {layer for each in pieces for layer in each.rewinding}:
         whose = f"`{layer}`" if (layer := min(rewinding)) else "the model"
         raise CutError(
@@ -134,7 +152,7 @@ def _check_steps_apart(network: BuiltNetwork) -> None:
 
 
 def _check_against_the_model(network: BuiltNetwork, studies: int) -> None:
-    built = build_network(network.choice, network.setting)
+    built = build_network(network.choice, network.setting, of_a_view=network.of_a_view)
     move_weights(held := nn.ModuleDict(built.parts))
     model: nn.Module = nn.Sequential(layers_of(built)).train()
     # `forward` may have a branch for one study, which `agreement.py` tries if a batch can take it.

@@ -148,6 +148,10 @@ class Piece(nn.Module):
         return {node for node in nodes if node.meta.get("draws")}
 
     @property
+    def recordings(self) -> list[Recording]:
+        return [program.recording for program in self._programs.values()]
+
+    @property
     def rewinding(self) -> set[str]:
         """The opened modules that set the random generator, in a mode in which this part draws."""
         drawing = (each for each in self._programs.values() if self.draws.intersection(each.nodes))

@@ -15,7 +15,7 @@ from splitledger.learning.losses import Loss, loss_of_known_labels
 from splitledger.learning.network.isolation import isolated
 from splitledger.learning.network.one_model import OF_THE_HEAD
 from splitledger.learning.network.parts import Part, Skips
-from splitledger.learning.network.views import REGRESSION
+from splitledger.learning.network.views import REGRESSION, OfAView
 from splitledger.learning.outputs import AS_THEY_ARE, Outputs, told_from
 from splitledger.learning.studies import Shape
 from splitledger.learning.tasks.classes import Classes
@@ -71,6 +71,12 @@ class Ending:
         """A model may apply its softmax only in `eval` mode."""
         told = self._told(False) or AS_THEY_ARE
         return AS_THEY_ARE if self._predicts_itself and told.kind != "logits" else told
+
+    @property
+    def in_each_mode(self) -> OfAView:
+        told = self._told(False), self._told(True)
+        scoring, training = (e if e and e.kind != "logits" else Outputs() for e in told)
+        return scoring, training
 
     def training_loss(self, epsilon: float | None = None) -> Loss:
         """Returns the loss of what the head gives in a step, for labels with this protection."""

@@ -62,7 +62,7 @@ def restored(
     from torch import nn
 
     from splitledger.learning.network.torch_draws import KeyedDraws
-    from splitledger.learning.network.views import for_studies
+    from splitledger.learning.network.views import LOGITS, OfAView, for_studies
     from splitledger.learning.outputs import Outputs
     from splitledger.learning.packing import Packing
     from splitledger.learning.tensors import tensors_of
@@ -71,7 +71,8 @@ def restored(
     with KeyedDraws("initial weights", *setting.key):
         network = build(setting, **about["options"])
     packing = msgspec.convert(about.get("packing", {}), Packing)
-    start_in_training(network := for_studies(network, packing, setting.findings))
+    of_a_view = msgspec.convert(about["view_gives"], OfAView) if "view_gives" in about else LOGITS
+    start_in_training(network := for_studies(network, packing, setting.findings, of_a_view))
     tensors = dict(tensors)
     offsets = tensors.pop(EXPORTED_OFFSETS, None)
     outputs = msgspec.convert(about.get("head_gives", {}), Outputs)

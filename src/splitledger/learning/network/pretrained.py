@@ -27,6 +27,9 @@ def load_weights(model: nn.Module, needed: list[nn.Module], path: Path) -> None:
     fitting = {name: given[name] for name in own if name in given}
     fitting = {name: each for name, each in fitting.items() if each.shape == own[name].shape}
     required = {id(each) for part in needed for each in (*part.parameters(), *part.buffers())}
+    for name, each in fitting.items():
+        if id(own[name]) not in required and each.isnan().any():  # an export's untrained finding
+            fitting[name] = own[name].detach().where(each.isnan(), each)
     required -= {id(own[name]) for name in fitting}  # a tied weight needs only one of its names
     for name, tensor in own.items():
         if id(tensor) in required and not name.endswith("num_batches_tracked"):

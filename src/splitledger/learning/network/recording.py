@@ -23,6 +23,7 @@ import torch
 from torch import Tensor, fx, nn
 from torch.overrides import TorchFunctionMode
 
+from splitledger.learning.network.counts import Counts
 from splitledger.learning.network.torch_draws import AsTheDefault, rewinds_so_far
 from splitledger.learning.tensors import tensors_of
 
@@ -59,6 +60,8 @@ class Recording(NamedTuple):
     returns: dict[str, list[int]]  # each time that a layer returned: the `place` of the next node
     training: dict[str, bool]  # each module's mode, as a model may keep some in `eval`
     rewinding: set[str]  # the opened modules that set the random generator, which no node does
+    counting: set[str]  # those that read a size which depends on values
+    has_other_logits: bool  # the model names a tensor `logits` that is not the first it returns
 
 
 def record(
@@ -73,7 +76,8 @@ def record(
     nodes = [node for node in first.graph.nodes if node in needed]
     modes = {name: module.training for name, module in first.model.named_modules()}
     ends = first.scans, first.studies, output
-    return Recording(nodes, *ends, dict(first.returns), modes, first.rewinding)
+    flaws = first.rewinding, first.counting, first.has_other_logits
+    return Recording(nodes, *ends, dict(first.returns), modes, *flaws)
 
 
 def ancestors(nodes: Collection[fx.Node], known: Collection[fx.Node] = ()) -> set[fx.Node]:
@@ -116,6 +120,7 @@ class _Recorder(TorchFunctionMode):
         self.model.train(training)
         self.graph, self._chance = fx.Graph(), AsTheDefault("recording")
         self.rewinding, self._rewinds = set[str](), rewinds_so_far()
+        self.counting, self._counts, self.has_other_logits = set[str](), Counts(), False
         self._outer_autocasts = _autocasts_entered()
         self.returns: dict[str, list[int]] = collections.defaultdict(list)
         self._opened = {"", *opened}
@@ -145,6 +150,10 @@ class _Recorder(TorchFunctionMode):
         output = self._argument(next(iter(tensors_in(result)), None))
         if not isinstance(output, fx.Node):
             raise UntraceableError("", f"returns a {type(result).__name__}, and not its logits")
+        named = (
+            result.get("logits") if isinstance(result, dict) else getattr(result, "logits", None)
+        )
+        self.has_other_logits = isinstance(named, Tensor) and named is not tensors_in(result)[0]
         self._add("output", "output", output)
         for tensor, node in self._results:
             node.meta["source"] = self._source(tensor)  # only now, as views may be written to
@@ -159,8 +168,14 @@ class _Recorder(TorchFunctionMode):
         result = func(*args, **kwargs)
         written = [each for each in given if each._version != versions[id(each)]]
         self._mark(name, given, tensors_in(result), written)
+        vary = [self._source(each) > Source.CONSTANTS for each in given]
+        is_nonzero = name == "where" and len(args) + len(kwargs) == 1
+        self._counts.follow("nonzero" if is_nonzero else name, given, vary, tensors_in(result))
         if self._closed_call:
             return result
+        attribute = getattr(func.__self__, "__name__", "") if name == "__get__" else name
+        if self._counts.is_read_by(attribute, given):
+            self.counting.add(self._running[-1])
         if _READS_VALUES.fullmatch(name):
             raise UntraceableError(self._running[-1], f"reads a tensor's values, with `{name}`")
         return self._note("call_function", func, (args, kwargs), versions, result)

@@ -1,7 +1,8 @@
 """Makes a network for one picture into one for whole studies, as `packing.py` lays them out.
 
 Every view goes through the same bottom, trunk and head, as if it were one more scan of the batch. A
-study's logits are the mean of those of the views that it has.
+study's logits are the mean of those of the views that it has. If the model ends with a sigmoid or a
+softmax, that is undone before the mean, and applied again after it.
 
 The variables then adjust those logits, by a linear regression at the end of the head. If that were
 trained as one with the network, a server could solve the features' gradient for the variables. So
@@ -22,13 +23,20 @@ from splitledger.errors import BadInputError
 from splitledger.learning.network.cutting import InParts, Logits
 from splitledger.learning.network.definition import Augment, SplitNetwork
 from splitledger.learning.network.recording import tensors_in
+from splitledger.learning.outputs import Outputs
 from splitledger.learning.packing import Packing
 from splitledger.learning.tensors import Tensors, pull_back
 
 REGRESSION = "head.study.regression."  # begins the name of each of its weights
 
 
-def for_studies(network: SplitNetwork, packing: Packing, findings: int) -> SplitNetwork:
+OfAView = tuple[Outputs, Outputs]  # what the model gives for one view, in `eval` and in training
+LOGITS: OfAView = Outputs(), Outputs()
+
+
+def for_studies(
+    network: SplitNetwork, packing: Packing, findings: int, of_a_view: OfAView
+) -> SplitNetwork:
     """Wraps the model and the parts, of which the network may have either or both."""
     if packing.is_plain:
         return network
@@ -44,7 +52,7 @@ def for_studies(network: SplitNetwork, packing: Packing, findings: int) -> Split
             "`network.variables` has more values than a scan has pixels. Use fewer categories, or "
             "a larger `input_shape`."
         )
-    study, changes = _StudyLogits(packing, outputs), dict[str, Any]()
+    study, changes = _StudyLogits(packing, outputs, of_a_view), dict[str, Any]()
     if network.parts:
         bottom, trunk, head = network.parts.values()
         changes |= {"bottom": ViewsBottom(bottom, packing), "trunk": _Trunk(trunk)}
@@ -103,9 +111,9 @@ class _Whole(Logits):
 
 
 class _StudyLogits(nn.Module):
-    def __init__(self, packing: Packing, outputs: int) -> None:
+    def __init__(self, packing: Packing, outputs: int, of_a_view: OfAView) -> None:
         super().__init__()
-        self._packing = packing
+        self._packing, self._of_a_view = packing, of_a_view
         # All start at zero, where the weights of a category that a hospital never sees remain.
         sizes = {_key_of(name): width for name, width in packing.widths.items()}
         self.regression = nn.ParameterDict()
@@ -116,9 +124,10 @@ class _StudyLogits(nn.Module):
         flags = extras[:, : self._packing.views]
         # The first view always counts, so that made-up inputs have a mean too.
         is_there = torch.cat([torch.ones_like(flags[:, :1]), flags[:, 1:]], 1)[:, :, None] > 0
-        logits = (of_views * is_there).sum(1) / is_there.float().sum(1)
+        given = self._of_a_view[self.training]
+        logits = (given.as_logits(of_views) * is_there).sum(1) / is_there.float().sum(1)
         if self.training or not self._packing.variables:
-            return logits
+            return given.of_logits(logits)
         return _adjusted(logits, extras, self._packing, dict(self.regression.items()))
 
 

@@ -1,0 +1,16 @@
+# A missed finding made the best epoch
+
+**Found by** an independent test of researchers' interfaces.
+
+**How it showed.** A user's F1 was NaN while the model never called a finding. Epoch 1, with 1.0 and NaN, beat epoch 10, with 1.0
+and 0.82.
+
+**Cause.** The mean left out every undefined value, as if the labels were the cause.
+
+**Fix.** The task measures made-up predictions too, which are right or mostly right. If those give a value, the finding counts as
+0. If lower values are better, the epoch has no score. For masks, NaN or infinity counts as missed, and only `None` as too few
+studies.
+
+**Test.** `tests/learning/test_what_users_mean.py`.
+
+**Cost.** None for the built-in tasks, whose labels alone decide what can be measured.

@@ -1,0 +1,131 @@
+"""Code that works in a plain training loop gives the same results here, or is refused."""
+
+import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import safetensors.torch
+import torch
+from torch import nn
+
+from splitledger import Findings, Measure, SplitNetwork
+from splitledger.audit import models
+from splitledger.config.versions import SECOND
+from splitledger.errors import BadInputError
+from splitledger.learning.augmentation import augmented
+from splitledger.learning.network.check import check_network
+from splitledger.learning.network.pretrained import load_weights
+from splitledger.results import export
+from tests.learning.one_site import OneSite, job_of
+
+SCANS = np.random.default_rng(0).normal(size=(128, 1, 8, 8))
+LABELS = np.c_[np.arange(128) % 2, np.arange(128) % 3 == 0, np.full(128, np.nan)]
+
+
+def test_two_steps_never_share_what_an_augment_keeps_in_its_closure():
+    kept, together = {}, threading.Barrier(2)
+
+    def augment(study):
+        kept["shift"] = shift = torch.rand(())
+        with contextlib.suppress(threading.BrokenBarrierError):
+            together.wait(0.5)  # for the other step, if that can get in
+        return {"image": study["image"] + shift, "label": study["label"] + kept["shift"]}
+
+    blank = torch.zeros(1, 1, 2, 2)
+    with ThreadPoolExecutor(2) as threads:
+        for scans, masks in threads.map(
+            lambda n: augmented(augment, blank, blank.numpy(), n), "ab"
+        ):
+            assert (scans == masks).all()
+
+
+BEFORE = {
+    "nothing": lambda x: x,
+    "where": lambda x: x * 0 if len(torch.where(x > 1.99)[0]) else x,
+    "mask": lambda x: x * 0 if x[x > 1.99].abs().numel() else x,
+    "nonzero": lambda x: x * 0 if (x > 1.99).nonzero()[:, 0].shape[0] else x,
+    "unique": lambda x: x * 0 if (x > 1.99).unique().size(0) > 1 else x,
+    "loop": lambda x: x + sum(1 for _ in (x > 1.99).argwhere()),
+    "no count": lambda x: (y := x - x[x > -9].mean()).view(len(y), *y.shape[1:]),
+}
+RETURNS = {
+    "logits": lambda logits: logits,
+    "named first": lambda logits: {"logits": logits, "other": -logits},
+    "named second": lambda logits: {"other": -logits, "logits": logits},
+}
+
+
+class Model(nn.Sequential):
+    def forward(self, scans):
+        return RETURNS[self.returns](super().forward(BEFORE[self.before](scans)))
+
+
+class ByF1(Findings):
+    metric = "F1"
+
+    def measure(self, predictions, labels, findings):
+        said, true = predictions > 0.5, labels == 1
+        with np.errstate(all="ignore"):
+            precision, recall = (said & true).sum(0) / [said.sum(0), true.sum(0)]
+            values = 2 * precision * recall / (precision + recall)
+        values = values if self.higher_is_better else 1 - values
+        return {name: Measure(float(each), {}) for name, each in zip(findings, values, strict=True)}
+
+
+def build(setting, before="nothing", returns="logits", higher_is_better=None):
+    bottom = nn.Sequential(nn.Conv2d(1, 4, 4, 4), nn.ReLU())
+    model = Model(bottom, nn.Sequential(nn.Flatten(), nn.Linear(16, 8)), nn.Linear(8, 3))
+    model.before, model.returns, task = before, returns, Findings()
+    if higher_is_better is not None:
+        (task := ByF1()).higher_is_better = higher_is_better
+        model[2].bias.data = torch.tensor([99.0, -99, 0])  # so the second finding is never called
+    return SplitNetwork(model=model, input_shape=(1, 8, 8), task=task)
+
+
+def job_with(**options):
+    return job_of(build, options, {"cut_after": ("0", "1")})
+
+
+def after_a_step(**options):
+    own = OneSite(job_with(**options), SCANS, LABELS)
+    own.state = own.site.apply(own.state, own.step()[0], 0)
+    return own
+
+
+@pytest.mark.parametrize("before", ["where", "mask", "nonzero", "unique", "loop"])
+def test_a_traced_forward_may_not_count_the_values_that_meet_a_condition(before):
+    with pytest.raises(BadInputError, match="size that depends on"):
+        check_network(job_with(before=before))
+
+
+def test_it_may_use_those_values_and_a_stored_job_may_count_them():
+    check_network(job_with(before="no count", returns="named first"))
+    check_network(job_with(before="where").with_versions(SECOND))
+
+
+def test_a_tensor_is_not_taken_for_the_logits_if_another_has_that_name():
+    with pytest.raises(BadInputError, match="before its `logits`"):
+        check_network(job_with(returns="named second"))
+
+
+def scores_of(own):
+    return models.evaluate(own.site, own.state, own.trunk, own.served)
+
+
+def test_a_finding_that_the_model_misses_does_not_improve_its_mean():
+    scores = scores_of(after_a_step(higher_is_better=True))
+    assert [each.value for each in scores.measures.values()] == [pytest.approx(2 / 3), 0, None]
+    assert scores_of(after_a_step(higher_is_better=False)).mean is None
+
+
+def test_a_bare_state_dict_gives_no_number_for_an_untrained_finding(tmp_path):
+    own, bare = after_a_step(), build(None).model
+    file = export.as_weights(own.model(own.state), own.trunk_part)
+    bare.load_state_dict(safetensors.torch.load(file))
+    found = bare(torch.tensor(own.scans)).sigmoid().detach()
+    np.testing.assert_allclose(found, own.predictions(own.state) * [1, 1, np.nan], atol=1e-5)
+    (path := tmp_path / "model.safetensors").write_bytes(file)
+    load_weights(next_jobs := build(None).model, [next_jobs[0], next_jobs[1]], path)
+    assert next_jobs[2].bias.isfinite().all() and next_jobs[2].bias[:2].equal(bare[2].bias[:2])
