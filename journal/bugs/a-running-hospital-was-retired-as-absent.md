@@ -19,6 +19,6 @@ a busy hospital showed itself. The roll needs nothing of the hospital.
 **Test.** `tests/installation/test_roll.py`, and in `tests/simulation/test_retiring.py` the tests of a program that runs, of
 a hospital beside the servers and of a finished hospital that has fallen silent.
 
-**Cost.** A majority that loses power is retired only by the operator, whom `status` asks. So is a killed majority after a
-change of coordinator. A silent hospital is retired up to 45 s later. A minority whose own links are down looks exactly like
+**Cost.** A silent majority was then retired only by the operator, which [a later fix](a-silent-majority-was-not-retired.md)
+has mended in most cases. A silent hospital is retired up to 45 s later. A minority whose own links are down looks exactly like
 one that is switched off, and is retired.

@@ -8,7 +8,8 @@ from unittest import mock
 
 import pytest
 
-from splitledger.protocol.sightings import Roll
+from splitledger.protocol.messages import Departures
+from splitledger.protocol.sightings import Roll, has_stopped
 from splitledger.storage.roll import read_roll, write_roll
 from splitledger.transport import door as doors
 from tests.alliance.test_revoking import Alliance
@@ -33,11 +34,27 @@ def test_a_hospital_is_present_before_it_has_sent_a_message(tmp_path, monkeypatc
         async with alliance.running("trunk-0") as door:
             with alliance.network_of(SITE) as network:
                 async with network.dial("trunk-0"):
-                    await until(lambda: door.roll() == Roll(present=(SITE,)))
+                    await until(lambda: door.roll()[:2] == ((SITE,), ()))
                     if is_cut_off:
                         is_silent.set()
-                        return await until(lambda: door.roll() == Roll())
-            return await until(lambda: door.roll() == Roll(stopped=(SITE,)))
+                        await until(lambda: door.roll()[:2] == ((), ()))
+            await until(lambda: has_stopped(SITE, [door.roll().departures]) is (not is_cut_off))
+            assert door.roll()[:2] == ((), () if is_cut_off else (SITE,))
+            write_roll(tmp_path, roll := door.roll())
+            assert read_roll(tmp_path) == roll
+
+
+@pytest.mark.parametrize(
+    ("other", "verdict"),
+    [
+        (Departures(0), True),
+        (Departures(0, fell_silent_s={SITE: 4}), True),
+        (Departures(0, fell_silent_s={SITE: 6}), False),
+        (Departures(6), False),
+    ],
+)
+def test_a_hang_up_counts_only_if_no_port_can_have_seen_the_hospital_later(other, verdict):
+    assert has_stopped(SITE, [Departures(0, hung_up_s={SITE: 5}), other]) is verdict
 
 
 @pytest.mark.parametrize("can_overwrite", [False, True])

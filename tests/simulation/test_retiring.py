@@ -6,10 +6,12 @@ from collections.abc import Iterator
 
 import pytest
 
+from splitledger.concurrency import now_s
 from splitledger.config.job import Job
 from splitledger.config.versions import FIRST, NEWEST
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.protocol.entries import Mark, encode
+from splitledger.protocol.messages import Departures
 from splitledger.protocol.sightings import Roll, Sightings
 from splitledger.trunk.coordination.attendance import Attendance
 from tests.simulation.machines import Alliance, Machine
@@ -23,12 +25,16 @@ RETIRE_AFTER_S = 30.0
 
 
 @contextlib.contextmanager
-def running(*studies: int, absent: int | None = None, **keys: object) -> Iterator[Alliance]:
+def running(
+    *studies: int, absent: int | None = None, zones: str = "", **keys: object
+) -> Iterator[Alliance]:
     keys = {"retire_after_s": RETIRE_AFTER_S} | keys
     job = Job(studies=studies, lease_s=10, trunk_servers=3, **keys)
-    alliance = Alliance(World(seed=0), Shape(job, 4, 0.002, 0.002, 0.03, 0, 0, "hospital", {}))
+    named = dict(zip(job.servers, zones, strict=False))
+    shape = Shape(job, 4, 0.002, 0.002, 0.03, 0, 0, "hospital", {}, zones=named)
+    alliance = Alliance(World(seed=0), shape)
     for machine in alliance.servers + alliance.hospitals:
-        if machine.name != f"hospital-{absent}":
+        if absent is None or machine not in alliance.hospitals[absent:]:
             machine.start()
     try:
         alliance.world.run(lambda: bool(alliance.oracle.replay.steps))
@@ -94,9 +100,31 @@ def test_absent_hospitals_are_retired_though_they_are_the_majority(monkeypatch) 
         assert len(alliance.oracle.replay.retired) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a cut uplink.")
-def test_so_is_a_majority_that_has_lost_power() -> None:
+@pytest.mark.parametrize("how", ["hung_up_s", "fell_silent_s", "never came"])
+def test_a_majority_that_left_before_the_job_is_retired_unless_it_fell_silent(monkeypatch, how):
+    left = {} if how == "never came" else {how: {"hospital-1": -50.0, "hospital-2": -50.0}}
+    roll = property(lambda _: Roll(departures=Departures(-100, **left).shifted(now_s())))
+    monkeypatch.setattr(Attendance, "roll", roll)
+    with running(32, 32, 32, absent=1) as alliance:
+        run_for(alliance, 1.5 * RETIRE_AFTER_S)
+        assert len(alliance.oracle.replay.retired) == (0 if how == "fell_silent_s" else 2)
+
+
+def test_servers_that_restart_behind_a_cut_uplink_retire_nobody(monkeypatch) -> None:
     with running(640, 3_200_000, 3_200_000) as alliance:
+        run_for(alliance, 3)
+        monkeypatch.setattr(Attendance, "roll", Roll(departures=Departures(0)))
+        with cut(alliance, alliance.hospitals[1:], alliance.servers):
+            run_for(alliance, 2 * RETIRE_AFTER_S)
+            assert not alliance.oracle.replay.retired
+
+
+LIKE_A_CUT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a cut.")
+
+
+@pytest.mark.parametrize("zones", ["aab", pytest.param("", marks=LIKE_A_CUT)])
+def test_a_majority_that_has_lost_power_is_retired(zones: str) -> None:
+    with running(640, 3_200_000, 3_200_000, zones=zones) as alliance:
         for absent in alliance.hospitals[1:]:
             absent.is_gone = True
             absent.go_down(power=True)

@@ -339,6 +339,20 @@ class Stragglers(msgspec.Struct, frozen=True, array_like=True):
     slow_to_compute: list[str] = []  # which are only named, as the scheduler gives them less work
 
 
+class Departures(msgspec.Struct, frozen=True, array_like=True):
+    """When each hospital's last connection to a server's port ended: see `sightings.py`."""
+
+    since_s: float  # when the port was opened
+    hung_up_s: dict[str, float] = {}
+    fell_silent_s: dict[str, float] = {}
+
+    def shifted(self, by_s: float) -> "Departures":
+        def shift(times_s: dict[str, float]) -> dict[str, float]:
+            return {name: at_s + by_s for name, at_s in times_s.items()}
+
+        return Departures(self.since_s + by_s, shift(self.hung_up_s), shift(self.fell_silent_s))
+
+
 class Report(Tagged, frozen=True):
     """Tells the coordinator a server's health, its steps, and the entries that it proposes."""
 
@@ -354,6 +368,7 @@ class Report(Tagged, frozen=True):
     delays: Delays | None = None  # at most twice for each heartbeat
     present: list[str] = []  # hospitals whose programs run, and
     stopped: list[str] = []  # those whose programs have just ended: see protocol/sightings.py
+    departures: Departures | None = None  # along with `delays`. Its times count from the report.
 
 
 class Credits(Tagged, frozen=True):

@@ -5,14 +5,18 @@ can talk to it, so it must not be retired as absent while it waits for its upgra
 
 Nor must a hospital be retired that runs but asks for no news, as when it reads its scans or its
 egress record has no room. The `serve` or `run` of this server keeps a *roll* of those.
+
+A cut link ends no connection, so a hospital whose last connection was hung up has really stopped.
+The roll keeps these *departures*, for a coordinator that was elected, or whose job began, later.
 """
 
-from collections.abc import Iterable, Mapping
+import math
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from splitledger.config.job import MEMBERS
 from splitledger.config.timing import CORE_REVOCATIONS_EVERY_S, timing
-from splitledger.protocol.messages import RaftRole, Sighting, Surroundings
+from splitledger.protocol.messages import Departures, RaftRole, Sighting, Surroundings
 
 
 class Roll(NamedTuple):
@@ -20,6 +24,19 @@ class Roll(NamedTuple):
 
     present: tuple[str, ...] = ()  # the hospitals whose programs run
     stopped: tuple[str, ...] = ()  # those whose programs were just seen to end
+    departures: Departures | None = None  # by the monotonic clock of the server's machine
+
+
+def has_stopped(hospital: str, ports: Collection[Departures]) -> bool | None:
+    """Says whether a hospital's last departure from any port was a hang-up, if any knows of one.
+
+    A running hospital hangs up its idle connections too. So a hang-up shows nothing if a port has
+    been opened since, which may have forgotten that the hospital later fell silent there.
+    """
+    hung_up_s = max(port.hung_up_s.get(hospital, -math.inf) for port in ports)
+    if hung_up_s == -math.inf and not any(hospital in port.fell_silent_s for port in ports):
+        return None
+    return all(hung_up_s > port.fell_silent_s.get(hospital, port.since_s) for port in ports)
 
 
 class Sightings:

@@ -10,6 +10,7 @@ another user could take first, or flood: it connects to `serve`, which checks wh
 
 import asyncio
 import contextlib
+import copy
 import os
 import socket
 import struct
@@ -19,7 +20,7 @@ from splitledger.concurrency import now_s, race
 from splitledger.config.node import role_of
 from splitledger.config.timing import HERE_S, RETRY_AT_ONCE_S, RETRY_SOON_S
 from splitledger.identity.credentials import Credentials
-from splitledger.protocol.messages import OtherJob
+from splitledger.protocol.messages import Departures, OtherJob
 from splitledger.protocol.ports import Handler
 from splitledger.protocol.release import QUEUE, job_in
 from splitledger.protocol.sightings import Roll
@@ -89,14 +90,15 @@ class Door(TlsNetwork):
         super().__init__(credentials, servers, listen, job=QUEUE, takes_orders=True)
         self.is_removed: Callable[[str], bool] = lambda _: False  # the job with that label
         self._of_hospitals: set[TlsChannel] = set()
-        self._hung_up_s: dict[str, float] = {}  # when each hospital last did
+        self._departures = Departures(now_s())
 
     def roll(self) -> Roll:
         """A hospital's `serve` keeps dialling the servers, even while it may send no message."""
         present = {each.peer for each in self._of_hospitals if not each.has_hung_up()}
-        lately = (name for name, at_s in self._hung_up_s.items() if now_s() < at_s + 2 * HERE_S)
+        left = copy.deepcopy(self._departures)
+        lately = (name for name, at_s in left.hung_up_s.items() if now_s() < at_s + 2 * HERE_S)
         stopped = {*lately, *(each.peer for each in self._of_hospitals)} - present
-        return Roll(tuple(sorted(present)), tuple(sorted(stopped)))
+        return Roll(tuple(sorted(present)), tuple(sorted(stopped)), left)
 
     async def _answer(self, channel: TlsChannel, handler: Handler) -> None:
         if role_of(channel.peer) != "hospital":
@@ -107,7 +109,9 @@ class Door(TlsNetwork):
         finally:
             self._of_hospitals.remove(channel)
             if channel.has_hung_up():
-                self._hung_up_s[channel.peer] = now_s()
+                self._departures.hung_up_s[channel.peer] = now_s()
+            else:
+                self._departures.fell_silent_s[channel.peer] = now_s()
 
     async def serve_jobs(
         self,

@@ -232,6 +232,7 @@ class Attachment:
         turned_away, self._turned_away = self._turned_away, []
         if are_delays_due := now_s() >= self._delays_due_s:
             self._delays_due_s = now_s() + HEARTBEAT_S / 2
+        departures = self._attendance.roll.departures if are_delays_due else None
         return Report(
             Health(archive.durable, ready, self._has_room()),
             credits=self._offered,
@@ -242,6 +243,7 @@ class Attachment:
             absences=self._attendance.absences,
             present=[*self._attendance.roll.present],
             stopped=[*self._attendance.roll.stopped],
+            departures=departures.shifted(-now_s()) if departures else None,
             memory=self._memory(),
             turned_away=turned_away,
             delays=self._delays() if are_delays_due else None,

@@ -7,7 +7,8 @@ only absent hospitals could advance the run, or if most hospitals are absent.
 Retiring is final, so absence retires a hospital only if the job sets `retire_after_s`. Only time in
 which a hospital that has trained all its steps is kept waiting counts, and no time in which a
 server's roll has the absent hospital as running. If most hospitals fall silent, the servers' own
-link may be cut. Time then counts only against those whose programs were seen to end.
+link may be cut, unless servers in two named zones still hear each other. Time then counts only
+against those whose programs were seen to end, and those that have never come.
 
 The counts go out with each heartbeat, so that they outlast an election. A server may have missed
 later heartbeats, and so a hospital's return. So a coordinator goes by the least count of all.
@@ -22,9 +23,9 @@ from collections.abc import Awaitable, Callable, Iterator
 from splitledger.concurrency import Waits, now_s
 from splitledger.config.timing import AWAY_S, HERE_S, LOOK_S
 from splitledger.config.versions import FIRST
-from splitledger.protocol.messages import Absence, Absences
+from splitledger.protocol.messages import Absence, Absences, Departures, Report
 from splitledger.protocol.ports import Channel
-from splitledger.protocol.sightings import Roll, Sightings
+from splitledger.protocol.sightings import Roll, Sightings, has_stopped
 from splitledger.protocol.state import State
 
 log = logging.getLogger(__name__)
@@ -37,6 +38,8 @@ class Attendance:
         self._seen: set[str] = set()  # by any server, since the coordinator last looked
         self._present: set[str] = set()  # on any server's roll, likewise
         self._has_stopped: dict[str, bool] = {}  # as the last roll with each hospital had it
+        self._departures: dict[str, Departures] = {}  # by server
+        self._reporters: set[str] = set()  # the servers heard since the coordinator last looked
         self._here_s: dict[str, float] = {}  # when each hospital was last seen by this one
         self._recomputing: list[Channel] = []
 
@@ -76,15 +79,15 @@ class Attendance:
 
     # On the coordinator.
 
-    def seen(self, hospitals: list[str]) -> None:
-        self._seen.update(hospitals)
-        self._end_absences(hospitals)
-
-    def hear_roll(self, present: list[str], stopped: list[str]) -> None:
-        known = self._state.accounts.keys()
+    def hear(self, server: str, report: Report) -> None:
+        known, present, stopped = self._state.accounts.keys(), report.present, report.stopped
+        self._reporters.add(server)
+        self._seen.update(report.hospitals)
         self._has_stopped |= {name: name not in present for name in known & {*present, *stopped}}
         self._present |= known & present
-        self._end_absences(present)
+        self._end_absences(report.hospitals + present)
+        if report.departures:
+            self._departures[server] = report.departures.shifted(now_s())
 
     def compare(self, theirs: Absences | None) -> None:
         """Lowers the counts to those of a server that has just come to this coordinator."""
@@ -100,6 +103,7 @@ class Attendance:
         waits: Waits,
     ) -> None:
         """Says which absent hospitals hold up the run, and retires them if the job asks for it."""
+        self._has_stopped, self._departures = {}, {}  # which an earlier term may have left
         watched_s = 0.0  # without a break
         missed, missed_s = list[str](), 0.0
         patience_s = min(AWAY_S, retire_after_s or math.inf)
@@ -110,7 +114,7 @@ class Attendance:
                 took_s, seen, self._seen = now_s() - before_s, self._seen, set()
                 could_see = took_s <= 2 * LOOK_S + HERE_S and is_watching()
                 running, self._present = seen | self._present, set()
-                blamed = self._surely_absent(running)
+                blamed, self._reporters = self._surely_absent(running), set()
                 counts = could_see and not self._state.paused and blamed is not None
                 watched_s = watched_s + took_s if counts else 0.0
                 absent = [name for name in self._state.awaited_hospitals() if name not in seen]
@@ -146,7 +150,7 @@ class Attendance:
         state, hospitals = self._state, self._state.batches_by_hospital()
         filed = state.snapshots[-1].parts if state.is_trained else {}
         # One that has filed its final part may have gone home, unless it has fallen silent too.
-        gone_home = {name for name in filed if self._has_stopped.get(name, True)}
+        gone_home = {name for name in filed if self._has_ended(name) is not False}
         witnesses = hospitals.keys() & (running | gone_home)
         if all(hospitals[name].left for name in witnesses):
             return None
@@ -154,8 +158,31 @@ class Attendance:
         if 2 * len(witnesses) >= len(hospitals):
             return absent
         # Release 0.2.0 set the key without being asked, and promised to retire no majority.
-        stopped = [] if state.rules == FIRST.rules else [*filter(self._has_stopped.get, absent)]
-        return stopped or None
+        if state.rules == FIRST.rules:
+            return None
+        machines = state.roster.machines  # which may all share one uplink, if no zones are named
+        if machines.zones.of and machines.count_zones(self._reporters) > 1:
+            return absent
+        return [*filter(self._is_off, absent)] or None
+
+    def _is_off(self, hospital: str) -> bool:
+        """Says whether a hospital was seen to end, or has come to no port and never to this job."""
+        if (has_ended := self._has_ended(hospital)) is not None:
+            return has_ended
+        return bool(self._all_ports()) and not self._progress(hospital)
+
+    def _has_ended(self, hospital: str) -> bool | None:
+        """Returns False if it may only have fallen silent, and None if nothing is known of it."""
+        if hospital in self._has_stopped:
+            return self._has_stopped[hospital]
+        return has_stopped(hospital, ports) if (ports := self._all_ports()) else None
+
+    def _all_ports(self) -> list[Departures]:
+        """Returns none if a server is missing, as a hospital may have been there last."""
+        servers = self._state.roster.at("serving", "draining")
+        return (
+            [self._departures[s] for s in servers] if self._departures.keys() >= {*servers} else []
+        )
 
     def _missed(self, absent: list[str]) -> list[str]:
         """Returns the absent hospitals of which the operator should be told."""

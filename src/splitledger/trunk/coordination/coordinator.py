@@ -152,8 +152,7 @@ class Coordinator:
             report = replace(report, credits=0)
         self._scheduler.note(server, report, now_s())
         self._lags.note(report, now_s())
-        self._attendance.seen(report.hospitals)
-        self._attendance.hear_roll(report.present, report.stopped)
+        self._attendance.hear(server, report)
         if report.entries:
             self._commits.add(
                 each for each in report.entries if isinstance(each, Seal) or each.server == server
