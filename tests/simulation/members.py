@@ -196,7 +196,7 @@ def _say_waiting(_: object, words: str) -> None:
 
 
 @contextlib.asynccontextmanager
-async def _running(_: None, flags: tuple["_Path", etcd.Cluster]) -> AsyncIterator[object]:
+async def _running(_: None, flags: tuple["_Path", etcd.Cluster], *__) -> AsyncIterator[object]:
     member, (folder, cluster) = _own(), flags
     world, own = member.log.world, asyncio.get_running_loop()
     member.etcd = child = Etcd(member.log, own, member.disk, folder.files[folder.name])
