@@ -24,7 +24,7 @@ The journal, the docs and the tests of release 0.3.0 already knew or suspected t
 | Two spellings are two patients | [Fixed](two-spellings-parted-a-patient.md) |
 | Extreme pixels blank a picture | [Fixed](one-pixel-blanked-a-picture.md) |
 | One file is two studies | [Fixed](one-file-was-two-studies.md) |
-| CT is stretched | [Fixed](unsigned-ct-was-stretched.md) in part |
+| CT is stretched | [Fixed](unsigned-ct-was-stretched.md) |
 | Other random constants with `[start]` | [Fixed](submit-trusted-another-pytorchs-draws.md) |
 | A stored job keeps wrong answers | [Open in part](stored-models-keep-three-faults.md) |
 | A held-out study trained the start | [Open](../../docs/reference/known-issues.md) |

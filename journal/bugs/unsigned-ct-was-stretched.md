@@ -13,7 +13,12 @@ peak. It found two of the four real CT pictures among pydicom's samples, and ref
 300, which would stop most large collections. The rule that we kept finds all four, and mistakes one MRI at 4
 brightnesses of 300 at worst, which the vote absorbs. We had no real scan that was cropped to the brain.
 
-**Test.** `test_ct_without_negative_values_needs_a_window` in `tests/scans/test_doubtful_pictures.py`.
+CT in any other unit, such as one from 0 to 1, has no value that gives it away. But all its scans have air at one level and tissue at another, and
+an MRI's do not. So the check also takes those two levels as the unit, and looks for the same body. It asks for a window if over three quarters
+of the scans have that body and hard bone, their levels agree, and their ranges differ by over a fifth. CT that was clipped to a window passes, as a stretch gives it
+that very window. This second rule was tried only on made-up volumes.
+
+**Tests.** `test_ct_without_negative_values_needs_a_window` and `test_ct_in_any_one_unit_needs_a_window` in `tests/scans/test_doubtful_pictures.py`.
 
 **Cost.** Eleven scans are decoded twice. MRI that was scaled to a tissue value near 1,000 may need `window =
-"stretch"`. CT that was rescaled in any other way is still not recognised.
+"stretch"`. So may MRI that was brought to one scale, and whose ranges differ.

@@ -168,6 +168,36 @@ def test_ct_without_negative_values_needs_a_window(tmp_path, tissue, outside):
     assert site_of_volumes(tmp_path, [tissue, 300, 600, 1800, 2500], outside).training  # as in MRI
 
 
+def site_of_ct(home, convert, brightest=(1200, 1300, 3071, 1250, 1400)):
+    """Each has air, lung, fat, muscle and some bone, in shares of its own."""
+    for number, top in enumerate(brightest):
+        chance = np.random.default_rng(number)
+        shares = chance.dirichlet([40, 15, 15, 25, 3])
+        units = chance.choice([-1000, -850, -100, 45, 500], (16, 32, 32), p=shares)
+        (units := units + chance.normal(0, 15, units.shape))[0, 0] = np.linspace(0, top, 32)
+        image = nibabel.Nifti1Image(np.float32(convert(units, number)).T, np.eye(4))
+        nibabel.save(image, home / f"{number}.nii")
+    rows = "".join(f"\n{number}.nii,{number + 1},1" for number in range(len(brightest)))
+    (home / "labels.csv").write_text(f"file,patient,mass{rows}")
+    job, wanted = Job(studies=(4,)), Wanted(["mass"], Findings(), SHAPE)
+    return OwnStudies(job, "hospital-0", Scans(folder=str(home)), wanted)
+
+
+@pytest.mark.parametrize(("shift", "scale"), [(1024, 4095), (0, 1000), (480, 510), (2000, 0.2)])
+def test_ct_in_any_one_unit_needs_a_window(tmp_path, shift, scale):
+    with pytest.raises(BadInputError, match=r"look like CT .* `scans.window`"):
+        site_of_ct(tmp_path, lambda units, _: (units + shift) / scale)
+
+
+@pytest.mark.parametrize(
+    "convert",
+    [lambda units, _: units.clip(-1000, 1000) / 1000, lambda units, n: (units + 1100) * (n + 3)],
+    ids=["clipped alike", "a gain for each, as in MRI"],
+)
+def test_scans_that_a_stretch_does_not_spoil_need_no_window(tmp_path, convert):
+    assert site_of_ct(tmp_path, convert).training
+
+
 def test_a_spare_frame_is_the_problem_of_its_own_file(tmp_path):
     path = saved(x_ray(PixelData=2 * STORED.tobytes()), tmp_path / "a.dcm")
     assert "holds 2 frames" in attempt(lambda: images.read_scan(path, FLAT))

@@ -14,10 +14,9 @@ from splitledger.errors import BadInputError
 
 _FAINT = 0.1  # of the range from black to white. Twelve bits in a window of sixteen fill 0.06.
 _FAT_HU, _SHARE_BELOW_FAT = -100, 0.01
-_CT_OFFSETS = 1024, 32768  # that tools add to Hounsfield units, to store them without a sign
 _SHADES, _WIDE_GAP, _STRAY_SHARE = 100, 0.75, 0.001  # so few pixels lie so far from all others
 _MARKERS_SHARE = 0.05  # of an X-ray, at most
-_PIXELS_LOOKED_AT = 100_000
+PIXELS_LOOKED_AT = 100_000
 _NEARLY_ALL = 0.5, 99.5  # percentiles
 
 
@@ -26,7 +25,7 @@ def require_visible(
 ) -> None:
     """Refuses a file whose header, or an X-ray whose extremes, leave nearly one shade."""
     darkest, brightest = float(values.min()), float(values.max())
-    step = values.size // _PIXELS_LOOKED_AT | 1  # odd, so that it keeps to no column
+    step = values.size // PIXELS_LOOKED_AT | 1  # odd, so that it keeps to no column
     values, shown = values.ravel()[::step], shown.ravel()[::step]
     # The extremes are often a border or lettering, which show even if the patient does not.
     if (is_between := (darkest < values) & (values < brightest)).any():
@@ -54,7 +53,7 @@ def require_visible(
 
 def require_fair_stretch(shown: NDArray[Any], may_be_x_ray: bool) -> None:
     """Refuses a stretched scan in which a marker or a dead pixel has set every other shade."""
-    values = shown.ravel()[:: shown.size // _PIXELS_LOOKED_AT | 1]
+    values = shown.ravel()[:: shown.size // PIXELS_LOOKED_AT | 1]
     between = values[(values > 0) & (values < 1)]
     if not between.size or between.min() == between.max():
         return
@@ -101,33 +100,10 @@ def require_fitting(values: NDArray[Any], window: Window, is_flat: bool) -> None
         raise needs_window(f"its values, from {low:g} to {high:g}, look like a CT scan's")
 
 
-def looks_like_unsigned_ct(values: NDArray[Any]) -> bool:
-    """Tells a CT that has lost its negative numbers by its air, its bone and its soft tissue.
-
-    An MRI has no fixed unit, so now and then one has the same values by chance.
-    """
-    sample = values.ravel("K")[:: values.size // _PIXELS_LOOKED_AT | 1].astype(np.float32)
-    brightest = float(values.max())
-
-    def share(low: float, high: float, offset: int = 0) -> float:
-        return float(np.mean((offset + low < sample) & (sample <= offset + high)))
-
-    def is_shifted_by(offset: int) -> bool:
-        body, tissue = share(-500, np.inf, offset), share(-150, 200, offset)
-        has_air = share(-np.inf, -700, offset) > _SHARE_BELOW_FAT
-        has_gap = share(-500, -200, offset) < 0.1 * body  # as nothing lies between lung and fat
-        return has_air and has_gap and tissue > 0.6 * body and brightest > offset + 300
-
-    is_brain = share(10, 50) > 0.8 * share(0, np.inf) and brightest > 100
-    return (is_brain and share(-np.inf, 0) > _SHARE_BELOW_FAT) or any(
-        map(is_shifted_by, _CT_OFFSETS)
-    )
-
-
 def needs_window(cause: str) -> BadInputError:
     return BadInputError(
         f"{cause}, so its brightest pixel would set the shade of every tissue. Train with a "
-        "`scans.window` in Hounsfield units, such as [-1000, 400], plus any offset that the files "
-        "have. To scale each scan from its darkest pixel to its brightest all the same, set it to "
+        "`scans.window` in Hounsfield units, such as [-1000, 400], shifted and scaled as the files "
+        "are. To scale each scan from its darkest pixel to its brightest all the same, set it to "
         '"stretch".'
     )

@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 
 from splitledger.config.scans import Window
 from splitledger.config.versions import NEWEST
-from splitledger.data import channels, contrast, dicom, flat, nifti, suffixes
+from splitledger.data import channels, contrast, dicom, flat, hidden_ct, nifti, suffixes
 from splitledger.data.decoders import raise_if_passing
 from splitledger.data.pictures import Picture, Turn, prepared, resized, sampled, spelt, windowed
 from splitledger.errors import BadInputError
@@ -158,14 +158,15 @@ def has_separate_channels(path: Path) -> bool:
     return nifti.is_nifti(path) and nifti.channels_in(path) > 1
 
 
-def may_be_unsigned_ct(path: Path) -> bool:
-    """Of a file that can be read. DICOM says what it holds, and 8 bits are never stretched."""
+def unknown_levels(path: Path) -> list[hidden_ct.Levels]:
+    """Of each channel of a file that can be read, is stretched, and does not say what it holds."""
     if nifti.is_nifti(path):
         picture = nifti.read(path)
-        is_ct = any(map(contrast.looks_like_unsigned_ct, picture.values))
-        return is_ct and not nifti.whole_range(path, picture)
+        return (
+            [] if nifti.whole_range(path, picture) else [*map(hidden_ct.levels_of, picture.values)]
+        )
     deep = None if path.is_dir() or dicom.may_be_dicom(path) else flat.deep_values(path)
-    return deep is not None and contrast.looks_like_unsigned_ct(deep)
+    return [] if deep is None else [hidden_ct.levels_of(deep)]
 
 
 def _upright(picture: Picture, arithmetic: int) -> Turn:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.scans import Scans
-from splitledger.data import channels, contrast, patients, sources, split
+from splitledger.data import channels, contrast, hidden_ct, patients, sources, split
 from splitledger.data.cache import Cache, Known
 from splitledger.data.decoders import attempt, from_decoders, raise_if_passing, why
 from splitledger.data.pictures import evenly
@@ -271,14 +271,16 @@ class OwnStudies:
                 log.warning("read %d of %d scans", len(self.known), total)
 
     def _check_for_ct(self, listed: list[Study]) -> None:
-        """Any one MRI may look like a CT by chance, but not most of a hospital's."""
         tried = [listed[place] for place in evenly(min(_TRIED_FOR_CT, len(listed)), len(listed))]
-        alike = [study.name for study in tried if study.may_be_unsigned_ct()]
-        if 2 * len(alike) > len(tried):
-            raise contrast.needs_window(
-                f"{self.origin}: most scans, such as {alike[0]}, look like CT that is stored with "
-                "an offset or cropped to the brain. Such a scan would be stretched"
-            )
+        for views in zip(*(study.views for study in tried), strict=True):
+            levels = {view.name: view.unknown_levels() for view in views}
+            for channel in range(max(map(len, levels.values()))):
+                found = {name: each[channel] for name, each in levels.items() if each[channel:]}
+                if 2 * len(found) > len(levels) and hidden_ct.would_be_spoilt([*found.values()]):
+                    raise contrast.needs_window(
+                        f"{self.origin}: most scans, such as {min(found)}, look like CT that was "
+                        "shifted, rescaled or cropped to the brain. Such a scan would be stretched"
+                    )
 
     def _check_overlap(self, is_folder: bool) -> None:
         if overlaps := list(self._relations.overlaps(self._division)):

@@ -22,6 +22,7 @@ from splitledger.config.scans import Scans
 from splitledger.data import channels, dicom, identifiers, images, patients, pictures, variables
 from splitledger.data.decoders import Decode, decoded, raise_if_passing, why
 from splitledger.data.doubts import Doubts
+from splitledger.data.hidden_ct import Levels
 from splitledger.data.names import Names
 from splitledger.data.scan_folder import Found, ScanFolder
 from splitledger.data.sheets import Row
@@ -70,7 +71,7 @@ class Study(NamedTuple):
     further: tuple["Study", ...] = ()  # its views after the first, which the fields above describe
     variables: tuple[float, ...] = ()  # as `variables.values_of` gives them
     as_listed: bytes | None = None  # the digest that decoding an item must give again
-    may_be_unsigned_ct: Callable[[], bool] = lambda: False
+    unknown_levels: Callable[[], list[Levels]] = list
 
     @property
     def views(self) -> tuple["Study", ...]:
@@ -251,7 +252,7 @@ def _study_in(
         functools.partial(dicom.patient_id, path),
         functools.partial(_digest_file, path),
         has_separate_channels=functools.partial(images.has_separate_channels, path),
-        may_be_unsigned_ct=functools.partial(images.may_be_unsigned_ct, path),
+        unknown_levels=functools.partial(images.unknown_levels, path),
         subgroups=tuple(row[column] for column in table.subgroup_columns),
         variables=table.variables(row),
     )
