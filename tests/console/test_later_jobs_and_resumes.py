@@ -46,6 +46,25 @@ def test_the_console_is_not_green_while_a_later_job_is_dead(tmp_path: Path) -> N
         assert values(get(link, "metrics")[1], "splitledger_trunk_ready") == [0, 0]
 
 
+def test_each_job_that_runs_side_by_side_has_its_metrics(tmp_path: Path) -> None:
+    with (
+        Served(tmp_path, "studies = [32, 32]", "trunk_servers = 1", OWN_NETWORK) as kits,
+        serving("console", kits.root, "--listen", "127.0.0.1:0") as (link, _),
+    ):
+
+        def gauge(name: str) -> list[float]:
+            return values(get(link, "metrics")[1], f"splitledger_{name}")
+
+        kits.serve()
+        for name, site in zip(("two", "three"), kits.job.hospitals, strict=True):
+            job = f"studies = {{{site} = 640}}", "epochs = 9000", OWN_NETWORK
+            kits.submit(name, *job, approved_by=(site,))
+            kits.until_saved(name, 1)
+        kits.kill("hospital-1")
+        wait_until(lambda: gauge("hospital_not_saving") == [0, 1])
+        assert len(gauge("trunk_failing")) == 1
+
+
 def test_the_console_follows_a_run_that_is_resumed(tmp_path: Path) -> None:
     folder = RunFolder(tmp_path / "run")
     job = write_job(tmp_path, "studies = [640000]", "trunk_servers = 2", LIGHT)

@@ -12,6 +12,12 @@ class Metrics(Collector):
         self._labels = labels
         self._families: dict[str, Metric] = {}
 
+    def labelled(self, **labels: str) -> "Metrics":
+        """Returns these same metrics, to which it adds with other labels."""
+        view = Metrics(self._prefix, **self._labels | labels)
+        view._families = self._families
+        return view
+
     def gauge(self, name: str, words: str, value: float, **labels: str) -> None:
         family = self._family(name, words, "gauge")
         family.add_sample(family.name, self._labels | labels, value)

@@ -40,6 +40,7 @@ _SEEK_EVERY_S = 10.0  # while it is not known whether the servers keep a queue a
 class Following:
     def __init__(self, home: RunFolder) -> None:
         self.home = self.folder = home  # the one that was named, and that of the job shown
+        self.beside: list[RunFolder] = []  # of the other running jobs, which have metrics too
         self._queue: Alliance | None = None  # None unless the servers are known to keep one
         self._is_answered = True
         self._asked_s = math.inf  # when the question was put that still awaits its answers
@@ -98,6 +99,11 @@ class Following:
             lay_out(copy, job)
             log.info("the console now shows job %s", job.name)
             self.folder = self.home if job.is_first else folder
+        beside = {each.run: folder_of(copy, each) for each in copy.queue.open if each is not job}
+        for run, folder in beside.items():
+            if folder not in self.beside:
+                lay_out(copy, copy.job(run))
+        self.beside = list(beside.values())
 
     def _is_job_at_work(self) -> bool:
         with contextlib.suppress(sqlite3.Error, msgspec.DecodeError):

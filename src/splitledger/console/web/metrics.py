@@ -4,24 +4,14 @@ from splitledger.console.web.overview import UNHEALTHY, Overview
 from splitledger.monitoring.metrics import Metrics
 
 
-def exposition(overview: Overview) -> bytes:
+def exposition(overview: Overview, *beside: Overview) -> bytes:
+    """Jobs that run side by side share their servers and members, so those are told of once."""
     metrics = Metrics("splitledger", run=overview.run)
-    metrics.gauge(
-        "look_timestamp_seconds", "When the console last polled the servers", overview.time
-    )
-    for phase in ("starting", "training", "paused", "closing", "finished", "ended"):
-        metrics.gauge("phase", "1 for the run's phase", overview.phase == phase, phase=phase)
-    metrics.gauge("job_steps", "Steps in the job", overview.total)
-    metrics.counter("saved_steps", "Steps saved", overview.saved)
-    for reason, count in overview.reasons.items():
-        metrics.counter("refused_steps", "Steps refused", count, reason=reason)
-    metrics.counter("log_entries", "Final entries in the log", overview.position)
-    metrics.counter("rounds", "Versions of the trunk", overview.version)
-    pending = sum(bool(snapshot.awaited) for snapshot in overview.snapshots if not overview.is_over)
-    metrics.gauge("pending_snapshots", "Snapshots that lack a part", pending)
+    for job in overview, *beside:
+        _progress(job, metrics.labelled(run=job.run))
+        _hospitals(job, metrics.labelled(run=job.run))
     words = "1 if the latest job has failed, or no server says how later jobs stand"
     metrics.gauge("queue_needs_operator", words, overview.does_queue_need_operator)
-    _hospitals(overview, metrics)
     _servers(overview, metrics)
     for name in [each.name for each in overview.servers] + [m.name for m in overview.members]:
         words = "1 if the server or member is slow beside its peers"
@@ -37,6 +27,22 @@ def exposition(overview: Overview) -> bytes:
                 "ledger_member_leading", "1 if the member is the leader", leads, member=name
             )
     return metrics.exposition()
+
+
+def _progress(overview: Overview, metrics: Metrics) -> None:
+    metrics.gauge(
+        "look_timestamp_seconds", "When the console last polled the servers", overview.time
+    )
+    for phase in ("starting", "training", "paused", "closing", "finished", "ended"):
+        metrics.gauge("phase", "1 for the run's phase", overview.phase == phase, phase=phase)
+    metrics.gauge("job_steps", "Steps in the job", overview.total)
+    metrics.counter("saved_steps", "Steps saved", overview.saved)
+    for reason, count in overview.reasons.items():
+        metrics.counter("refused_steps", "Steps refused", count, reason=reason)
+    metrics.counter("log_entries", "Final entries in the log", overview.position)
+    metrics.counter("rounds", "Versions of the trunk", overview.version)
+    pending = sum(bool(snapshot.awaited) for snapshot in overview.snapshots if not overview.is_over)
+    metrics.gauge("pending_snapshots", "Snapshots that lack a part", pending)
 
 
 def _hospitals(overview: Overview, metrics: Metrics) -> None:

@@ -103,8 +103,11 @@ class _Routes:
         return web.json_response(body=await self._latest())
 
     async def _metrics(self, _: web.Request) -> web.Response:
-        overview = msgspec.json.decode(await self._latest(), type=Overview)
-        body = await asyncio.to_thread(exposition, overview)
+        stored: list[bytes | None] = [await self._latest()]
+        for folder in self._following.beside:
+            stored.append(await asyncio.to_thread(Store(folder.console).overview_json))
+        overviews = [msgspec.json.decode(each, type=Overview) for each in stored if each]
+        body = await asyncio.to_thread(exposition, *overviews)
         return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4"})
 
     async def _sheet(self, request: web.Request) -> web.Response:

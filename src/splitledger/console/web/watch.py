@@ -57,7 +57,8 @@ async def keep_watch(following: Following) -> None:
     while True:
         folder = following.folder
         try:
-            await race(_until_changed(following), _watch(folder, following))
+            watches = (_watch(each, following) for each in (folder, *following.beside))
+            await race(_until_changed(following), *watches)
         except (OSError, sqlite3.Error, BadInputError) as error:
             log.warning("the console cannot keep its records in %s: %s", folder.console, error)
             await asyncio.sleep(30)
@@ -66,10 +67,10 @@ async def keep_watch(following: Following) -> None:
 async def _until_changed(following: Following) -> None:
     """Another job may begin, and each start of `run` gives the servers other ports."""
 
-    def settings() -> tuple[RunFolder, bytes, bytes, bool]:
+    def settings() -> tuple[list[RunFolder], bytes, bytes, bool]:
         folder = following.folder
         node, job = folder.node_file(OPERATOR).read_bytes(), folder.job_file.read_bytes()
-        return folder, node, job, folder.report.exists()
+        return [folder, *following.beside], node, job, folder.report.exists()
 
     first = settings()
     while settings() == first:
