@@ -16,6 +16,7 @@ from unittest import mock
 import filelock
 import pytest
 
+from splitledger import control_groups
 from splitledger.concurrency import Waits
 from splitledger.errors import StartAgainError
 from splitledger.hospital.state import HospitalState
@@ -229,8 +230,8 @@ def test_a_containers_limit_counts_as_the_memory(tmp_path, monkeypatch, group, f
     make_folder(limit.parent), limit.write_text("900000"), usage.write_text("800000")
     limit.with_name("memory.stat").write_text(f"{prefix}active_file 1\n{prefix}inactive_file 99999")
     (tmp_path / "groups").write_text(group)
-    monkeypatch.setattr(memory, "_OWN_GROUPS", tmp_path / "groups")
-    monkeypatch.setattr(memory, "_GROUPS", tmp_path)
+    monkeypatch.setattr(control_groups, "_OWN_GROUPS", tmp_path / "groups")
+    monkeypatch.setattr(control_groups, "_GROUPS", tmp_path)
     write(tmp_path / "damaged-1", ROWS)
     assert memory.available_bytes() == 200_000 and not list(salvaged_logs(tmp_path))
 

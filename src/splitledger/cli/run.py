@@ -42,10 +42,11 @@ def run(
     extras.require("hospital")
     numerics.pin()
     from splitledger.console.report.figures import summary, write_report
-    from splitledger.console.terminal.progress import Printer
+    from splitledger.console.terminal.progress import Printer, outlive_the_terminal
     from splitledger.console.web.page import write_page
     from splitledger.protocol.snapshots import SpoiltError
 
+    outlive_the_terminal()
     logging.basicConfig(level=logging.INFO, handlers=[Printer()])
     try:
         losses = asyncio.run(_train(job_file, root, console))

@@ -1,7 +1,6 @@
 """What this machine has to give: processors, memory, ports and file descriptors."""
 
 import contextlib
-import math
 import os
 import random
 import resource
@@ -13,6 +12,7 @@ import psutil
 
 from splitledger.config.chosen import Machine
 from splitledger.config.job import Job
+from splitledger.control_groups import core_quotas
 from splitledger.errors import FatalError
 from splitledger.process import usable_memory_bytes
 
@@ -24,12 +24,8 @@ _BLOCKS = range(10_016, 65_504, _BLOCK_PORTS)
 
 
 def usable_cores() -> int:
-    """The processors that we may run on, or fewer if a container's quota says so."""
-    cores = len(os.sched_getaffinity(0))
-    with contextlib.suppress(OSError, ValueError):
-        quota, period = Path("/sys/fs/cgroup/cpu.max").read_text().split()
-        cores = min(cores, math.ceil(int(quota) / int(period)))
-    return cores
+    """The processors that we may run on, or fewer if a quota says so."""
+    return min([len(os.sched_getaffinity(0)), *core_quotas()])
 
 
 def this_machine() -> Machine:

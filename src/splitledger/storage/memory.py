@@ -2,11 +2,11 @@
 
 import contextlib
 from collections.abc import Iterator
-from pathlib import Path
 
 import psutil
 
-_OWN_GROUPS, _GROUPS = Path("/proc/self/cgroup"), Path("/sys/fs/cgroup")
+from splitledger import control_groups
+
 # By the controller's name, which is empty in version 2: the limit, the use, and the page cache.
 _FILES = {
     "": ("memory.max", "memory.current", ""),
@@ -25,13 +25,8 @@ def available_bytes() -> int:
 
 def _limits() -> Iterator[tuple[int, int]]:
     """Yields each limit that binds this process, with the use that the kernel cannot take back."""
-    lines: list[str] = []
-    with contextlib.suppress(OSError):  # there are no control groups
-        lines = _OWN_GROUPS.read_text().splitlines()
-    for _, controller, name in (line.split(":", 2) for line in lines):
-        own = Path(name.lstrip("/"))
-        for group in (own, *own.parents) if controller in _FILES else ():
-            folder, (limit, usage, prefix) = _GROUPS / controller / group, _FILES[controller]
+    for controller, (limit, usage, prefix) in _FILES.items():
+        for folder in control_groups.folders(controller):
             try:
                 limit_bytes, used_bytes = int((folder / limit).read_text()), 0
             except (OSError, ValueError):  # this group has no limit

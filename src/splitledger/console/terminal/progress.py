@@ -3,7 +3,10 @@
 import asyncio
 import collections
 import datetime
+import io
 import logging
+import sys
+from typing import Any
 
 from rich.console import Console, Group
 from rich.live import Live
@@ -25,6 +28,22 @@ class Printer(logging.Handler):
 
     def emit(self, record: logging.LogRecord) -> None:
         print(record.getMessage(), flush=True)
+
+
+class _Terminal(io.FileIO):
+    def write(self, data: Any) -> int:
+        try:
+            return super().write(data)
+        except OSError:  # it has been closed
+            return len(data)
+
+
+def outlive_the_terminal() -> None:
+    """A run that has been left to itself must not fail because nobody can watch it any more."""
+    if sys.stdout.isatty():
+        terminal = io.BufferedWriter(_Terminal(sys.stdout.fileno(), "w", closefd=False))
+        encoding, errors = sys.stdout.encoding, sys.stdout.errors
+        sys.stdout = io.TextIOWrapper(terminal, encoding, errors, line_buffering=True)
 
 
 async def show_progress(cluster: Cluster) -> None:
