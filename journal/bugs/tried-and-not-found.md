@@ -37,3 +37,4 @@ Each of these came from reading the code. Those that turned out to be real have 
 | A hospital's rebuild of a closed job may lose each turn near its end. | A turn that is cut short doubles. In `tests/installation/test_every_state.py`, repairs of up to 30 turns' length all finish, even if each starts from nothing and another never ends. |
 | `drain` may never end while jobs begin and end. | It must look again after each, as a new job may have put replicas on the server. On real processes it ended within 18 to 34 s. It gives up after `--wait-s`, and says what is awaited. We did not reproduce the one wait of 250 s. |
 | One machine with two addresses, or with a name that cannot be looked up, counts as two. | `provision` cannot see that. But it gives the first server, and the first member, of each host the same port on all interfaces, so the second cannot start there. `test_a_machine_with_two_addresses_cannot_run_as_two` shows that. An operator who edits `listen`, or runs virtual machines on one host, must name the zones. |
+| Nobody hears that a server's or a member's certificate expires. | `status` and the console warn of it in the alliance's folder. Prometheus has no such alert, and none is promised. |
