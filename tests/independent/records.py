@@ -200,13 +200,15 @@ def trunk_disks(evidence: Evidence, reading: Reading, _):
 
 
 def _is_true_end(evidence: Evidence, reading: Reading, server: str, name: str, held: bytes) -> bool:
-    """A generation, the length of its log and the steps saved in that, and then their checksum."""
+    """A generation, its log's length and saved steps, whether it is unfinished, and a checksum."""
     if not any(life.lines[0].get("is_closed") for life in evidence.lives_of(server)):
         return False
     length = len(evidence.logs[server])
     saved = sum(step.position <= length for step in reading.saved)
     recoveries = sum("recover" in order["command"] for order in evidence.obeyed)
-    lines = (b"%d %d %d" % (generation, length, saved) for generation in range(recoveries + 1))
+    is_short = length < max(map(len, evidence.logs.values()))
+    ends = {(length, saved, each or not reading.is_finished) for each in (False, is_short)}
+    lines = (b"%d %d %d %d" % (number, *end) for number in range(recoveries + 1) for end in ends)
     files = [b"%b\n%b\n" % (line, digest(line).encode()) for line in lines]
     return held in files or (name == "end.draft" and any(each.startswith(held) for each in files))
 

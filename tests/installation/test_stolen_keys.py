@@ -16,15 +16,18 @@ from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.protocol.notices import (
     Close,
+    Finished,
     Grown,
     Open,
     ServerReport,
     Statement,
 )
 from splitledger.protocol.steps import MOST_NUMBER
+from splitledger.storage.log_end import LogEnd
 from tests.clusters import splitledger, wait_until
 from tests.installation.lonely import SITE, Lonelies, alliance, lonely, played
 from tests.installation.served import OWN_NETWORK, Served
+from tests.installation.test_server import server_of
 
 __all__ = ["alliance", "lonely"]  # fixtures
 
@@ -61,7 +64,7 @@ def test_jobs_run_and_models_are_used_once_a_thief_and_all_old_keys_are_revoked(
 
         kits.serve(SITE)
         splitledger("retry", kits.root, "first", status=2)
-        splitledger("retry", kits.root, "next")
+        wait_until(lambda: kits.shown("next").get("hospitals") == [SITE])  # with no `retry`
         shown = kits.until("next", "finished")
         assert (shown["hospitals"], shown["saved_steps"]) == ([SITE], 2)
         wait_until(lambda: kits.shown("first").get("hospitals") == [SITE])
@@ -80,3 +83,21 @@ def test_an_operator_without_the_authority_removes_nothing(lonely: Lonelies) -> 
         ):
             with pytest.raises(BadInputError, match="lacks the keys in authorities/"):
                 await command
+
+
+@pytest.mark.parametrize("is_unfinished", [False, True])
+def test_only_a_revoked_keys_false_end_is_taken_back(lonely: Lonelies, is_unfinished) -> None:
+    @played
+    async def _() -> None:
+        await (node := lonely("trunk-1")).hears_that_first_has_finished()
+        server, job = server_of(node), node.copy.queue.first
+        server._scribe.say = node.says
+        LogEnd(0, job.end, 1, is_unfinished).write(node.state)
+        await server._note_whole(duty := server._keeping(job))
+        await server._check(duty)
+        await server._take_back_false_ends()
+        await node.says(Finished(job.run, job.attempt, 0, None))
+        assert job.has_final_snapshot
+        node.copy.queue.revoked.add(job.closed_by)
+        await server._take_back_false_ends()
+        assert node.copy.queue.ready == [job] * is_unfinished

@@ -50,6 +50,7 @@ from splitledger.protocol.notices import (
 )
 from splitledger.protocol.ports import Channel, LinkError
 from splitledger.protocol.release import QUEUE
+from splitledger.transport.bypass import Bypass
 from splitledger.transport.network import TlsNetwork
 
 log = logging.getLogger(__name__)
@@ -75,6 +76,7 @@ class Contacts(contextlib.ExitStack):
         self.fetches = 0  # of some job's code, that are under way
         self._copy, self._name = copy, config.name
         self._is_disputed = False  # by half of the servers, when all were last asked
+        self._bypasses: dict[str, Bypass] = {}  # at a trunk server, by run
         self._egress = None
         if role_of(config.name) == "hospital":
             self._egress = EgressFile(egress_path, own.secret(), Waits())
@@ -118,6 +120,15 @@ class Contacts(contextlib.ExitStack):
         has_zones = all(map(machines.zone_of, silent))
         counts = machines.count_machines, *[machines.count_zones] * has_zones
         return any(count(silent) <= min(1, max(0, count(servers) - 2)) for count in counts)
+
+    def bypass_for(self, run: str) -> Bypass:
+        """Returns the way round a cut that would hide all but one zone of the job's servers."""
+
+        def can_do_without(servers: set[str]) -> bool:
+            job = self._copy.queue.by_run.get(run)
+            return not job or self._copy.survive_a_loss({*job.roster} - servers)
+
+        return self._bypasses.setdefault(run, self.network.new_bypass(can_do_without))
 
     async def say(self, statement: Statement) -> bool:
         """Returns whether the statement has counted, or cannot. False means unknown."""

@@ -43,6 +43,7 @@ from splitledger.outcomes import Outcome
 from splitledger.protocol.notices import (
     MOST_WORDS,
     Enrolled,
+    Finished,
     Inheritance,
     Kept,
     RevokeOnly,
@@ -71,6 +72,7 @@ class Server(Node):
         )
         self._desk, self._wishes = Desk(copy, self._scribe, self._waits, self._has_log), Wishes()
         self._desk.sightings = door.sightings
+        door.bypass = door.new_bypass(lambda cut: copy.survive_a_loss(copy.servers.keys() - cut))
         door.is_removed = self._is_removed
         self._readings = Readings(self._look_for_decay)
         self._desk.read_the_disk = self._after_reading
@@ -134,7 +136,8 @@ class Server(Node):
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         steward = Steward(self._copy, self._scribe, self._desk, self._contacts, self.is_for_one_job)
-        own = self._found, self._enrol, self._pass_on_revocations, self._free_the_ledger
+        revoking = self._pass_on_revocations, self._take_back_false_ends
+        own = self._found, self._enrol, *revoking, self._free_the_ledger
         desks = self._desk.try_the_disk, self._desk.withdrawals.hand_in, self._call_the_roll
         return [*super()._chores(), steward.keep_jobs_going, *desks, *own, self._read_if_asked]
 
@@ -179,12 +182,20 @@ class Server(Node):
         if not self._copy.queue.revoked.issuperset([*core.serials, *edge.serials]):
             await self._scribe.say(RevokeOnly(self._copy.config.run, core.content, edge.content))
 
+    async def _take_back_false_ends(self) -> None:
+        """A thief may have said that a job has its final snapshot. The job's own log decides."""
+        for job in filter(self._copy.queue.is_end_doubted, self._kept()):
+            end = self._ends.get(job.run, LogEnd())
+            if end.is_unfinished and end.position >= job.end and self._is_whole(self._keeping(job)):
+                await self._scribe.say(Finished(job.run, job.attempt, 0, None))
+
     async def _free_the_ledger(self) -> None:
         """The ledger cannot be trimmed until the servers have read a closed job to its end."""
         for job in (each for each in self._kept() if each.turns):
             if self._scribe.is_in_touch:
                 kept = Kept(job.run, job.turn, job.end)
-                if await is_kept(self._copy, job, self._desk.generation_of(job)):
+                bypass = self._contacts.bypass_for(job.run)
+                if await is_kept(self._copy, job, self._desk.generation_of(job), bypass=bypass):
                     await self._scribe.say(kept)
                 await asyncio.sleep(QUEUE_GOSSIP_S)
 

@@ -45,6 +45,7 @@ from splitledger.protocol.generations import Generation
 from splitledger.protocol.messages import Done, Propose, Status
 from splitledger.protocol.notices import Close, Finished, Grown, Open
 from splitledger.protocol.queue import CANCELLED, NO_SITE, Queued
+from splitledger.transport.bypass import Bypass
 from splitledger.trunk.log.reader import TRIM_ENTRIES
 
 if TYPE_CHECKING:  # as the desk imports the upgrade, which imports this module
@@ -108,7 +109,7 @@ class Steward:
         # two jobs which both lack a site do not keep displacing each other.
         patience_s = AWAY_S * 2**earlier_turns + QUEUE_HOLD_S * len(copy.servers)
         try:
-            with _asking(lay_out(copy, copy.job(run))) as operator:
+            with _asking(lay_out(copy, copy.job(run)), self._contacts.bypass_for(run)) as operator:
                 watch = _Watch(copy, operator, run, closes=not self._leaves_open(copy.job(run)))
                 with desk.waits.on(lambda: watch.awaited):
                     stalled = self._until_stalled(watch, patience_s), self._until_in_the_way(run)
@@ -169,7 +170,8 @@ class Steward:
             through = job.turns[-1].in_log(self._scribe.position) - 2 * TRIM_ENTRIES
             if released + TRIM_ENTRIES <= through <= last.durable:
                 released, generation = through, self._desk.generation_of(job)
-                is_safe = await is_kept(self._copy, job, generation, through)
+                bypass = self._contacts.bypass_for(job.run)
+                is_safe = await is_kept(self._copy, job, generation, through, bypass)
                 if is_safe and generation == self._desk.generation_of(job):
                     await self._scribe.release(job.run, through)
 
@@ -218,10 +220,12 @@ class Steward:
         return any(is_full or job.excludes(other) for other in self._in_line())
 
 
-async def is_kept(copy: Copy, job: Queued, generation: Generation, end: int = 0) -> bool:
+async def is_kept(
+    copy: Copy, job: Queued, generation: Generation, end: int = 0, bypass: Bypass | None = None
+) -> bool:
     """Says whether servers in two zones have the log on their disks, by default all of it."""
     end = end or job.end
-    with _asking(lay_out(copy, job)) as operator:
+    with _asking(lay_out(copy, job), bypass) as operator:
         statuses = (await operator.survey()).items()
         alike = {name: of for name, of in statuses if of and of.generation == generation}
         ends = {
@@ -244,10 +248,12 @@ async def gone_from(copy: Copy, job: Queued) -> list[str]:
     return status.roster.at("drained", "retired") if status else []
 
 
-def _asking(config: NodeConfig) -> contextlib.closing[Operator]:
+def _asking(config: NodeConfig, bypass: Bypass | None = None) -> contextlib.closing[Operator]:
     """This server's own process is dialled where it listens, and not as the others know it."""
     here = {config.name: (config.listen or "").replace("0.0.0.0:", "127.0.0.1:")}
-    return contextlib.closing(Operator(replace(config, servers=config.servers | here)))
+    operator = Operator(replace(config, servers=config.servers | here))
+    operator.network.bypass = bypass
+    return contextlib.closing(operator)
 
 
 def _to_add(copy: Copy, job: Queued, status: Status) -> Add | None:

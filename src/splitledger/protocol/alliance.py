@@ -148,6 +148,11 @@ class Alliance:
         kept = (each for each in self.jobs if not each.is_removed)
         return [e for e in kept if e.plan.start and e.plan.start.run == job.run]
 
+    def is_end_doubted(self, job: Queued) -> bool:
+        """That it has a final snapshot may be a thief's word. Its log then decides."""
+        is_by_a_thief = job.has_final_snapshot and job.closed_by in self.revoked
+        return is_by_a_thief and not (job.is_removed or self.heirs_of(job))
+
     def state_of(self, job: Queued) -> JobState:
         if job.is_over or job.finished:
             return "failed" if job.failure else "finished"
@@ -289,7 +294,8 @@ class Alliance:
             case Close():
                 return job.is_open and statement.turn == job.turn
             case Finished(close=None):
-                return bool(job.finished) and job.finished_by in self.revoked
+                is_doubted = bool(job.finished) and job.finished_by in self.revoked
+                return is_doubted or self.is_end_doubted(job)
             case Finished(close=Close(has_final_snapshot=True, failure="", run=run)):
                 return job.is_open and run == job.run and not job.finished
             case Kept(turn=turn, end=end):
@@ -300,9 +306,7 @@ class Alliance:
         if not 0 < offer.attempt <= self.next_attempt:
             return False
         if job := self.by_run.get(offer.run):
-            # That it has finished may be a thief's word. Its log then decides.
-            is_doubted = job.closed_by in self.revoked and not self.heirs_of(job)
-            is_final = job.is_removed or (job.has_final_snapshot and not is_doubted)
+            is_final = job.is_removed or (job.has_final_snapshot and not self.is_end_doubted(job))
             return job.is_over and offer.attempt > job.attempt and not is_final
         assert offer.plan
         if start := offer.plan.start:
@@ -360,6 +364,7 @@ class Alliance:
                 job.waits_until_kept = statement.until_kept
                 job.ended, job.closed_by = None if statement.gives_way else statement, signer.serial
             case Finished():
+                job.ended = None if self.is_end_doubted(job) else job.ended
                 job.finished = statement if statement.close else None
                 job.finished_by = signer.serial
                 job.saved = statement.close.saved if statement.close else 0

@@ -10,6 +10,7 @@ class LogEnd(NamedTuple):
     generation: int = 0
     position: int = 0
     saved: int = 0  # steps
+    is_unfinished: int = 0  # 1 if the log is known to have no final snapshot
 
     @classmethod
     def read(cls, state: Path) -> "LogEnd | None":
@@ -17,4 +18,4 @@ class LogEnd(NamedTuple):
         return cls(*map(int, line.split())) if line else None
 
     def write(self, state: Path) -> None:
-        write_durably(state / "end", with_checksum(b"%d %d %d" % self))
+        write_durably(state / "end", with_checksum(b"%d %d %d %d" % self))

@@ -13,6 +13,7 @@ And these decide who may be at the other end, and how it is reached:
     door.py     a server's one port, where `serve` hands each caller to the process of its job
     routes.py   TCP to a host, directly or through a proxy
     crowding.py keeping within the limit of a proxy that makes connections wait
+    bypass.py   when the `serve` of a trunk server takes a tunnel
     tunnels.py  a connection between two servers, through a ledger member
     limits.py   limits on the connections that one caller may hold, and who was turned away
     trust.py    whether a peer's certificate still counts, and why ours is rejected

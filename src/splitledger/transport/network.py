@@ -17,7 +17,7 @@ import logging
 import math
 import re
 import socket
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 
 from splitledger.concurrency import every, first_cause, now_s
 from splitledger.config.job import MEMBERS
@@ -53,6 +53,7 @@ from splitledger.protocol.notices import Notice, SiteNotice
 from splitledger.protocol.ports import DamagedError, DeclinedError, Handler, LinkError
 from splitledger.protocol.release import RELEASE, job_in, label_of
 from splitledger.protocol.sightings import Sightings
+from splitledger.transport.bypass import Bypass
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.crowding import Crowding, close_idle
 from splitledger.transport.limits import CORE_ANSWER_BYTES, ConnectionLimits
@@ -103,6 +104,7 @@ class TlsNetwork:
         self._servers = dict(servers)
         self._listen = listen
         self._routes, self._tunnels = Routes(proxy), Tunnels()
+        self.bypass: Bypass | None = None  # only in a trunk server's `serve`
         self._limits = ConnectionLimits()
         self.trust = trust or Trust(credentials)
         self.sightings = Sightings()
@@ -136,7 +138,8 @@ class TlsNetwork:
     async def dial(self, peer: str, purpose: str = "") -> AsyncIterator[TlsChannel]:
         if peer not in self._servers:
             raise LinkError(f"no address is known for {peer}")
-        channel = self._reuse(peer, purpose) or await self._connect_once_open(peer, purpose)
+        reused = self._reuse(peer, purpose)
+        channel, way = (reused, purpose) if reused else await self._connect_somehow(peer, purpose)
         try:
             with channel.conversation(is_opened=False):
                 yield channel
@@ -149,7 +152,9 @@ class TlsNetwork:
             raise
         self.trust.note_answer()
         # A worn one is not used again, but closing it now could lose the end of a stripe.
-        if len(idle := self._idle[peer, "worn" if channel.is_worn else purpose]) < _MAX_IDLE:
+        # Nor is a bypass used again, or it would outlast the cut.
+        idle = self._idle[peer, "worn" if channel.is_worn else purpose]
+        if way == purpose and len(idle) < _MAX_IDLE:
             idle.append((channel, now_s()))
             if purpose:
                 channel.keep_warm()
@@ -205,6 +210,28 @@ class TlsNetwork:
             channel.close()
         return None
 
+    def new_bypass(self, can_do_without: Callable[[set[str]], bool]) -> Bypass:
+        """Returns one for any network of this process, through the tunnels that this is offered."""
+        return Bypass(self._tunnels, can_do_without)
+
+    async def _connect_somehow(self, peer: str, purpose: str) -> tuple[TlsChannel, str]:
+        """Also returns the member that carries the connection, or else the purpose."""
+        if purpose or not self.bypass or peer == self.trust.own.name:
+            return await self._connect_once_open(peer, purpose), purpose
+        errors: dict[str, LinkError] = {}
+        for way in self.bypass.ways_to(peer):
+            try:
+                channel = await self._connect_once_open(peer, way)
+            except LinkError as error:
+                self.bypass.note(peer, way, has_answered := isinstance(error, OtherJobError))
+                if has_answered:
+                    raise
+                errors[way] = error
+            else:
+                self.bypass.note(peer, way, has_answered=True)
+                return channel, way
+        raise errors[purpose]
+
     async def _connect_once_open(self, peer: str, purpose: str) -> TlsChannel:
         until_s = now_s() + OPENING_S
         while now_s() < until_s:
@@ -235,7 +262,8 @@ class TlsNetwork:
 
     async def _open_plain(self, peer: str, purpose: str) -> socket.socket:
         if purpose in MEMBERS:
-            return await self._tunnels.connect(purpose, peer)
+            tunnels = self.bypass.tunnels if self.bypass else self._tunnels
+            return await tunnels.connect(purpose, peer)
         if self._crowding:
             return await self._crowding.connect(self._servers[peer], is_lane=bool(purpose))
         return await self._routes.connect(self._servers[peer])
@@ -344,7 +372,7 @@ class TlsNetwork:
         """Holds one conversation after another, until one of them fails."""
 
         async def serve_tunnelled(plain: socket.socket) -> None:
-            await self._serve_caller(plain, f"a tunnel of {channel.peer}", handler)
+            await self._take(plain, f"a tunnel of {channel.peer}", handler)
 
         while True:
             async with asyncio.timeout(SERVER_SILENCE_S):  # however slowly it drips

@@ -159,10 +159,11 @@ def _taken_from(inbox: socket.socket) -> tuple[socket.socket, tuple[str, int]]:
     with contextlib.ExitStack() as unless_connected:
         connection = unless_connected.enter_context(socket.socket(fileno=descriptors[0]))
         connection.set_inheritable(False)
-        if connection.family != socket.AF_INET:
+        is_a_tunnel = (connection.family, connection.type) == (socket.AF_UNIX, socket.SOCK_STREAM)
+        if connection.family != socket.AF_INET and not is_a_tunnel:
             raise OSError("what was handed over is not a connection")
         try:
-            caller = connection.getpeername()
+            caller = ("a tunnel", 0) if is_a_tunnel else connection.getpeername()
         except OSError:  # the caller has gone, which is no shortage and needs no pause
             raise ConnectionAbortedError from None
         unless_connected.pop_all()

@@ -15,7 +15,7 @@ import socket
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
-from splitledger.concurrency import Signal, both, race
+from splitledger.concurrency import Signal, both, now_s, race
 from splitledger.config.node import role_of
 from splitledger.config.timing import CHECK_IN_EVERY_S, LOOK_S, timing
 from splitledger.protocol.messages import Content, OfferTunnel, Tunnel
@@ -56,7 +56,14 @@ class Tunnels:
         # By member: the ends that wait for its next offer, each with the server that it is for.
         self._wanted = collections.defaultdict[str, dict[socket.socket, str]](dict)
         self._offers: dict[str, Channel] = {}  # the latest of each member
+        self._offered_s: dict[str, float] = {}  # when each of those was last seen to stand
         self._changed = Signal()
+
+    @property
+    def members(self) -> list[str]:
+        """The members whose offers still seem to stand."""
+        since_s = now_s() - 2 * timing().silence_s
+        return [name for name, at_s in self._offered_s.items() if at_s > since_s]
 
     async def connect(self, member: str, server: str) -> socket.socket:
         """Returns a plain connection that leads to the server, if the member can reach that."""
@@ -105,6 +112,7 @@ class Tunnels:
         member, wanted = offer.peer, self._wanted[offer.peer]
         self._offers[member] = offer
         while True:
+            self._offered_s[member] = now_s()
             await self._changed.until(lambda: wanted, timing().silence_s)
             if self._offers[member] is not offer or offer.silent_s() >= timing().silence_s:
                 return

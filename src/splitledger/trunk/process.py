@@ -342,7 +342,8 @@ async def _live(
                 *later,
             )
             if share:  # the job is closed, and all of it is here
-                LogEnd(generation.number, archive.durable, archive.state.saved).write(state)
+                facts = archive.durable, archive.state.saved, not archive.state.finished
+                LogEnd(generation.number, *facts).write(state)
 
     async def serve(waits: Waits) -> None:
         network = TlsNetwork(credentials, config.servers, config.listen, takes_orders=is_open)

@@ -2,7 +2,7 @@
 
 It tells them what it waits for, and swaps revocation lists with them. A server under `serve` is
 several processes, and each needs both. So the member calls `serve`, and every open job that `serve`
-names. That is all that it knows of jobs. It also offers each job's servers a way round a cut link.
+names. That is all that it knows of jobs. It also offers each of them a way round a cut link.
 """
 
 import asyncio
@@ -55,8 +55,8 @@ class Calls:
 
         async def call(label: str, number: int) -> None:
             network, heeding = self._network(label), functools.partial(heed, label)
-            offering = [] if label == QUEUE else [keep_offering(network)]
-            await race(keep_checking_in(network, number, heeding), swap(label), *offering)
+            checking_in = keep_checking_in(network, number, heeding)
+            await race(checking_in, swap(label), keep_offering(network))
 
         async def swap(label: str) -> None:
             """A server takes an order that cannot be undone only while these lists are fresh."""
