@@ -5,9 +5,11 @@ exited with 0, and `evaluate` and `replay` then said that the studies had change
 
 **Cause.** Each process drew another split.
 
-**Fix.** The function is called with the global generators of PyTorch, NumPy and Python seeded. A generator of its own
-still needs a seed.
+**Fix.** The function is called with the global generators of PyTorch, NumPy and Python seeded. A later tester
+found the same loss with `list(set(patients))`, whose order Python draws anew in each process. So a command that may read studies now starts
+itself again with `PYTHONHASHSEED=0`, unless the user has set that. For every other source of chance, such as `default_rng()`, two forked processes make
+the `Dataset` before a new job first trains. The job is refused if their lengths, or any of eight pictures of each, differ.
 
-**Test.** `test_a_function_that_shuffles_gives_the_same_studies_every_time` in `tests/scans/test_users_datasets.py`.
+**Test.** `test_a_function_that_shuffles_gives_the_same_studies_every_time` and the next two in `tests/scans/test_users_datasets.py`.
 
-**Cost.** None.
+**Cost.** A new job's `Dataset` is made twice more, and most commands start Python twice.

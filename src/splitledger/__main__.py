@@ -1,3 +1,3 @@
-from splitledger.cli import main
+from splitledger.cli import program
 
-main()
+program()

@@ -211,6 +211,24 @@ def test_it_keeps_that_views_side_too_also_beside_a_draft_or_words_for_no_value(
     assert study.labels.tolist() == [0, 1] and study.is_held_out
 
 
+@pytest.mark.parametrize("patient", ["P", ""], ids=["in the table", "in the headers"])
+def test_it_keeps_those_of_a_view_whose_file_is_missing(home, monkeypatch, patient):
+    monkeypatch.setattr(sources.dicom, "patient_id", lambda path: "P")
+    table = f"file,patient,study,effusion,mass,held_out\n99,{patient},20240101,0,1,1"
+    table += f"\n1,{patient},20240101,,,"
+    [study] = read(home, table, VIEWS, skip_missing_files=True, blank="absent")
+    assert study.labels.tolist() == [0, 1] and study.is_held_out
+
+
+@pytest.mark.parametrize("status", ["pending", "Not reported", "non-diagnostic"])
+@pytest.mark.parametrize("only", ["final", ("final", "")])
+def test_a_row_that_nobody_has_read_does_not_pass_for_a_final_one(home, status, only):
+    table = (
+        f"file,status,findings\n0,final,Effusion\n0,{status},Mass\n1,{status},Mass\n2,final,Mass"
+    )
+    assert_labels(read(home, table, only={"status": only}), [[1, 0], [0, 1]])
+
+
 def test_a_label_that_may_be_a_drafts_is_unknown_and_not_absent(home):
     table = "file,patient,study,view,effusion,mass\n0,P,1,LL,,1\n1,P,1,PA,,\n1,P,1,LL,,"
     assert_labels(read(home, table, VIEWS, only={"view": "PA"}, blank="absent"), [[0, NAN]])

@@ -4,6 +4,8 @@ import json
 import random
 import shutil
 import sqlite3
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -22,6 +24,9 @@ from splitledger.config.scans import Scans
 from splitledger.config.versions import NEWEST
 from splitledger.data import patients, sources
 from splitledger.data.opening import open_studies
+from splitledger.data.own_studies import OwnStudies
+from splitledger.data.repeatable import require_repeatable
+from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning.hospital import HeldOut
 from splitledger.results.evaluation.site import Evaluated
@@ -30,6 +35,7 @@ from tests.clusters import splitledger, write_job
 from tests.installation.served import NETWORK, OWN_NETWORK
 from tests.scans import sites
 
+CHANCE = np.random.default_rng(0)
 CHATTY = """
 import torch
 
@@ -63,6 +69,32 @@ def test_a_function_that_shuffles_gives_the_same_studies_every_time() -> None:
     scans = Scans(dataset=f"{__name__}:shuffled")
     first, second = ([[*each[2]] for each in sources.datasets(scans, "", "")] for _ in range(2))
     assert first == second
+
+
+def drawn(chance: np.random.Generator) -> list:
+    return [(np.float32(chance.random((1, 8, 8))), [number % 2]) for number in range(10)]
+
+
+def unseeded(hospital: str) -> list:
+    return drawn(np.random.default_rng())
+
+
+def seeded_once(hospital: str) -> list:
+    return drawn(CHANCE)
+
+
+def test_a_function_that_differs_in_every_process_is_refused_before_it_trains() -> None:
+    wanted = Wanted(["mass"], Findings(), (1, 8, 8))
+    require_repeatable(Scans(dataset=f"{__name__}:seeded_once"), "", wanted)
+    with pytest.raises(BadInputError, match="other studies each time"):
+        OwnStudies(Job(studies=(8,)), "hospital-0", Scans(dataset=f"{__name__}:unseeded"), wanted)
+
+
+def test_a_set_has_the_same_order_in_every_command(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    code = "from splitledger import cli; cli.main = lambda: print(*set(map(str, range(50))))\n"
+    command = [sys.executable, "-c", f"{code}cli.program()", "evaluate"]
+    assert subprocess.check_output(command) == subprocess.check_output(command) != b""
 
 
 @pytest.mark.parametrize("blank", [None, float("nan"), "<NA>", ""])

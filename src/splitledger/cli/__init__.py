@@ -30,8 +30,21 @@ from splitledger.monitoring import escaping, logs
 from splitledger.outcomes import outcome_of, tell_parent
 
 _NODE_COMMANDS = {"serve", "start", "hospital", "trunk", "ledger"}
+# These may listen to strangers, and so keep their random hashes.
+_WITHOUT_STUDIES = {"serve", "start", "trunk", "ledger", "console"}
 _SHORT_COMMANDS = {"verify", "evaluate", "predict", "export", "held-out", "describe", "status"}
 _FAILING_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
+
+
+def program() -> None:
+    """Is `main` in a process of its own, in which a set of strings always has the same order.
+
+    A hospital's code may divide `set(patients)`, and must do so alike in every process.
+    """
+    if "PYTHONHASHSEED" not in os.environ and not _WITHOUT_STUDIES.issuperset(sys.argv[1:2]):
+        os.environ["PYTHONHASHSEED"] = "0"
+        os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+    main()
 
 
 def main() -> None:

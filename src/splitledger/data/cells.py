@@ -12,14 +12,16 @@ from collections.abc import Collection, Iterable
 
 _FIRST_BLANKS = ("", "na", "nan")
 # These are compared without their punctuation, which covers `#N/A`, `<NA>`, `n.a.` and `(null)`.
+_UNKNOWN, _NOT_REPORTED = {"unknown", "unk", "notknown"}, {"unreported", "notreported"}
 _NOT_READ = frozenset(
-    {"unknown", "unk", "notknown", "unread", "notread", "notassessed", "notdone", "unlabelled"}
+    {*_UNKNOWN, "unread", "notread", "notassessed", "notdone", "unlabelled"}
     | {"unlabeled", "pending", "tbd", "tbc", "noreport", "unreviewed", "notreviewed", "todo"}
     | {"notevaluated", "notinterpreted", "nondiagnostic", "uninterpretable", "unreadable"}
 )
+_STATUSES = (_NOT_READ - _UNKNOWN) | _NOT_REPORTED
 _NO_VALUE = _NOT_READ.union(
     {"na", "nan", "nat", "null", "dbnull", "undefined", "missing", "blank", "empty", "nodata"},
-    {"novalue", "notavailable", "unavailable", "notapplicable", "unreported", "notreported"},
+    {"novalue", "notavailable", "unavailable", "notapplicable", *_NOT_REPORTED},
     {"notrecorded", "notspecified", "unspecified", "nacharacter"},
 )
 # Dashes and dots, MySQL's `\N`, and spreadsheets' errors in any language, such as `#DIV/0!`.
@@ -52,6 +54,11 @@ def is_blank(cell: str, arithmetic: int) -> bool:
     if arithmetic < 2:
         return cell.lower() in _FIRST_BLANKS
     return bare(cell) in _NO_VALUE or bool(_SIGN_OF_NO_VALUE.fullmatch(folded(cell)))
+
+
+def says_nothing(cell: str, arithmetic: int) -> bool:
+    """Is `is_blank` for a column that chooses rows. There, a word such as `pending` is a value."""
+    return is_blank(cell, 2) and not (arithmetic >= 3 and bare(cell) in _STATUSES)
 
 
 def is_unread(cell: str, unread: Iterable[str], arithmetic: int) -> bool:

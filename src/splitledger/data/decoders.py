@@ -50,7 +50,7 @@ def from_decoders(
     work = functools.partial(_result_or_error, read)
     while done < len(sources):
         fork = multiprocessing.get_context("fork")
-        with ProcessPoolExecutor(processes, fork, _follow_parent) as pool:
+        with ProcessPoolExecutor(processes, fork, follow_parent) as pool:
             try:
                 while batch := sources[done : done + _SCANS_AT_ONCE]:
                     for result in pool.map(work, batch, chunksize=together):
@@ -100,7 +100,7 @@ def unreadable(cause: str) -> str:
     return f"cannot be read ({cause}). Replace it, or leave it out."
 
 
-def _follow_parent() -> None:
+def follow_parent() -> None:
     """A decoder that outlived a killed parent would hold on to its locks."""
 
     def watch() -> None:

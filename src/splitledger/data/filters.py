@@ -32,7 +32,7 @@ def chosen(
     for name, given in only.items():
         if not (column := sheet.find([name])):
             raise sheet.lacks(f"`{name}`", "Change `scans.only`.")
-        _fill_in([row for _, row in every], column, file_column)
+        _fill_in([row for _, row in every], column, file_column, arithmetic)
         rows = _chosen_by(sheet, rows, column, _as_text(given), arithmetic)
     return rows
 
@@ -82,14 +82,15 @@ def _choices_met(
 
     @functools.cache
     def met_by(cell: str) -> set[str]:
-        return {each for each in choices if cell in spellings[each] or _meets(cell, each, marks)}
+        met = {each for each in choices if cell in spellings[each] or _meets(cell, each, marks)}
+        return met | {""}.intersection(choices) if cells.says_nothing(cell, arithmetic) else met
 
     return met_by
 
 
-def _fill_in(rows: list[Row], column: str, file_column: str) -> None:
+def _fill_in(rows: list[Row], column: str, file_column: str, arithmetic: int) -> None:
     """Gives an empty cell the value of its file's other rows, so that no finding is lost."""
-    is_blank = functools.cache(functools.partial(cells.is_blank, arithmetic=2))
+    is_blank = functools.cache(functools.partial(cells.says_nothing, arithmetic=arithmetic))
     said = defaultdict[str, set[str]](set)
     for row in rows:
         if not is_blank(row[column]):
@@ -147,9 +148,9 @@ def _is_letter(cell: str) -> bool:
 
 
 def _meets(cell: str, choice: str, marks: str) -> bool:
-    """Returns whether the cell is as empty as the choice, or within limits like `>= 18, < 65`."""
+    """Returns whether the cell is within limits like `>= 18, < 65`."""
     if cells.is_blank(cell, 2):
-        return not choice
+        return False
     limits = [found for each in choice.split(",") if (found := _LIMIT.fullmatch(each))]
     if len(limits) <= choice.count(","):
         return False

@@ -19,6 +19,7 @@ from splitledger.data import channels, contrast, hidden_ct, patients, sources, s
 from splitledger.data.cache import Cache, Known
 from splitledger.data.decoders import attempt, from_decoders, raise_if_passing, why
 from splitledger.data.pictures import evenly
+from splitledger.data.repeatable import require_repeatable
 from splitledger.data.sides import Past, Sides
 from splitledger.data.sources import Study
 from splitledger.data.wanted import Wanted
@@ -58,6 +59,10 @@ class OwnStudies:
         self._job, self._hospital, self._wanted = job, hospital, wanted
         self._cache = Cache(scans.cache)
         self._window = (scans.window or ()) if scans.folder else None
+        own, inherited, secret = past or Past()
+        is_first = wanted.arithmetic >= 3 and own == Sides()
+        if is_first and scans.dataset:
+            require_repeatable(scans, hospital, wanted)
         self._scans, listing = scans, sources.list_studies(scans, hospital, wanted)
         self.origin, listed, problems, self.names, *_ = listing
         self._is_watched, self._doubts = is_watched, list[str]()
@@ -73,8 +78,7 @@ class OwnStudies:
         if problems:
             heading = f"{self.origin}: {len(problems):,} of {hospital}'s studies cannot be used."
             raise BadInputError("\n  ".join([heading, *some_of(problems, scans)]))
-        own, inherited, secret = past or Past()
-        if wanted.arithmetic >= 3 and not scans.window and own == Sides():  # so only at first
+        if is_first and not scans.window:
             self._check_for_ct(listed)
         self._listed, self._past = listed, Past(own.keyed(secret), inherited.keyed(secret), secret)
         self._takes_nameless = scans.one_study_per_patient

@@ -114,8 +114,6 @@ def list_folder(scans: Scans, wanted: Wanted) -> Listing:
     arithmetic, most = wanted.arithmetic_of_labels, wanted.packing.views
     table = Table(scans, wanted)
     folder = ScanFolder(Path(str(scans.folder)), arithmetic)
-    if arithmetic >= 3 and most > 1:
-        table.keep_labels_of_views_left_out(functools.partial(_key_of_row, table, folder))
     files: dict[str, tuple[Path | None, list[Row]]] = {}
     lines: dict[str, int] = {}  # of each file's last row
     studies, problems, skipped = [], list[tuple[int, str]](), 0
@@ -143,6 +141,9 @@ def list_folder(scans: Scans, wanted: Wanted) -> Listing:
             f"{folder.root}. Make `scans.folder` the folder at which those paths begin, and name "
             "the table in `scans.labels` if it lies elsewhere."
         )
+    if arithmetic >= 3 and most > 1:
+        kept = [row for _, rows in files.values() for row in rows]
+        table.keep_labels_of_views_left_out(kept, functools.partial(_key_of_row, table, folder, {}))
     table.require_names_mean_presence([rows for _, rows in files.values()])
     by_study: dict[_Key, dict[str, Row]] = {}
     for name in sorted(files):
@@ -194,10 +195,19 @@ def _key_of(name: str, path: Path | None, row: Row, table: Table) -> _Key:
     return _Key(study, table.whose(cell or in_path or (dicom.patient_id(path) if path else "")))
 
 
-def _key_of_row(table: Table, folder: ScanFolder, row: Row) -> object:
+def _key_of_row(
+    table: Table, folder: ScanFolder, seen: dict[object, set[_Key]], row: Row
+) -> object:
+    """A missing file has no header to name its patient, but its study's other files may have."""
     name, path = folder.find(row[table.file_column]) or (row[table.file_column], None)
     key = _key_of(name, path, row, table)
-    return key if key.patient or not table.counts_studies(row) else name
+    if not key.patient and table.counts_studies(row):
+        return name
+    if path:
+        seen.setdefault(key.study, set()).add(key)
+    elif not key.patient and len(of_others := seen.get(key.study, set())) == 1:
+        [key] = of_others
+    return key
 
 
 def _of_nobody(by_study: dict[_Key, dict[str, Row]], table: Table, most: int) -> list[_Key]:
@@ -316,6 +326,12 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
         said = ((str(float(each.labels[place])), each.patient or each.name) for each in whole)
         identifiers.require_no_serial_numbers(origin, finding, said, scans)
     return Listing(origin, studies, problems, names, doubts=doubts.noted)
+
+
+def digest_first_view(item: Any, shape: Shape, views: int) -> bytes:
+    if views > 1 and isinstance(given := _field(item, "image"), list | tuple):
+        item = {"image": given[0]}
+    return digest_picture(_with_four_axes(item, "image", shape))
 
 
 def _views_in(name: str, dataset: Any, index: int, item: Any, wanted: Wanted) -> list[Study]:

@@ -222,15 +222,22 @@ class Table:
             merged[column] = next(iter(said or unread), "")
         return merged
 
-    def keep_labels_of_views_left_out(self, key_of: Callable[[Row], object]) -> None:
-        """`scans.only` may have left out the one view whose row has the study's labels or side."""
-        if not self.unchosen_rows:
+    def keep_labels_of_views_left_out(
+        self, kept: list[Row], key_of: Callable[[Row], object]
+    ) -> None:
+        """The one view whose row has the study's labels or side may be unchosen, or missing.
+
+        `key_of` is called for the `kept` rows first.
+        """
+        if len(kept) == len(self._every):
             return
         table = self._sheet, self._every, self._scans.only or {}
-        left_out = filters.views_left_out(*table, self.file_column, self._arithmetic)
+        unchosen, drafts = filters.views_left_out(*table, self.file_column, self._arithmetic)
+        are_kept = set(map(id, kept))
+        skipped = [row for row in self._cells if id(row) not in are_kept]
         labels = [*filter(None, [self._names_column] if self._names_column else self._own_columns)]
         by_study = defaultdict[object, tuple[list[Row], ...]](lambda: ([], [], []))
-        for side, rows in enumerate((self._cells, *left_out)):
+        for side, rows in enumerate((kept, unchosen + skipped, drafts)):
             for row in rows:
                 with contextlib.suppress(ValueError):  # which is raised again for a chosen row
                     by_study[key_of(row)][side].append(row)
