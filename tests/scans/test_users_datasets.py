@@ -83,7 +83,8 @@ def seeded_once(hospital: str) -> list:
     return drawn(CHANCE)
 
 
-def test_a_function_that_differs_in_every_process_is_refused_before_it_trains() -> None:
+def test_a_function_that_differs_in_every_process_is_refused_before_it_trains(monkeypatch) -> None:
+    monkeypatch.setattr(sources, "_after_import", {})
     wanted = Wanted(["mass"], Findings(), (1, 8, 8))
     require_repeatable(Scans(dataset=f"{__name__}:seeded_once"), "", wanted)
     with pytest.raises(BadInputError, match="other studies each time"):

@@ -276,15 +276,14 @@ class OwnStudies:
 
     def _check_for_ct(self, listed: list[Study]) -> None:
         tried = [listed[place] for place in evenly(min(_TRIED_FOR_CT, len(listed)), len(listed))]
-        for views in zip(*(study.views for study in tried), strict=True):
-            levels = {view.name: view.unknown_levels() for view in views}
-            for channel in range(max(map(len, levels.values()))):
-                found = {name: each[channel] for name, each in levels.items() if each[channel:]}
-                if 2 * len(found) > len(levels) and hidden_ct.would_be_spoilt([*found.values()]):
-                    raise contrast.needs_window(
-                        f"{self.origin}: most scans, such as {min(found)}, look like CT that was "
-                        "shifted, rescaled or cropped to the brain. Such a scan would be stretched"
-                    )
+        levels = {study.name: study.unknown_levels() for study in tried}
+        for channel in range(max(map(len, levels.values()))):
+            found = {name: each[channel] for name, each in levels.items() if each[channel:]}
+            if 2 * len(found) > len(levels) and hidden_ct.would_be_spoilt([*found.values()]):
+                raise contrast.needs_window(
+                    f"{self.origin}: most scans, such as {min(found)}, look like CT that was "
+                    "shifted, rescaled or cropped to the brain. Such a scan would be stretched"
+                )
 
     def _check_overlap(self, is_folder: bool) -> None:
         if overlaps := list(self._relations.overlaps(self._division)):

@@ -16,7 +16,9 @@ _ITEMS_COMPARED = 8
 
 
 def require_repeatable(scans: Scans, hospital: str, wanted: Wanted) -> None:
-    """Call it before this process makes the `Dataset`, whose module may draw as it is imported."""
+    """Makes it in two other processes, as its module may draw while it is imported."""
+    if sources.has_made_a_dataset():  # whose threads and open files may not bear a fork
+        return
     samples = []
     for _ in range(2):
         with ProcessPoolExecutor(1, multiprocessing.get_context("fork"), follow_parent) as pool:

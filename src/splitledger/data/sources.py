@@ -402,6 +402,10 @@ def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool |
         ) from error
 
 
+def has_made_a_dataset() -> bool:
+    return bool(_after_import)
+
+
 def _made(scans: Scans, hospital: str) -> _BySide:
     module, _, function = str(scans.dataset).partition(":")
     with own_modules(scans.path), _seeded():
