@@ -23,7 +23,11 @@ We first made `decline` fail without the ledger, which closes the case by promis
 `decline` to succeed and to hold then, with no liar at all, and that matters more. Release 0.2.0 had this case whenever only two machines had answered `decline`.
 
 A second reader found that this holds only if the hospital must train while a server is silent. It could instead wait at every start until all
-servers answer, or until the site approves again. One dead server would then stop every hospital that restarts, so we have not built that.
+servers answer, or until the site approves again. We built that. The expected failure passed, but one dead server then stopped every hospital that
+restarted, which breaks the promise that training survives a lost server. So we dropped it.
+
+We also tested the argument itself. We recorded every question and answer of a starting hospital, once after the hidden withdrawal, and once in an
+honest alliance with one server down. The two records were identical.
 
 **Test.** `tests/installation/test_withdrawals.py` has each part. The case "an image" of
 `test_a_restored_site_waits_for_the_only_honest_server_that_holds_its_withdrawal` is expected to fail.

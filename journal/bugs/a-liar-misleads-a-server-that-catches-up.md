@@ -25,10 +25,16 @@ withdrawal was never made, and the other servers are down. There the server must
 sign would not help: the liar can leave no sign at all, as a kit does that ran `trunk` or release 0.2.0 before its first `serve`.
 Only members that read the queue themselves could refuse such a trim, and the members know nothing of what the ledger holds.
 
-A second reader found that this argument fails with three or more trunk machines. None of these three fixes has been tried yet:
+A second reader found that this argument fails with three or more trunk machines, and proposed three fixes.
 
-- A server could take trimmed records only from two machines that agree. A lone survivor would then need the operator's word.
-- A hospital could count a server that has copied from one source as the same machine, until another confirms its chain.
-- Servers could compare their chains, so that a misled one is put right when the honest ones return.
+| Proposal | What we did | Outcome |
+|---|---|---|
+| A server takes trimmed records only from two machines that agree. | We built it. | The expected failure passed. But 7 of the 60 seeds from 500,000,000 then failed with no liar at all. Those that we read were stuck in `recover`, with servers that could not catch up. We dropped it. |
+| A hospital counts a server that has copied from one source as the same machine. | We counted such copies in those seeds, and did not build the rest. | There were 11, and in 7 of them every other server was silent, so an honest alliance would have kept a hospital waiting. A liar that leaves no sign also avoids it, as the server then copies from nobody. |
+| Servers compare their chains, and put a misled one right. | We only reasoned about it. | With three machines, the misled server sees one peer that agrees, and one with a further signed notice. An honest server sees the same if a liar adds a notice, as no signature names a position. So any rule that mends the first lets a liar rewrite the second. |
+
+These trials showed a worse hole, which is fixed. A restored hospital waited for the honest server, but then ignored its queue, because the
+liar and the misled servers outvoted it. A server now tells a hospital whose copy differs all that hospital's own answers, with or without
+the ledger. The hospital knows its own seal, so one honest server is enough. `tests/installation/test_withdrawals.py` shows that.
 
 **Test.** `tests/installation/test_scribe.py` has each case. `test_nor_is_a_liar_believed_that_has_erased_the_true_signs_from_the_ledger` is expected to fail.

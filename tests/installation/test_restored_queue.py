@@ -164,3 +164,16 @@ def test_nor_does_it_need_a_server_for_a_failed_job_that_is_as_it_was_when_check
         assert not await asks()
         (node.state / "weights").unlink()
         assert await asks()
+
+
+def test_a_lost_cancellation_is_named_although_the_job_has_failed_since(lonely, desks, caplog):
+    @played
+    async def _():
+        job, copy = await desks.all(lambda node: node.hears_of_an_offer()), lonely(OPERATOR).copy
+        restore = backed_up(desks)
+        await commands.cancel(copy, job.name)
+        restore()
+        await desks.all(lambda node: node.hears_it_end(job.run, "broken"))
+        for count in 1, 2:
+            await commands.look(copy)
+            assert caplog.text.count("`splitledger cancel`") == count

@@ -336,3 +336,18 @@ def test_a_hospital_that_one_job_has_retired_can_begin_another(lonely: Lonelies)
         assert [job.run for job in node.copy.queue.ready] == [later.run]
         await node.hears("trunk-0", Open(later.run, later.attempt, 1))
         assert [duty.run for duty in site._duties()] == [later.run]
+
+
+@pytest.mark.parametrize("has_the_ledger", [False, True])
+def test_a_server_without_the_ledger_keeps_no_finished_job_open(lonely, has_the_ledger) -> None:
+    @played
+    async def _() -> None:
+        job = await (node := lonely("trunk-0")).hears(SITE, SiteReport(node.first, 0, 0, "done"))
+        status = training(SITE, finished=True, settled=True, may_change_best=False)
+        status.snapshots = [mock.Mock(epochs=())]
+        survey = dict.fromkeys(["trunk-0", "trunk-1"], status)
+        survey["trunk-2"] = training(SITE, ready=has_the_ledger, settled=False)
+        status.roster = mock.Mock(places=survey)
+        operator = mock.AsyncMock(**{"survey.return_value": survey})
+        watch = steward._Watch(node.copy, operator, job.run)
+        assert await watch._may_close(job, status) != has_the_ledger

@@ -118,7 +118,14 @@ async def _repeat_lost_orders(copy: Copy, contacts: Contacts, only_tells: bool) 
     for order in final_orders.lost(copy):
         job = copy.job(order.run)
         command = f"`splitledger {_COMMANDS[type(order)]}` for job {job.name}"
-        if copy.queue.is_in_force(order, copy.config.name):
+        may_go_on = job.is_over and not (job.is_cancelled or job.has_final_snapshot)
+        if isinstance(order, Cancelled) and may_go_on and not job.is_removed:
+            log.warning(
+                "The servers have lost %s, as after a restore. The job has failed since, and "
+                "`splitledger retry` lets it train again.",
+                command,
+            )
+        elif copy.queue.is_in_force(order, copy.config.name):
             final_orders.note(copy, order)
         elif isinstance(order, LeftOut) and job.has_final_snapshot:
             log.warning("The servers have lost %s, and the job has ended since.", command)

@@ -387,7 +387,8 @@ class _Watch:
         survey, roster = await self._operator.survey(), status.roster
         statuses = {name: of for name, of in survey.items() if of and name in roster.places}
         holders = [name for name, of in statuses.items() if of.settled]
-        if not (is_overdue or len(holders) == len(statuses)):
+        # One that cannot read the ledger is no nearer to that than one that is down.
+        if not (is_overdue or all(of.settled for of in statuses.values() if of.ready)):
             return False
         if roster.machines.survive_a_loss(holders, serving := roster.at("serving")):
             return True
