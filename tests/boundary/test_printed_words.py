@@ -75,6 +75,7 @@ def test_snapshot_spells_out_a_control_character_in_a_partys_name(monkeypatch, c
 def test_prune_spells_out_a_control_character_in_a_hospitals_name(monkeypatch, capsys) -> None:
     snapshot = Mock(oldest_read=1, steps=1, parts={}, not_mirrored_by=lambda *_: [CONCEALING])
     status = Mock(snapshots=[snapshot], pruned=0, version=1, saved_by_hospital={})
+    snapshot.awaited, status.spared = [CONCEALING], []
     status.unmirrored.return_value = [CONCEALING]
     operator = AsyncMock(newest=AsyncMock(return_value=status))
     monkeypatch.setattr("splitledger.learning.numerics.pin", Mock())

@@ -157,7 +157,6 @@ async def test_without_a_mirror_steps_are_waived_only_if_the_job_says_so(machine
         (None, PRUNING, []),
         (None, Disks(history_mib=1, prune_unmirrored=True), [1]),
         (None, Disks(prune_unmirrored=True), [0]),  # as its consent to `prune`
-        (Share(), Disks(), []),
         (Share(), PRUNING, [1]),
     ]:
         site = Site(Lone(machine.process), share, disks)
@@ -295,3 +294,27 @@ async def test_a_wrong_secret_leaves_no_mark_before_the_log_shows_it_up(machine:
     restored = Store(A, "run", Job(studies=(640,)), mock.Mock(), b"right", machine.records)
     with pytest.raises(FatalError, match="delete that folder"):
         restored.require_own_state()
+
+
+@alone
+async def test_it_tells_of_a_mirror_that_it_gave_up_although_it_has_lost_its_disk(machine) -> None:
+    site, share = await mirrored(machine)
+    site.mirror.lost_parts = [3]
+    await site.mirror.finish()
+    await site.mirror.waive_the_rest(mock.AsyncMock(return_value=1))
+    assert site.waived
+    with pytest.raises(StartAgainError):
+        await Site(new := Lone(machine.process), share).mirror.mend()
+    telling = await started(Site(new, None).mirror.waive_the_rest(asyncio.Event().wait), 600)
+    assert not telling.done()
+
+
+@alone
+async def test_steps_are_waived_in_any_job_as_the_hospital_may_be_away_at_a_prune(machine) -> None:
+    site = Site(machine, Share(), Disks())
+    await started(site.mirror.run())
+    await started(site.mirror.keep_waiving())
+    await site.saves_a_step()
+    await site.store.checkpoint()
+    await asyncio.sleep(8 * MIRROR_EVERY_S)
+    assert site.waived == [1]

@@ -15,11 +15,13 @@ from splitledger.config.training import Training
 from splitledger.config.versions import FIRST, SECOND
 from splitledger.hospital.node import Hospital
 from splitledger.protocol.disk_needs import DiskNeeds
+from splitledger.protocol.entries import Pause
 from splitledger.trunk.aggregation import pruning
 from splitledger.trunk.membership import room
 from tests.simulation.machines import Alliance, Machine
+from tests.simulation.outsiders import Operator
 from tests.simulation.run import MIRRORED_SEEDS, simulate
-from tests.simulation.test_mirror_losses import restart
+from tests.simulation.test_mirror_losses import order, restart
 from tests.simulation.test_recoveries import run_for
 from tests.simulation.test_snapshot_losses import serving
 
@@ -208,6 +210,34 @@ def test_an_absent_hospital_fills_no_disk_and_keeps_its_model(job: Job, monkeypa
         train(alliance, 1700)
         assert len(replay.sites[absent.name].states) > saved + 100
         assert all(int(b.label) > 700 for each in alliance.servers for b in sums_of(each))
+
+
+def test_an_operator_prunes_around_an_absent_hospital_which_keeps_its_model() -> None:
+    """It returns with only a mirror, which lacks its last steps."""
+    with alliance_of(JOB, BOTH, 1 << 40) as alliance:
+        (present, absent), replay = alliance.hospitals, alliance.oracle.replay
+        site, server = replay.sites[absent.name], alliance.servers[0]
+        present.start(), absent.start()
+        alliance.world.run(lambda: site.waived or len(replay.versions) > 3000)
+        absent.mirror.failing += 1
+        train(alliance, left_at := len(replay.versions) + 30)
+        absent.go_down(power=False)
+        absent.mirror.failing -= 1
+        train(alliance, left_at + 100)
+        (operator := Operator(alliance)).is_calm = True
+        order(alliance, Pause(0))
+        operator.prune()
+        run_for(alliance, 10)
+        held = {int(each.label) for each in sums_of(server)}
+        assert left_at - 10 in held and not held & {1, left_at + 50}
+
+        absent.disk.restore([{} for _ in absent.disk.shelves])
+        absent.come_up()
+        alliance.world.run(lambda: replay.is_complete(replay.markers[0]))
+        operator.prune()
+        run_for(alliance, 10)
+        assert all(int(each.label) > left_at for each in sums_of(server))
+        assert not alliance.world.failure
 
 
 @pytest.mark.drill

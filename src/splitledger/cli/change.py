@@ -210,7 +210,9 @@ def prune(
     snapshot: Annotated[
         int | None,
         typer.Option(
-            min=0, help="Prune up to this snapshot. By default, the last complete snapshot."
+            min=0,
+            help="Prune up to this snapshot. By default, the last complete snapshot, or a later "
+            "one that waits for hospitals if that would free nothing.",
         ),
     ] = None,
     yes: Annotated[
@@ -225,11 +227,12 @@ def prune(
     from splitledger.operations import orders
     from splitledger.operations.operator import Operator
     from splitledger.protocol.messages import Status
+    from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
 
     async def say_and_prune(operator: Operator) -> Status:
         status = await operator.newest()
         number = orders.snapshot_to_prune_to(status, snapshot)
-        if status.snapshots[number].oldest_read <= status.pruned:
+        if status.snapshots[number].oldest_read <= status.pruned and not status.spared:
             print(f"There is nothing to prune before snapshot {number}.")
             return status
         print(*map(one_line, describe_pruning(status, number)), sep="\n", flush=True)
@@ -241,6 +244,11 @@ def prune(
                 await orders.require_consent_to_prune(operator, number, wait_s)
             status = await orders.prune(operator, number)
             print(f"Pruned. The oldest version of the trunk is now {status.pruned:,}.")
+            if status.spared:
+                print(
+                    f"{len(status.spared) * CHECKPOINT_ROUNDS:,} earlier rounds stay, as a "
+                    "hospital may need them. Prune again once every hospital is back."
+                )
         else:
             print(f"Nothing has changed. To prune, add: --snapshot {number} --yes")
         return status

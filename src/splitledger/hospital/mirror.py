@@ -37,7 +37,6 @@ from splitledger.hospital.home import HomeServer
 from splitledger.hospital.paper_records import RECORD, PaperRecords, rewinds_among
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import WAIVERS, Store
-from splitledger.protocol.disk_needs import prunes_to_fit
 from splitledger.protocol.entries import Waive, encode
 from splitledger.protocol.ports import MirrorFiles, Papers, Parts, Records, Row
 
@@ -45,7 +44,7 @@ log = logging.getLogger(__name__)
 
 _CHECKPOINT = re.compile(r"checkpoint-([0-9]{1,18})(\.draft)?")
 _SNAPSHOT = re.compile(r"snapshot-([0-9]{1,18})")
-_WAIVING_TURNS = 4  # between waivers of steps, if the servers have half of their disks to spare
+_WAIVING_TURNS = 4  # between waivers of steps, unless the job bounds its history
 _PATIENT_TURNS = 8  # for so many turns a share may fail, before a hospital does without it
 
 
@@ -111,8 +110,7 @@ class Mirror:
                 await self._home.waive(self._store.signer.signed(withdrawal))
             if self._does_without and self._job.disks.history_mib:
                 self._store.is_checkpoint_wanted = True
-            is_due = bool(self._files) and prunes_to_fit(self._job) and not turn % _WAIVING_TURNS
-            await self._waive(self._store.state.incarnation, is_due)
+            await self._waive(self._store.state.incarnation, is_due=not turn % _WAIVING_TURNS)
 
     async def _fails_for_a_turn(self) -> bool:
         answers = self._sealed.answers if self._sealed and self._copying.locked() else None
@@ -301,7 +299,8 @@ class Mirror:
         # This comes after every wait, as the hospital may overtake a mirror that is slow to answer.
         if state and state.heard > self._store.most_heard:
             state.forget_scores()  # they were on the state disk too
-            rows.append(("checkpoint", 0, encode(state)))
+            # The lost disk may have had a note of waivers, and a finished hospital needs that.
+            rows += [("checkpoint", 0, encode(state)), (WAIVERS, 0, b"yes")]
         return rows
 
     async def _copy(self, files: SealedFiles, names: list[str], own: bytes | None) -> None:

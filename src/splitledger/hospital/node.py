@@ -45,7 +45,12 @@ from splitledger.hospital.scoring import Scorer
 from splitledger.hospital.servers import Servers
 from splitledger.hospital.settling import Settler
 from splitledger.hospital.snapshots import OwnParts
-from splitledger.hospital.starts import go_on_from_a_start, keep_end_of_pause, keep_start
+from splitledger.hospital.starts import (
+    go_on_from_a_start,
+    keep_end_of_pause,
+    keep_start,
+    keeps_starts,
+)
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import OtherStudiesError, Store
 from splitledger.protocol.accounts import Batches, recount_problem
@@ -145,6 +150,7 @@ class Hospital:
         self._unheard: collections.deque[Item] = collections.deque()  # of the latest news
         self._is_caught_up = False
         self._has_joined = False
+        self._keeps_starts = keeps_starts(job, bool(ports.mirror))
         self._trunk_version = 0  # the newest that it has heard of
         self._open: dict[StepId, tuple[Attempt, asyncio.Task[None]]] = {}
 
@@ -215,7 +221,8 @@ class Hospital:
     async def run(self) -> None:
         """Returns when its part of the final snapshot is filed and its model is scored."""
         await self._resume()
-        await keep_start(self._job, self.state, self._ports.records)
+        if self._keeps_starts:
+            await keep_start(self.state, self._ports.records)
         await race(self._train_or_report(), self._history.keep_writing(), self._mirror.run())
         await self._mirror.finish()
         await self._mirror.waive_the_rest(self._join_again)
@@ -548,8 +555,8 @@ class Hospital:
             case Admitted() as admitted:
                 self._note_admitted(admitted)
             case Paused(paused=paused):
-                if not paused:
-                    await keep_end_of_pause(self._job, self.state, self._ports.records)
+                if self._keeps_starts and not paused:
+                    await keep_end_of_pause(self.state, self._ports.records)
                 self._note_pause(paused)
             case Stopped():
                 log.info("the run stops early, after the steps that are in flight")

@@ -23,15 +23,15 @@ FEWEST_KEPT = 4
 _KEPT_BYTES = 128 << 20  # of smaller checkpoints, as many as fit are kept
 
 
-def keeps_starts(job: Job) -> bool:
-    """An operator prunes only to a snapshot, whose checkpoint is kept anyway."""
-    return bool(job.disks.history_mib) or prunes_to_fit(job)
+def keeps_starts(job: Job, has_mirror: bool) -> bool:
+    """Whoever waives steps lets the servers prune past its last snapshot, in any job."""
+    may_waive = has_mirror or job.disks.prune_unmirrored
+    return may_waive or bool(job.disks.history_mib) or prunes_to_fit(job)
 
 
-async def keep_start(job: Job, state: HospitalState, records: Records) -> None:
+async def keep_start(state: HospitalState, records: Records) -> None:
     """Keeps the first checkpoint from which it starts after each incarnation."""
-    is_wanted = keeps_starts(job) and state.applied and not state.scored
-    if is_wanted and not records.read(STARTS, state.incarnation):
+    if state.applied and not state.scored and not records.read(STARTS, state.incarnation):
         stored = encode(state)
         oldest = oldest_kept(state.incarnation, stored)
         await records.write([(STARTS, state.incarnation, stored)], drop_below=(STARTS, oldest))
@@ -42,9 +42,9 @@ def oldest_kept(incarnation: int, stored: bytes) -> int:
     return incarnation + 1 - max(FEWEST_KEPT, _KEPT_BYTES // len(stored))
 
 
-async def keep_end_of_pause(job: Job, state: HospitalState, records: Records) -> None:
+async def keep_end_of_pause(state: HospitalState, records: Records) -> None:
     """Keeps the first after each snapshot, as steps that were in flight may have ended since."""
-    if keeps_starts(job) and state.applied and not records.read(RESUMES, len(state.parts)):
+    if state.applied and not records.read(RESUMES, len(state.parts)):
         await records.write([(RESUMES, len(state.parts), encode(state))])
 
 

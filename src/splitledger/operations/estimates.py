@@ -110,7 +110,7 @@ class Estimate:
         snapshots = planned_snapshots(self._job)
         # It has a checkpoint and its journal, and a checkpoint and a part for each snapshot.
         states = (
-            2 + snapshots + FEWEST_KEPT * keeps_starts(self._job)
+            2 + snapshots + FEWEST_KEPT * keeps_starts(self._job, self._job.disks.mirror)
         ) * self._job.in_flight + snapshots
         steps_bytes = self._job.steps_of(hospital) * _RECORDS_STEP_BYTES
         return states * self._own_state_bytes + gradients_bytes + steps_bytes + JOURNAL_BYTES

@@ -242,3 +242,13 @@ class Operator:
                 await asyncio.sleep(RETRY_S)
 
         return await race(self.until(is_settled), insist())
+
+    async def propose_once(self, entry: Order) -> Status:
+        """For an entry that may change nothing. Returns a status from after it has landed."""
+        refusing: set[str] = set()
+        while True:
+            server, _ = await self._until(lambda _: True, refusing)
+            if await self.ask(server, Propose(entry), Done):
+                return await self.as_of_now()
+            refusing.add(server)
+            await asyncio.sleep(RETRY_S)

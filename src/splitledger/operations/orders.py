@@ -21,7 +21,7 @@ from splitledger.config.timing import MIRRORS_PATIENCE_S, ORDER_PATIENCE_S, RETR
 from splitledger.config.zones import Zones
 from splitledger.errors import BadInputError, ClosedError, FatalError
 from splitledger.operations.operator import JOB_HAS_FINISHED, JOB_IS_CLOSED, Operator
-from splitledger.protocol.entries import Add, Admit, Drain, Pause, Prune, Resume, Stop
+from splitledger.protocol.entries import Add, Admit, Drain, Pause, Prune, PruneAround, Resume, Stop
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Status
 from splitledger.protocol.retries import doubt_about_survey
@@ -257,19 +257,26 @@ async def until_drained(operator: Operator, server: str, wait_s: float | None) -
 
 
 def snapshot_to_prune_to(status: Status, number: int | None) -> int:
-    """Checks `number`. By default it is the last that is complete, with all before it."""
-    pending = (at for at, snapshot in enumerate(status.snapshots) if not snapshot.complete)
-    count = next(pending, len(status.snapshots))
-    if not count:
+    """Checks `number`. By default it is the last that is complete, with all before it.
+
+    If that one would free nothing, it is the last of which the servers have stored the trunk.
+    """
+    stored = [*itertools.takewhile(lambda each: each.trunk_blob, status.snapshots)]
+    complete = [*itertools.takewhile(lambda each: each.complete, stored)]
+    if not stored:
         raise BadInputError(
-            "Pruning needs a complete snapshot. Take one with `splitledger snapshot DIR`."
+            "Pruning needs a complete snapshot, or one that waits only for hospitals. Take one "
+            "with `splitledger snapshot DIR`."
         )
-    if number is not None and number >= count:
+    if number is None:
+        is_of_use = complete and complete[-1].oldest_read > status.pruned
+        return len(complete if is_of_use else stored) - 1
+    if number >= len(stored):
         raise BadInputError(
-            f"Cannot prune to snapshot {number}: that snapshot and all earlier snapshots must be "
-            f"complete. Give `--snapshot` {count - 1} or less."
+            f"Cannot prune to snapshot {number}: the servers must have stored that snapshot and "
+            f"all earlier snapshots. Give `--snapshot` {len(stored) - 1} or less."
         )
-    return count - 1 if number is None else number
+    return number
 
 
 async def require_consent_to_prune(operator: Operator, number: int, wait_s: float) -> None:
@@ -291,6 +298,27 @@ async def require_consent_to_prune(operator: Operator, number: int, wait_s: floa
 
 
 async def prune(operator: Operator, number: int) -> Status:
+    status = await operator.newest()
+    through = status.snapshots[: number + 1]
+    if all(each.complete for each in through) and through[-1].oldest_read > status.pruned:
+        return await _prune_all(operator, number)
+    return await _prune_around(operator, number)
+
+
+async def _prune_around(operator: Operator, number: int) -> Status:
+    """The log spares what any hospital has not waived, so a mirror that is late costs only room."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(MIRRORS_PATIENCE_S):
+            await operator.until(lambda now: not not_mirrored_by(now, number))
+    while True:
+        before = await operator.newest()
+        oldest = max(before.snapshots[number].oldest_read, before.pruned)
+        if (after := await operator.propose_once(PruneAround(oldest))).pruned >= oldest:
+            return after
+        await asyncio.sleep(RETRY_S)
+
+
+async def _prune_all(operator: Operator, number: int) -> Status:
     """Waits a while for the hospitals' mirrors, as the log ignores the entry until then."""
 
     def is_pruned(now: Status) -> bool:
@@ -307,7 +335,8 @@ async def prune(operator: Operator, number: int) -> Status:
             raise FatalError(
                 f"Nothing was pruned, because the mirrors of these hospitals may lack snapshot "
                 f"{number}: {', '.join(not_mirrored_by(after, number))}. Have each hospital repair "
-                "its mirror and start its node, and run this command again."
+                "its mirror and start its node, and run this command again. If a hospital stays "
+                "away, take another snapshot and give its number to `--snapshot`."
             )
         await asyncio.sleep(RETRY_S)
 

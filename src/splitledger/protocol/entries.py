@@ -432,7 +432,9 @@ class PruneAround(Tagged, frozen=True):
 
 
 # What only an operator may propose.
-Order = Mark | Retire | Admit | Add | Drain | Pause | Resume | Stop | StopWaiting | Prune
+Order = (
+    Mark | Retire | Admit | Add | Drain | Pause | Resume | Stop | StopWaiting | Prune | PruneAround
+)
 # What a hospital may propose, of itself.
 Proposal = Join | Refuse | Part | SettledPart | DescribedPart | Score | NoScore | Evaluation | Waive
 Entry = (

@@ -15,7 +15,7 @@ from splitledger.monitoring.escaping import one_line
 from splitledger.process import waiting_for
 from splitledger.protocol.messages import RaftRole, Status
 from splitledger.protocol.retries import doubt_about_survey
-from splitledger.protocol.rounds import checkpoint_of
+from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, checkpoint_of
 from splitledger.protocol.sightings import latest
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.protocol.stragglers import SYMPTOMS
@@ -162,11 +162,16 @@ def describe_snapshot(number: int, snapshot: Snapshot) -> str:
 def describe_pruning(status: Status, number: int) -> Iterator[str]:
     """What pruning to a snapshot frees, and what could not be had again."""
     snapshot = status.snapshots[number]
-    rounds = checkpoint_of(snapshot.oldest_read) - checkpoint_of(status.pruned)
+    rounds = max(0, checkpoint_of(snapshot.oldest_read) - checkpoint_of(status.pruned))
+    rounds += len(status.spared) * CHECKPOINT_ROUNDS
+    absent = sorted({name for each in status.snapshots[: number + 1] for name in each.awaited})
     yield (
         f"Pruning to snapshot {number} (step {snapshot.steps:,}) frees the sums and checkpoints of "
-        f"{rounds:,} of the run's {status.version:,} rounds. The log and every snapshot stay."
+        f"{'up to ' * bool(absent or status.spared)}{rounds:,} of the run's {status.version:,} "
+        "rounds. The log and every snapshot stay."
     )
+    if absent:
+        yield f"- The rounds that these hospitals may still need will stay: {', '.join(absent)}."
     mirrored = status.mirrored_by_hospital
     if late := snapshot.not_mirrored_by(number, mirrored):
         yield f"- Pruning waits for these hospitals to mirror the snapshot: {', '.join(late)}."
