@@ -13,7 +13,12 @@ from splitledger.installation.scribe import Scribe
 from splitledger.operations.recovery import _require_one_queue
 from splitledger.protocol.alliance import Alliance, Record
 from splitledger.protocol.entries import encode
-from splitledger.protocol.generations import AWAITED_LOG, FIRST_GENERATION, Generation
+from splitledger.protocol.generations import (
+    AWAITED_LOG,
+    AWAITED_RECOVERY,
+    FIRST_GENERATION,
+    Generation,
+)
 from splitledger.protocol.messages import QueueNews
 from splitledger.protocol.notices import Answer, Enrolled
 from splitledger.protocol.ports import LinkError
@@ -171,3 +176,20 @@ def test_an_emptied_server_finds_one_that_its_node_file_lacks(is_trimmed_since: 
         named = ledger.append.await_args_list[0].args[0]
     told = {"trunk-2": (TRUE, 0.01)}
     assert played(trimmed_with(named, sign_of(TRUE)), told, in_its_file=2) == {"mercy"}
+
+
+def test_a_server_of_the_lost_time_does_not_ask_for_another_recovery() -> None:
+    """The others were restored from a backup, and `recover` has gone by their queue."""
+    generation = Generation((1,), cuts={0: {"": 1}}, hashes={0: {QUEUE: b"another queue's"}})
+    server = SimpleNamespace(files={}, addresses={"trunk-0": "a:1", "trunk-1": "b:1"})
+    server.write, bookmarks = server.files.__setitem__, mock.AsyncMock(read=Bookmark)
+    (copy := FakeCopy("trunk-0", unfounded(), server)).take(0, TRUE.records)
+    down = mock.AsyncMock(side_effect=LinkError)
+    scribe = Scribe("trunk-0", copy, bookmarks, down, mock.Mock(), Waits())
+    process = Process(world := World(0), "trunk-0")
+    process.create_task(scribe.run(Listed([b""] * 30, trimmed=1), generation))
+    world.run(lambda: world.now_s > 10)
+    words = scribe.describe()
+    process.unwind()
+    assert AWAITED_RECOVERY not in words and "move its folders" in words
+    assert copy.queue.records == TRUE.records

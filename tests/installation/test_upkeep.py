@@ -184,6 +184,34 @@ def test_a_history_gets_its_last_lines_and_outcomes_after_a_loss_of_power(node, 
         assert config.history_path.read_bytes().count(b"refused") == 1
 
 
+@pytest.mark.parametrize("last", [(), ((9, b"other"),), ((12, b"other"),), ((9, b"told"),)])
+def test_a_hospital_that_has_left_is_told_to_rewind_after_a_restore(node, monkeypatch, last):
+    """It has no open step. The restored log ends earlier, or has gone another way."""
+    config, places = node.copy.config, [(1, b"shared"), *last]
+    feed = [Item(position, chain.ljust(16), Retired(SITE)) for position, chain in places]
+    network = mock.MagicMock()
+    channel = network.dial.return_value.__aenter__.return_value
+    channel.receive.return_value = mock.Mock(items=feed, more=False)
+    monkeypatch.setattr(aftermath, "TlsNetwork", lambda *_, **__: network)
+    monkeypatch.setattr(aftermath, "Outlet", lambda *_: mock.AsyncMock())
+    monkeypatch.setattr(aftermath, "ANSWER_S", 0)
+    monkeypatch.setattr(aftermath, "now_s", lambda: 1e6 * network.dial.called)
+
+    @played
+    async def _():
+        with contextlib.closing(HistoryWriter(config.history_path, Waits())) as store:
+            await (history := History(config.run, store)).resume(StepId(SITE, 0, 0))
+            history.submitted(Step(StepId(SITE, 1, 0), 0))
+            history.note_place(Item(9, b"told".ljust(16), Retired(SITE)))
+            history.hear(Retired(SITE))
+            await race(history.keep_writing(), history.sync())
+        if (9, b"told") in last:
+            await keep_unfinished(config, asks=True)
+        else:
+            with pytest.raises(FatalError, match="splitledger rewind"):
+                await keep_unfinished(config, asks=True)
+
+
 def test_damage_that_comes_while_an_evaluation_waits_is_not_noted_as_whole(node, monkeypatch):
     async def evaluate(*_, **__):
         part.write_bytes(b"pert")

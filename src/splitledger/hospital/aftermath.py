@@ -18,6 +18,7 @@ from splitledger.hospital.boundary import Outlet
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.history import History, caught_up
 from splitledger.hospital.history_file import HistoryFile, HistoryWriter, progress_path
+from splitledger.hospital.home import differs_at
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import Filed, Saved, SettledPart
 from splitledger.protocol.messages import Follow, Item, News
@@ -37,8 +38,8 @@ def mend_history(config: NodeConfig) -> None:
 
 async def ask_the_log(config: NodeConfig) -> None:
     """Completes the history. Raises `LostPartError` if the log has a part that the disk lacks."""
-    items = await _tell_outcomes(config) if _has_history(config) else None
-    if lost := _lost(config, items or await _read_feed(config)):
+    read = _tell_outcomes if _has_history(config) else _read_feed
+    if lost := _lost(config, await read(config)):
         raise LostPartError(
             f"This hospital lacks its part of these snapshots: {', '.join(map(str, lost))}. It "
             "will compute them again."
@@ -49,14 +50,15 @@ def _has_history(config: NodeConfig) -> bool:
     return config.history_path.exists() or progress_path(config.history_path).exists()
 
 
-async def _tell_outcomes(config: NodeConfig) -> list[Item] | None:
-    """Returns the feed, if a step was open."""
+async def _tell_outcomes(config: NodeConfig) -> list[Item]:
+    """Returns the feed."""
     with closing(HistoryWriter(config.history_path, Waits())) as store:
         history = History(config.run, store)
         await history.resume(StepId(config.name, 0, 0))
+        items = await _read_feed(config, history)
         if not history.open:
-            return None
-        for item in (items := await _read_feed(config, history)):
+            return items
+        for item in items:
             history.note_place(item)
             history.hear(item.fact)
         await race(history.keep_writing(), history.sync())
@@ -76,7 +78,10 @@ def _lost(config: NodeConfig, items: list[Item]) -> list[int]:
 
 
 async def _read_feed(config: NodeConfig, history: History | None = None) -> list[Item]:
-    """Returns all of it, from the first server that can tell it and has the history's log."""
+    """Returns all of it, from the first server that can tell it and has the history's log.
+
+    It compares the two itself, as a server cannot tell a hospital that has left where the log ends.
+    """
     credentials, until_s = Credentials(Path(config.credentials)), now_s() + QUEUE_PATIENCE_S
     signer = Signer(secret := credentials.secret(), config.run)
 
@@ -84,8 +89,7 @@ async def _read_feed(config: NodeConfig, history: History | None = None) -> list
         items, follow, more = list[Item](), Follow(0, 0, first_chain_hash(config.run)), True
         while more:
             async with network.dial(server) as channel:
-                asked = history.vouched(follow) if history else follow
-                await Outlet(config.name, channel, egress, {}).send(asked)
+                await Outlet(config.name, channel, egress, {}).send(follow)
                 news = await channel.receive(News)
             saves = (item.fact.save for item in news.items if isinstance(item.fact, Saved))
             if ((more := news.more) and not news.items) or not all(map(signer.has_signed, saves)):
@@ -99,9 +103,15 @@ async def _read_feed(config: NodeConfig, history: History | None = None) -> list
         closing(TlsNetwork(credentials, config.servers, proxy=config.proxy)) as network,
         closing(EgressFile(config.egress_path, secret, Waits())) as egress,
     ):
+        differing = ""
         while now_s() < until_s:
             for server in random.sample([*config.servers], len(config.servers)):
                 with suppress(LinkError):
-                    return await told_by(server)
+                    items = await told_by(server)
+                    if not history or history.is_of(items):
+                        return items
+                    differing = server  # which may only be behind, or lying
             await asyncio.sleep(ANSWER_S)
+    if differing:
+        raise differs_at(differing)
     raise FatalError("No trunk server tells this hospital what the job's log says of it.")

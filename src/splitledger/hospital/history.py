@@ -70,6 +70,10 @@ class History:
         """The same request, which only a server with the log of this history will answer."""
         return Follow(follow.heard, *self._seen) if self._seen[0] > follow.position else follow
 
+    def is_of(self, feed: list[Item]) -> bool:
+        """Whether a whole feed has the last fact that this history has heard of."""
+        return not self._seen[0] or any((at.position, at.chain_hash) == self._seen for at in feed)
+
     def left_open(self, incarnation: int) -> tuple[Step, ...]:
         steps = (step for step in self.open if step.id.incarnation == incarnation)
         return tuple(itertools.takewhile(lambda step: step.batch != _UNKNOWN_BATCH, steps))

@@ -257,9 +257,13 @@ def _stop_if_hopeless(server: str, error: LinkError) -> None:
                 "or have the operator retire this hospital."
             )
         case DeclinedError(reason="forked"):
-            raise ForkedError(
-                f"{server} has a log that differs from what this hospital was told earlier. More "
-                "disks were lost than the run can survive. Tell the operator, and keep all your "
-                "files. If the servers were restored from a backup, `splitledger rewind` lets this "
-                "hospital go on without the later steps."
-            )
+            raise differs_at(server)
+
+
+def differs_at(server: str) -> ForkedError:
+    return ForkedError(
+        f"{server} has a log that differs from what this hospital was told earlier. More disks "
+        "were lost than the run can survive. Tell the operator, and keep all your files. If the "
+        "servers were restored from a backup, `splitledger rewind` lets this hospital go on "
+        "without the later steps."
+    )

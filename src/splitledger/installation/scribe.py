@@ -95,6 +95,7 @@ class Scribe:
         self._ledger: EtcdLedger | None = None  # unless it may no longer be read
         self._has_failed = False  # its last attempt to read the ledger to its end
         self._loss = ""  # why the ledger seems to be lost
+        self._is_of_another_queue = False  # which no further `recover` would change
         self._read, self._disk_waits = Signal(), Waits()
         self._archived: dict[str, int] = {}  # by run: how much of its log needs the ledger no more
         self._watched_from = MOST_NUMBER  # the position since which it would have heard that
@@ -139,6 +140,7 @@ class Scribe:
         self._ledger = None if generation.is_ending else ledger
         self._loss = "an earlier `recover` has not finished" if generation.is_ending else ""
         self.once_stored, self._has_failed = generation.start, False
+        self._is_of_another_queue = False
         self._watched_from = MOST_NUMBER
         self._sign_due = generation.start if generation.cuts else 0
         try:
@@ -151,6 +153,12 @@ class Scribe:
 
     def describe(self) -> str:
         """Returns what it waits for, if anything."""
+        if self._is_of_another_queue:
+            return (
+                "a person, because its queue is not the one that the last `recover` went by. If "
+                "the other servers were restored from a backup, stop this server, move its folders "
+                "`nodes/` and `jobs/` aside, and start it again"
+            )
         if self._loss:
             return f"{AWAITED_RECOVERY}, because {self._loss}"
         if self.position < self.once_stored:
@@ -279,7 +287,7 @@ class Scribe:
         while (number := copy.queue.generation) < generation.number:
             end = min(generation.ends[number:])
             if generation.is_of_another_log(number, self.position, self._chain_of_notices, QUEUE):
-                self._loss = "this server's queue is not the one that the last `recover` went by"
+                self._is_of_another_queue = True
                 return
             if self.position > end:
                 self._position = end
