@@ -8,6 +8,7 @@ join until a person deleted that copy, although its present weights were whole.
 **The cause.** It waited for every file that it needed, because an error may pass.
 
 **The fix.** To give up on an old snapshot for now destroys nothing. So the hospital trains on after eight tries, leaves the file, and tries again at its next start.
-It still waits for an unreadable checkpoint, as it cannot train without its weights, or would delete the only way to a lost part.
+A later fix does the same for a checkpoint from which only a lost part could be made again. The hospital keeps that file and waives nothing, so the servers keep the
+history since (`test_a_checkpoint_that_never_reads_is_kept_while_it_trains_on`). It still waits, and names the file, if that checkpoint is the last copy of its present weights.
 
 **The test.** `test_an_old_snapshot_that_never_reads_does_not_keep_it_from_training`.

@@ -318,3 +318,24 @@ async def test_steps_are_waived_in_any_job_as_the_hospital_may_be_away_at_a_prun
     await site.store.checkpoint()
     await asyncio.sleep(8 * MIRROR_EVERY_S)
     assert site.waived == [1]
+
+
+@alone
+async def test_a_checkpoint_that_never_reads_is_kept_while_it_trains_on(machine: Lone) -> None:
+    """That checkpoint, and the history since, are the only way to a part that it has lost."""
+    before = Site(machine, share := Share())
+    await before.saves_a_step()
+    await before.store.checkpoint()
+    await before.mirror.finish()
+    share.unreadable = {"checkpoint-1"}
+    (site := Site(machine, share)).store.state.parts[0] = b"digest"
+    assert await asyncio.wait_for(site.mirror.checkpoint_before(0), 60) is None
+    site.mirror.lost_parts, site.mirror.has_joined = [0], True
+    for _ in range(2):
+        await site.saves_a_step()
+        await site.store.checkpoint()
+        await site.mirror.finish()
+    await site.mirror.waive_the_rest(mock.AsyncMock())
+    assert [*share.files] == ["checkpoint-1", "checkpoint-3"] and not site.waived
+    share.unreadable.clear()
+    assert (await Site(machine, share).mirror.checkpoint_before(0)).heard == 1

@@ -78,6 +78,7 @@ class Mirror:
         self.lost_parts: list[int] | None = None
         self._mirrored = self._waived = _NOTHING
         self._withdrawn_at: int | None = None  # facts heard, when it last took its waivers back
+        self._put_off: dict[int, list[str]] = {}  # by snapshot: checkpoints that did not read
         self._written: set[str] = set()  # by this process, and so known to be durable
         seals = Seals(self._run, self._hospital, self._store.digest)
         self._sealed = SealedFiles(self._files, seals) if self._files else None
@@ -172,23 +173,26 @@ class Mirror:
         with self._waiting("as the servers have pruned the history that it needs"):
             tries = 0
             while (files := self._sealed) and not await self._synchronise():
-                is_spare = files.unreadable and not _numbered(_CHECKPOINT, [*files.unreadable])
-                tries = tries + 1 if is_spare and self._store.is_rewound else 0
+                tries = tries + 1 if files.unreadable and self._store.is_rewound else 0
                 if tries == _PATIENT_TURNS:
                     return
                 await asyncio.sleep(MIRROR_EVERY_S)
 
     async def checkpoint_before(self, snapshot: int) -> HospitalState | None:
-        """The mirror's last. Unless the mirror has that snapshot, no later step is waived."""
+        """The mirror's last. Unless the mirror has that snapshot, no later step is waived.
+
+        A checkpoint that does not read is put off until the next start. The hospital trains on
+        meanwhile, but keeps that file and waives nothing, so the way to the part stays open.
+        """
         with self._waiting("to make its part of a snapshot again"):
+            tries = 0
             while files := self._sealed:
                 with contextlib.suppress(OSError):
                     async with self._copying:
-                        for _, name in _numbered(_CHECKPOINT, await files.plain.names()):
-                            data = await files.read(name)
-                            if data and snapshot not in (state := _decode(data)).parts:
-                                return state
-                    return None
+                        state, unread = await _last_before(files, snapshot)
+                        if not unread or (tries := tries + 1) == _PATIENT_TURNS:
+                            self._put_off.setdefault(snapshot, []).extend(unread)
+                            return state
                 await asyncio.sleep(MIRROR_EVERY_S)
         return None
 
@@ -343,9 +347,10 @@ class Mirror:
         if unreadable:  # so an older checkpoint, and the history since, may be the only way to it
             return
         held = _Progress(state.applied, max(state.parts, default=-1) + 1)
-        self._mirrored = held if await self._counts(files) else _NOTHING
+        wanted = [name for each in lost for name in self._put_off.get(each, ()) if name in names]
+        self._mirrored = held if await self._counts(files) and not wanted else _NOTHING
         for heard, name in _numbered(_CHECKPOINT, names):
-            if heard < state.heard:
+            if heard < state.heard and name not in wanted:
                 await files.plain.remove(name)
 
     async def _counts(self, files: SealedFiles) -> bool:
@@ -370,6 +375,20 @@ class Mirror:
         snapshots = sorted(state.parts)
         due = snapshots[next(self._turns) % max(1, len(snapshots)) :][:1]
         return [f"{kind}-{snapshot}" for snapshot in due for kind in ("snapshot", "part")]
+
+
+async def _last_before(files: SealedFiles, snapshot: int) -> tuple[HospitalState | None, list[str]]:
+    """Returns the last checkpoint before a snapshot, and the later ones that did not read."""
+    unread = []
+    for _, name in _numbered(_CHECKPOINT, await files.plain.names()):
+        try:
+            data = await files.read(name)
+        except OSError:
+            unread.append(name)
+            continue
+        if data and snapshot not in (state := _decode(data)).parts:
+            return state, unread
+    return None, unread
 
 
 async def _until_silent(files: SealedFiles) -> bool:
