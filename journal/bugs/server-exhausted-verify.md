@@ -12,8 +12,9 @@ the result is that it could not be checked. The fuzzer now spoils the feeds, log
 
 **Test.** `tests/audit/test_hostile_feed.py`, and `tests/fuzzing/checks.py`.
 
-**Cost.** A true feed with more than 200,000 facts, plus four for each of the hospital's steps, cannot be checked from
-its kit.
+**Cost.** A true feed with more than 200,000 facts, plus four for each of the hospital's steps, could not be checked from
+its kit. A hospital of the main job has 625 to 5,625 steps, so that took some 200,000 refused steps. The bound now also grows by one fact for each line of the
+hospital's own history, so only a hospital that has lost its history can meet it (`test_a_long_spell_of_refused_steps_can_be_checked`).
 
 An operator's checks copied a log without an end in the same way. They now stop with status 3 once the copy would take
 half of the free memory (`tests/audit/test_passing_faults.py`,

@@ -60,9 +60,10 @@ class Feed(contextlib.ExitStack):
         """As far as the feed shows it."""
         tellings: dict[str, Telling] = {}
         asked: set[str] = set()
+        own_lines = _count_lines(self.config.history_path)
         while len(tellings) < _TELLERS and (others := set(self.network.servers) - asked):
             asked.add(server := random.choice(sorted(others)))
-            tellings[server] = Telling(self._job, self.config.run, self.config.name)
+            tellings[server] = Telling(self._job, self.config.run, self.config.name, own_lines)
             self._hear(server, tellings, findings)
             most = max((len(each.items) for each in tellings.values()), default=0)
             for behind in [name for name, each in tellings.items() if len(each.items) < most]:
@@ -103,3 +104,9 @@ class Feed(contextlib.ExitStack):
             is_wanted = len(telling.items) < length if length else news.more
             if is_wanted and not news.items:
                 raise LinkError(f"{server} tells no more")
+
+
+def _count_lines(path: Path) -> int:
+    with contextlib.suppress(FileNotFoundError), path.open("rb") as lines:
+        return sum(1 for _ in lines)
+    return 0

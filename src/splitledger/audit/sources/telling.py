@@ -29,7 +29,7 @@ from splitledger.protocol.steps import first_chain_hash
 
 _FACT_BYTES = 512  # about what a step takes, and the least that any fact is counted as
 _FACTS_FOR_A_STEP = 4
-_SPARE_FACTS = 200_000  # for snapshots, restarts and long spells of refused steps
+_SPARE_FACTS = 200_000  # for snapshots, restarts, and refused steps whose history is lost
 
 
 class ImpossibleError(Exception):
@@ -37,12 +37,17 @@ class ImpossibleError(Exception):
 
 
 class Telling:
-    def __init__(self, job: Job, run: str, hospital: str) -> None:
-        """`job` has the hospital's own count of studies."""
+    def __init__(self, job: Job, run: str, hospital: str, own_lines: int = 0) -> None:
+        """`job` has the hospital's own count of studies.
+
+        Any number of its steps may have been refused, but each is among its history's `own_lines`.
+        """
         self.items: list[Item] = []
         self._job, self._run, self._name = job, run, hospital
         self._steps = job.steps_of(hospital)
-        self._room_bytes = (_FACTS_FOR_A_STEP * self._steps + _SPARE_FACTS) * _FACT_BYTES
+        self._room_bytes = (
+            _FACTS_FOR_A_STEP * self._steps + _SPARE_FACTS + own_lines
+        ) * _FACT_BYTES
         self._account = Account(Batches(self._steps), job.studies_of(hospital))
         self._state = State.initial(job, run)
         self._state.accounts = {hospital: self._account}  # of other parties it says nothing
