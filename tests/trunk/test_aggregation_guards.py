@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import dataclasses
+import os
+import weakref
 from collections.abc import Awaitable, Callable, Iterator
 from unittest import mock
 
@@ -13,13 +15,14 @@ from splitledger.concurrency import Waits, every, stop
 from splitledger.config.timing import REMAKE_S, RETRY_S
 from splitledger.errors import FatalError
 from splitledger.protocol import points
-from splitledger.protocol.budget import Budget
+from splitledger.protocol.budget import SMALL_BYTES, Budget
 from splitledger.protocol.entries import TRUNK, Join, Mark, Part, Round, Saved
 from splitledger.protocol.messages import AddUp, Content, Recompute, Version
 from splitledger.protocol.models import ModelError, NonFiniteError
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
 from splitledger.protocol.steps import Blob, digest
+from splitledger.trunk import shared_memory
 from splitledger.trunk.aggregation.rounds import Rounds
 from splitledger.trunk.aggregation.running import RunningSubtotal
 from splitledger.trunk.aggregation.snapshots import Snapshots
@@ -608,3 +611,22 @@ async def test_a_sum_that_cannot_be_had_keeps_no_other_old_version_waiting(serve
     stuck = await started(versions.served_at(2), 1)
     blobs[away] = TOTAL
     assert await stuck == Served(2, 2, MODEL.served(second))
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+@alone
+async def test_no_old_version_is_kept_in_memory_for_want_of_disk(server: Lone, is_full, tmp_path):
+    made, versions = [], versions_of(server)
+
+    async def set_aside(_: bytes) -> memoryview:
+        buffer = shared_memory.allocate_aside(str(tmp_path), SMALL_BYTES + 1)
+        made.append(weakref.ref(buffer.obj))
+        return buffer
+
+    versions._states.set_aside = set_aside
+    reserve = mock.Mock(side_effect=OSError if is_full else os.ftruncate)
+    with mock.patch.object(shared_memory, "_reserve", reserve):
+        await started(versions._keep_the_late())
+        for hospital in "ABC":
+            await versions.to_score_on(hospital, 0)
+    assert [each() is None for each in made] == [is_full] * 4

@@ -39,6 +39,7 @@ class _Mapping(mmap.mmap):
     file: int
     size_bytes: int  # of the buffer, which is less than a line shorter than the mapping
     is_changeable = False
+    found_no_room = False  # on the disk, so it lies in memory that no budget counts
     digest = b""  # if it lies on a disk
 
 
@@ -59,7 +60,17 @@ def allocate_aside(folder: str | None, size_bytes: int) -> memoryview:
     if folder and size_bytes > SMALL_BYTES:
         with contextlib.suppress(OSError), tempfile.TemporaryFile(dir=folder) as file:
             return _mapped(os.dup(file.fileno()), size_bytes, mmap.ACCESS_WRITE, _reserve)
+        buffer = allocate(size_bytes)
+        if isinstance(buffer.obj, _Mapping):
+            buffer.obj.found_no_room = True
+        return buffer
     return allocate(size_bytes)
+
+
+def found_no_room(buffer: Buffer) -> bool:
+    """Whether it was to be set aside on a disk that was full. No cache should then keep it."""
+    mapping = memoryview(buffer).obj
+    return isinstance(mapping, _Mapping) and mapping.found_no_room
 
 
 def shared(buffer: Buffer) -> Buffer:

@@ -49,6 +49,11 @@ class Served(NamedTuple):
     weights: Buffer
 
 
+def _on_disk(served: Served) -> list[Served]:
+    """Returns nothing for a version that a full disk has left in memory: it can be made again."""
+    return [] if shared_memory.found_no_room(served.weights) else [served]
+
+
 class _Offer(NamedTuple):
     """Weights that the log has yet to vouch for."""
 
@@ -179,7 +184,7 @@ class Versions:
         version = -1
         while await self._offered.until(lambda: self.newest.version > version):  # noqa: B023
             version = self.newest.version
-            self._lately.append(await self._set_aside(self.newest))
+            self._lately.extend(_on_disk(await self._set_aside(self.newest)))
 
     async def _set_aside(self, served: Served) -> Served:
         return served._replace(weights=await self._states.set_aside(served.weights))
@@ -246,7 +251,8 @@ class Versions:
         """
         served = await self._set_aside(self._at_hand(version) or await self.served_at(version))
         self._scored_on.pop(hospital, None)
-        self._scored_on = dict([*self._scored_on.items(), (hospital, served)][-SCORERS_KEPT:])
+        own = ((hospital, each) for each in _on_disk(served))
+        self._scored_on = dict([*self._scored_on.items(), *own][-SCORERS_KEPT:])
         return served
 
     def _at_hand(self, version: int) -> Served | None:
