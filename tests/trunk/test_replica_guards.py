@@ -521,3 +521,21 @@ async def test_half_the_room_for_history_is_kept_and_whoever_fills_it_is_named(
     assert await pruned_after(Waive(A, 49)) == ([48], False)
     close_rounds(server, 127)
     assert await pruned_after(Waive(A, 127)) == ([48, 80], False)
+
+
+@alone
+async def test_only_a_second_copy_may_take_the_reserve_of_another_job(server: Lone) -> None:
+    server.reads(*OPENING)
+    close_rounds(server, 8)
+    stores, is_reserved = (server.blobs, server.parts), mock.Mock(return_value=True)
+    parts = server.archive, server.peers, server.replicas, *stores, Waits()
+    repair = Repair(*parts, _is_room_reserved=is_reserved)
+    await repair._find_duties()
+    last, *others = duties = repair._lacking()
+    for name in T1, T2, T3, T4:
+        server.others[name].blobs = dict.fromkeys({T1: duties, T2: others}.get(name, ()), DATA)
+    await started(repair.run(), 3)
+    assert others and server.blobs.held() == [last] and not repair.settled
+    is_reserved.return_value = False
+    await asyncio.sleep(3)
+    assert {*server.blobs.held()} == {*duties}

@@ -89,6 +89,7 @@ class ServerPorts:
     # By these two it tells `serve` that it holds all of a closed job, whenever `serve` doubts that.
     is_doubted: Callable[[], bool] = lambda: False
     vouch: Callable[[], None] = lambda: None
+    is_room_reserved: Callable[[], bool] = lambda: False  # all that is left, for an open job
     note_starting: Callable[[], None] = lambda: None  # a caller waits for its network to be built
 
 
@@ -123,6 +124,7 @@ class Keeper:
             self._snapshots.scrub,
             ports.reread_records,
             self._status_of,
+            ports.is_room_reserved,
         )
         self._census = Census(
             *(archive, reader, peers, replicas, blobs, network, waits),

@@ -45,3 +45,8 @@ def checked_path(queue: Path, run: str) -> Path:
 def starting_path(queue: Path, run: str) -> Path:
     """The file by which it tells `serve` that a caller waits for its network to be built."""
     return queue / f"{run}.starting"
+
+
+def reserve_path(queue: Path, run: str) -> Path:
+    """The file by which an open job's process tells closed jobs how many bytes to leave free."""
+    return queue / f"{run}.reserve"

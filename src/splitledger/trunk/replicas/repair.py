@@ -10,14 +10,15 @@ log that `splitledger recover` takes from the servers never needs a blob that th
 """
 
 import asyncio
+import collections
 import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from splitledger.concurrency import Waits, race
-from splitledger.config.timing import REPAIR_S, SCRUB_S
+from splitledger.concurrency import Waits, every, race
+from splitledger.config.timing import OPENING_S, REPAIR_S, SCRUB_S
 from splitledger.protocol.entries import Save
 from splitledger.protocol.messages import Status
 from splitledger.protocol.ports import Blobs, Parts
@@ -51,6 +52,7 @@ class Repair:
     _scrub_parts: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
     _reread_records: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
     _status_of: Callable[[str], Awaitable[Status | None]] = lambda _: asyncio.sleep(0)  # a server
+    _is_room_reserved: Callable[[], bool] = lambda: False  # for another job
 
     def __post_init__(self) -> None:
         self._state = self._archive.state
@@ -125,13 +127,29 @@ class Repair:
     async def _do_duties(self) -> bool:
         """Tries once for each blob that this disk lacks, and returns whether it has them all."""
         await self._find_duties()
-        lacking = self._lacking()
+        lacking, safe = self._lacking(), None
         for blob in lacking:
+            if self._is_room_reserved():  # which is worth less than a second copy, but not a third
+                safe = await self._in_two_other_zones() if safe is None else safe
+                if blob in safe:
+                    continue
             await self._refill(blob)
         repaired = sum(map(self._blobs.holds, lacking))
         if repaired:
             log.info("has fetched %d of %d missing replicas", repaired, len(lacking))
         return repaired == len(lacking)
+
+    async def _in_two_other_zones(self) -> set[Blob]:
+        peers, holders = self._peers, collections.defaultdict[Blob, list[str]](list)
+
+        async def ask(server: str) -> None:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(OPENING_S):
+                    for blob in await self._replicas.held_by(server):
+                        holders[blob].append(server)
+
+        await every(ask(server) for server in self._shared_by.present if server != peers.name)
+        return {blob for blob, its in holders.items() if peers.machines.count_zones(its) >= 2}
 
     def _lacking(self) -> list[Blob]:
         """A replica in doubt is made good even if it is no duty, as nothing else removes it."""
