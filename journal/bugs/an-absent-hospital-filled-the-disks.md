@@ -18,4 +18,4 @@ the entry once a hospital has saved no step for 20 s, and holds back three quart
 `test_only_what_a_hospital_may_need_is_spared` in `tests/protocol/test_pruning.py`.
 
 **Cost.** A new kind of entry. In a job of an earlier release, a hospital that was already absent at the upgrade keeps all history up to the upgrade.
-The operator's `prune` still needs a complete snapshot, and so every hospital.
+The operator's `prune` was [mended later](prune-needed-every-hospital.md).

@@ -20,3 +20,8 @@ the server sees the same in both cases. It now allows the one open step at each 
 away too, as it otherwise has the step refused after 2 s of silence. The step is then saved late, but once and everywhere, and nobody has
 been told that it was refused. Another machine's clock could show the pause of one server. If all machines are suspended together, no
 node can know of it, so no complete fix exists. We did not build the partial one.
+
+We looked again at whose clock could serve, by reading. etcd puts no time on an entry. It can expire a lease of its own, but it renews every lease at each change of leader, so
+that bounds nothing. The coordinator drops a silent server, so a server could refuse all steps from before its present link. That would refuse the open steps at every
+failover, and still miss a pause that is too short to break the link. The coordinator could instead tell the server how long it was silent. That costs no sound step,
+but it misses the same short pauses, and a suspended host that holds both servers.

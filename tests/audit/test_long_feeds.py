@@ -1,4 +1,4 @@
-"""A hospital can check a feed of any length that its own history accounts for, and no longer one."""
+"""A hospital can check a feed of any length that its own history accounts for."""
 
 from unittest import mock
 

@@ -1,0 +1,14 @@
+# `prune` could not free a full disk while a hospital was absent
+
+**Who found it.** It was left over from [the fix for automatic pruning](an-absent-hospital-filled-the-disks.md).
+
+**The cause.** `prune` needed a complete snapshot, and an absent hospital keeps every new snapshot pending. In a job without `history_mib`, a hospital also
+waived its steps only at a snapshot, so the log could not tell what its mirror had.
+
+**The fix.** `prune` accepts a snapshot that waits only for hospitals, and proposes `PruneAround` for it. The log then spares whatever any hospital has not waived.
+A hospital with a mirror now waives its steps every 16 s in every job. So it also keeps the checkpoints from which it started in every job, which a restore of a pruned job needs.
+
+**Cost.** One small entry for each such hospital every 16 s, and up to 128 MiB or four checkpoints on its disk, as in 0.3.0.
+
+**The tests.** `test_an_operator_prunes_around_an_absent_hospital_which_keeps_its_model`, and `test_steps_are_waived_in_any_job_as_the_hospital_may_be_away_at_a_prune`.
+The latter replaces a case that expected no waiver.
