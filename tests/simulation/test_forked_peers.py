@@ -89,7 +89,8 @@ def test_an_open_job_keeps_all_whatever_a_server_of_another_history_says(positio
         run_for(alliance, 15)
         process.kill()
         process.unwind()
-        run_for(alliance, 15)
+        until_s = alliance.world.now_s + 15
+        alliance.world.run(lambda: alliance.world.now_s > until_s)
         assert heard >= {"Attach", "Report", "Done"}
         assert before <= stored() and not (replay.pruned or replay.retired)
         if position == FAR:

@@ -16,6 +16,7 @@ from splitledger.config.versions import FIRST, SECOND
 from splitledger.hospital.node import Hospital
 from splitledger.protocol.disk_needs import DiskNeeds
 from splitledger.protocol.entries import Pause
+from splitledger.protocol.rounds import KeptHistory
 from splitledger.trunk.aggregation import pruning
 from splitledger.trunk.membership import room
 from tests.simulation.machines import Alliance, Machine
@@ -214,16 +215,16 @@ def test_an_absent_hospital_fills_no_disk_and_keeps_its_model(job: Job, monkeypa
 
 def test_an_operator_prunes_around_an_absent_hospital_which_keeps_its_model() -> None:
     """It returns with only a mirror, which lacks its last steps."""
-    with alliance_of(JOB, BOTH, 1 << 40) as alliance:
+    with alliance_of(JOB, BOTH, 1 << 50) as alliance:
         (present, absent), replay = alliance.hospitals, alliance.oracle.replay
         site, server = replay.sites[absent.name], alliance.servers[0]
         present.start(), absent.start()
         alliance.world.run(lambda: site.waived or len(replay.versions) > 3000)
         absent.mirror.failing += 1
-        train(alliance, left_at := len(replay.versions) + 30)
+        train(alliance, left_at := len(replay.versions) + 30, 1 << 50)
         absent.go_down(power=False)
         absent.mirror.failing -= 1
-        train(alliance, left_at + 100)
+        train(alliance, left_at + 100, 1 << 50)
         (operator := Operator(alliance)).is_calm = True
         order(alliance, Pause(0))
         operator.prune()
@@ -236,7 +237,7 @@ def test_an_operator_prunes_around_an_absent_hospital_which_keeps_its_model() ->
         alliance.world.run(lambda: replay.is_complete(replay.markers[0]))
         operator.prune()
         run_for(alliance, 10)
-        assert all(int(each.label) > left_at for each in sums_of(server))
+        assert min((int(each.label) for each in sums_of(server)), default=left_at) >= left_at
         assert not alliance.world.failure
 
 
@@ -251,3 +252,7 @@ def test_seeds_that_prune_around_hospitals_at_once_keep_the_promises(monkeypatch
 
 def sums_of(server: Machine) -> list:
     return [blob for blob in server.disk.blobs.visible if blob.kind == "sum"]
+
+
+def test_no_round_is_spared_that_may_not_have_closed() -> None:
+    assert KeptHistory(20, frozenset({0, 16})).spared_rounds() == [*range(1, 17)]

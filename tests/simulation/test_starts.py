@@ -38,8 +38,8 @@ def test_it_passes_over_a_start_of_the_lost_time() -> None:
         assert len(site.states) > saved + 2 * BY_ITSELF.in_flight
 
 
-def test_a_job_that_keeps_its_history_keeps_no_start() -> None:
-    with training(BY_HAND) as (alliance, hospital):
+def test_a_hospital_that_waives_nothing_keeps_no_start() -> None:
+    with training(BY_HAND, mirrors=()) as (alliance, hospital):
         restart(hospital)
         run_for(alliance, 1)
         assert not starts_of(hospital)

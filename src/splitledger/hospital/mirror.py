@@ -29,7 +29,7 @@ import msgspec
 
 from splitledger.concurrency import Signal, Waits, race
 from splitledger.config.job import Job
-from splitledger.config.timing import MIRROR_EVERY_S, NO_NEWS_S
+from splitledger.config.timing import LOOK_S, MIRROR_EVERY_S, NO_NEWS_S
 from splitledger.errors import FatalError, StartAgainError
 from splitledger.hospital.copies import PaperCopies, SealedFiles
 from splitledger.hospital.copies import Seals as Seals
@@ -86,7 +86,7 @@ class Mirror:
         self._record_copies = PaperCopies(self._kept)
         self._copies = [*map(PaperCopies, filter(None, [self._papers])), self._record_copies]
         self._turns = itertools.count()
-        self._copying = asyncio.Lock()
+        self._copying, self._has_answered = asyncio.Lock(), asyncio.Event()
         self._is_failing = self._is_on_state_disk = False
 
     async def run(self) -> None:
@@ -95,10 +95,16 @@ class Mirror:
             with self._waits.on("its mirror to answer"):
                 while not await self._synchronise():
                     await asyncio.sleep(MIRROR_EVERY_S)
+            self._has_answered.set()
             await asyncio.sleep(MIRROR_EVERY_S)
             store.is_checkpoint_wanted = True
             await self._changed.until(lambda: not store.is_checkpoint_wanted, 2 * NO_NEWS_S)
         await asyncio.Event().wait()
+
+    async def give_a_moment(self) -> None:
+        """Lets a prompt mirror give its checkpoint back, which starts the hospital again."""
+        if self._files:
+            await race(self._has_answered.wait(), asyncio.sleep(LOOK_S))
 
     async def keep_waiving(self) -> None:
         failed_turns = 0

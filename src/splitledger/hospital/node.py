@@ -327,6 +327,7 @@ class Hospital:
     async def _withdraw_waivers(self) -> None:
         """They spoke for a disk or mirror that is lost, and its `Join` comes after the rebuild."""
         if not self._has_joined:
+            await self._mirror.give_a_moment()  # or a needless withdrawal could land at any time
             withdrawal = Waive.withdrawal(self._name, self._rebuilder.facts)
             with contextlib.suppress(ClosedError):  # a closed job is not pruned
                 await self._home.offer(self._store.signer.signed(withdrawal))

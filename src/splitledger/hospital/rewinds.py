@@ -3,6 +3,7 @@
 Such a backup may have heard more facts than the true state, so the count of facts cannot choose.
 `rewind` therefore counts itself in the credentials, and among the records, which the mirror copies.
 Whichever of the three has a lower count than another was restored, and its model is set aside.
+The history may be restored with any of them or alone, so it has a count of its own beside it.
 """
 
 import contextlib
@@ -17,7 +18,15 @@ from splitledger.hospital.papers import OF_THE_MODEL
 from splitledger.hospital.store import REWINDS
 from splitledger.identity.credentials import write_private
 from splitledger.protocol.ports import DamagedError
-from splitledger.storage.files import exclusive, files_in, move_aside, read_line, with_checksum
+from splitledger.storage.files import (
+    exclusive,
+    files_in,
+    make_folder,
+    move_aside,
+    read_line,
+    with_checksum,
+    write_durably,
+)
 from splitledger.storage.ownership import written_in
 from splitledger.storage.records import RecordReader
 
@@ -57,11 +66,25 @@ def set_lost_time_aside(config: NodeConfig, in_mirror: Sequence[str]) -> None:
         if noted(config) < rewinds:
             set_papers_aside(config)
             note(config, rewinds)
+        _bring_history_to(config, rewinds)
         if is_old:
-            if len(files_in(config.history_path.parent, f"{ASIDE}-*")) < rewinds:
-                set_history_aside(config)
             aside = move_aside(written_in(state), state, ASIDE)
             log.warning("its state folder is from before `rewind`, and has been moved to %s", aside)
+
+
+def _bring_history_to(config: NodeConfig, rewinds: int) -> None:
+    """If the history's own count is lost, each history that was set aside shows one `rewind`."""
+    history, count = config.history_path, b"%d" % rewinds
+    path = progress_path(history).with_suffix(f".{REWINDS}")
+    if (own := read_line(path)) == count:
+        return
+    earlier = (folder / history.name for folder in files_in(history.parent, f"{ASIDE}-*"))
+    if int(own or sum(map(Path.exists, earlier))) < rewinds:
+        for aside in set_history_aside(config):
+            log.warning("its history is from before `rewind`, and has been moved to %s", aside)
+    if int(own or 0) < rewinds:
+        make_folder(history.parent)
+        write_durably(path, with_checksum(count))
 
 
 def _has_missed(state: Path, rewinds: int) -> bool:

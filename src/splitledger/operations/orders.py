@@ -26,6 +26,7 @@ from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Status
 from splitledger.protocol.retries import doubt_about_survey
 from splitledger.protocol.roster import FEWEST_STAYING, ZONES_NOT_IN_FORCE
+from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.storage.files import files_in, is_in_use, make_folder, write_durably
 
@@ -312,7 +313,7 @@ async def _prune_around(operator: Operator, number: int) -> Status:
             await operator.until(lambda now: not not_mirrored_by(now, number))
     while True:
         before = await operator.newest()
-        oldest = max(before.snapshots[number].oldest_read, before.pruned)
+        oldest = max(checkpoint_of(before.snapshots[number].oldest_read), before.pruned)
         if (after := await operator.propose_once(PruneAround(oldest))).pruned >= oldest:
             return after
         await asyncio.sleep(RETRY_S)

@@ -36,8 +36,9 @@ class KeptHistory(NamedTuple):
         return (blob for blob in (entry.sum_blob, entry.state_blob) if blob and self.has(blob))
 
     def spared_rounds(self) -> list[int]:
-        """Returns the rounds that made the spared blobs."""
-        spans = (range(max(1, each), each + CHECKPOINT_ROUNDS + 1) for each in self.spared)
+        """Returns the rounds that made the spared blobs. Later ones may not have closed yet."""
+        earlier = (each for each in self.spared if each < checkpoint_of(self.pruned))
+        spans = (range(max(1, each), each + CHECKPOINT_ROUNDS + 1) for each in earlier)
         return sorted({version for span in spans for version in span})
 
 

@@ -1,0 +1,29 @@
+"""After `rewind`, a history is set aside if and only if it is of the lost time."""
+
+import shutil
+from unittest import mock
+
+import pytest
+
+from splitledger.hospital import rewinds
+
+
+@pytest.mark.parametrize("count", [1, 2])
+@pytest.mark.parametrize("is_state_old", [False, True])
+@pytest.mark.parametrize("is_history_old", [False, True])
+def test_a_history_goes_by_its_own_count(tmp_path, is_history_old, is_state_old, count) -> None:
+    history, backup = tmp_path / "history" / "mercy.jsonl", tmp_path / "backup"
+    config = mock.Mock(state=tmp_path / "state", credentials=tmp_path, history_path=history)
+    history.parent.mkdir(), config.state.mkdir()
+    history.write_text("lost")
+    shutil.copytree(history.parent, backup)
+    rewinds.set_history_aside(config)  # once, however often the command is repeated
+    rewinds.note(config, count)
+    with mock.patch.object(rewinds, "_has_missed", side_effect=[False, is_state_old]):
+        rewinds.set_lost_time_aside(config, [])
+        history.write_text("true")
+        if is_history_old:
+            shutil.rmtree(history.parent)
+            backup.rename(history.parent)
+        rewinds.set_lost_time_aside(config, [])
+    assert history.exists() != is_history_old
