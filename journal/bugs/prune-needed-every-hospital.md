@@ -12,3 +12,7 @@ A hospital with a mirror now waives its steps every 16 s in every job. So it als
 
 **The tests.** `test_an_operator_prunes_around_an_absent_hospital_which_keeps_its_model`, and `test_steps_are_waived_in_any_job_as_the_hospital_may_be_away_at_a_prune`.
 The latter replaces a case that expected no waiver.
+
+**What went wrong on the way.** On real processes, the first version named a version between two checkpoints. The servers then looked for spared rounds that had not closed, and took their
+records for damaged (`test_no_round_is_spared_that_may_not_have_closed`). The new timing also showed that a hospital could offer a withdrawal just before its mirror restored it.
+If that entry lands late, it holds pruning back until the hospital waives again. The hospital now gives its mirror a moment first.

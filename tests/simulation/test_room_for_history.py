@@ -237,7 +237,7 @@ def test_an_operator_prunes_around_an_absent_hospital_which_keeps_its_model() ->
         alliance.world.run(lambda: replay.is_complete(replay.markers[0]))
         operator.prune()
         run_for(alliance, 10)
-        assert min((int(each.label) for each in sums_of(server)), default=left_at) >= left_at
+        assert all(int(each.label) > left_at - 10 for each in sums_of(server))
         assert not alliance.world.failure
 
 

@@ -247,7 +247,7 @@ def prune(
             if status.spared:
                 print(
                     f"{len(status.spared) * CHECKPOINT_ROUNDS:,} earlier rounds stay, as a "
-                    "hospital may need them. Prune again once every hospital is back."
+                    "hospital may need them. Pruning to a later, complete snapshot frees them."
                 )
         else:
             print(f"Nothing has changed. To prune, add: --snapshot {number} --yes")
