@@ -17,3 +17,5 @@ the very same disks. So after pruning, the model rests on the hospital repairing
 whose mirror lacks a part does not end until the log has heard so, and `serve` checks each mirror daily.
 
 **The test.** `test_a_waiver_does_not_outlive_the_mirror_of_a_hospital_that_runs`.
+
+A fresh word would also undo [pruning around an absent hospital](prune-needed-every-hospital.md), so one hospital that is off could fill every disk again. We kept the limit.

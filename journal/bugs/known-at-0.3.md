@@ -65,7 +65,7 @@ The journal, the docs and the tests of release 0.3.0 already knew or suspected t
 | Closed jobs keep each other shut | [Fixed](closed-jobs-were-closed-before-they-opened.md) |
 | A full server holds up closed jobs | [Fixed](a-bad-disk-held-up-closed-jobs.md) |
 | A member missed the first job's removal | [Fixed](a-member-missed-the-first-jobs-removal.md) |
-| Snapshots took minutes under overload | Not yet looked at again |
+| Snapshots took minutes under overload | [No cause but the load was found](tried-and-not-found.md), by reading. The seeds were not played again. |
 | `drain` did not return | [Not reproduced](tried-and-not-found.md) |
 | Two members of a zone wait for the fourth | Meant, for safety |
 | A cancelled job did not close | [Cannot happen](tried-and-not-found.md) |
@@ -73,7 +73,7 @@ The journal, the docs and the tests of release 0.3.0 already knew or suspected t
 | Elections without end | [Does not happen](../detours.md) |
 | The coordinator's `KeyError` | Was fixed in 0.3.0 |
 | `run` hung once, and a hospital once saved nothing for 150 s | Not yet looked at again |
-| A sector that never reads holds a node up | [Fixed](records-that-could-not-be-taken-back.md), but for [a mirror's checkpoint](an-unreadable-snapshot-held-a-hospital-up.md) |
+| A sector that never reads holds a node up | [Fixed](records-that-could-not-be-taken-back.md), also [in a mirror](an-unreadable-snapshot-held-a-hospital-up.md), unless it has the last copy of the weights |
 | A container runs out of memory at every start | [Fixed](records-that-could-not-be-taken-back.md) |
 | A slow job loses every turn | [Fixed](a-slow-job-lost-every-turn.md) |
 | A job passes its checks and then stops | [Fixed](two-threads-read-one-dataset.md) in part |
@@ -94,9 +94,9 @@ The journal, the docs and the tests of release 0.3.0 already knew or suspected t
 | A lone server starves slow hospitals | [Open](the-last-server-of-one-step-starves-slow-sites.md) |
 | A slow hospital misses its turns | [Fixed](a-slow-site-avoided-its-only-server.md) |
 | An older copy stops the newer | [Fixed](an-older-copy-stopped-the-newer.md) |
-| A server exceeds its memory | [Open](a-full-disk-costs-memory.md) |
+| A server exceeds its memory | [Open in part](a-full-disk-costs-memory.md) |
 | A restart grows with the snapshots | [Fixed](a-restart-grows-with-the-snapshots.md) |
-| A retired hospital cannot `replay` | [Fixed](a-retired-hospital-was-not-helped.md). The bound on a feed stays. |
+| A retired hospital cannot `replay` | [Fixed](a-retired-hospital-was-not-helped.md). So is [the bound on a feed](server-exhausted-verify.md). |
 | Some slow nodes are not named | [Open in part](some-slow-servers-were-not-named.md) |
 | An election without a fault under ViT | Not yet looked at again |
 | Two members lose a request as they change IDs | Reproduced, and [fixed](etcd-dropped-a-change-of-members.md) |

@@ -38,3 +38,5 @@ Each of these came from reading the code. Those that turned out to be real have 
 | `drain` may never end while jobs begin and end. | It must look again after each, as a new job may have put replicas on the server. On real processes it ended within 18 to 34 s. It gives up after `--wait-s`, and says what is awaited. We did not reproduce the one wait of 250 s. |
 | One machine with two addresses, or with a name that cannot be looked up, counts as two. | `provision` cannot see that. But it gives the first server, and the first member, of each host the same port on all interfaces, so the second cannot start there. `test_a_machine_with_two_addresses_cannot_run_as_two` shows that. An operator who edits `listen`, or runs virtual machines on one host, must name the zones. |
 | Nobody hears that a server's or a member's certificate expires. | `status` and the console warn of it in the alliance's folder. Prometheus has no such alert, and none is promised. |
+| A member that has lost its state folder cannot start on a full disk. | It needs room for its copy, and only waits. A real member on a full file system said `No space left on device`, while the other three committed. Once room was freed, it rejoined by itself with the whole log. |
+| Under overload, something keeps a snapshot from completing for minutes. | We read the code, and ran nothing. Each hospital settles its part with up to 32 passes, and measures a trunk's statistics with 32 more, one at a time beside its training. Passes of 2 to 4 s therefore make two minutes. We found no timer that discards that work, but a measurement begins again at each server that the hospital moves to. |
