@@ -27,7 +27,7 @@ We weighed the first four by reasoning. Those in bold are the product.
 
 - The measure is the hospitals with half of the steps, and not the furthest hospital. Small hospitals read their scans sooner and may finish before a large one begins.
   They must not cost the large one its early epochs. So a minority can still be far ahead in the kept snapshot, which the report says.
-- Each epoch has one snapshot at most, so a hospital shares no more scores than before. The estimates of disk space leave the few spare snapshots out.
+- Each epoch has one snapshot at most, so a hospital shares no more scores than before.
 - The log takes a hospital for absent if it saves nothing while the others train for several epochs, and is not pausing to score.
 - Each such snapshot is about twice as far as the last, but no more than seven epochs or a quarter further. That bounds the backlog:
   an absence through 30 epochs leaves six snapshots to settle and score.

@@ -89,8 +89,7 @@ Testers left these leads, mostly from reading the code. Each needs a reproductio
 |---|---|
 | Full disks | A closed job's repair ignores the running job's reserve. |
 | Mirrors | A withdrawal that lands after its hospital has finished holds `prune` back until that hospital is started again. |
-| `keep_best` | The estimates of disk space leave out the extra snapshots of an absence. An absent hospital slows the others for the job's first 10 s. |
 | Restores | A hospital that declined a job after the backup is never told to rewind, and its `verify` fails. |
 | Slow and cut links | A server that answers calls, but fails every pass, still gets a step from each hospital every 3 s. One of four detours cost a gap of 6 s, under load. Detours were not measured under the main job's load. |
 | Overload | The limits of L9, L18 and Q16 break at loads of over 150, and have not been timed again on a quiet machine. |
-| Results | A protected `Regression` with a variable and 60% missing labels once had an R² of -1.3, against 0.65. With `one_model`, `[start]` and all rates at 0, the score once fell. `[start]` accepts a change from `Findings` to `Classes`. |
+| Users' code | An `augment` object that counts its calls begins at its first count in every batch. A constant that a module draws as it is imported gets misleading advice. A trunk that ends with a sigmoid, before a head without layers, has the gradient of its probabilities centred. |

@@ -12,3 +12,6 @@
 
 A test of this fix then found that a job which 0.3.0 had only provisioned or offered still leaked. A hospital with blanks or copies
 now refuses to begin such a job, unless it accepts unprotected labels (`tests/boundary/test_label_consent.py`).
+
+A job that had begun went on leaking until its first epoch was over. Its answers cannot change, or its steps would not replay. So the
+hospital now refuses to train on as well, until it has saved a whole epoch, after which a step shows nothing new. The servers keep what they have seen.

@@ -27,8 +27,8 @@ The journal, the docs and the tests of release 0.3.0 already knew or suspected t
 | CT is stretched | [Fixed](unsigned-ct-was-stretched.md) |
 | Other random constants with `[start]` | [Fixed](submit-trusted-another-pytorchs-draws.md) |
 | A stored job keeps wrong answers | [Open in part](stored-models-keep-three-faults.md) |
-| A held-out study trained the start | [Open](../../docs/reference/known-issues.md) |
-| Settling does not always cure a drift | [Unchanged](../settling.md) in single seeds |
+| A held-out study trained the start | [Open](start-scored-on-trained-patients.md), as nothing links the two studies |
+| Settling does not always cure a drift | [Measured again](../settling.md), and a limit: in two of 14 cases, one seed's loss still grows about 1.4 times. A constant cannot undo all of a segmentation's drift, and 32 studies cannot fix one exactly. The scores that are reported are true of the settled model. |
 | Offsets hardly work at ε = 1 | [Not reproduced](../settling.md) |
 | An export ties its surest scores | [Open](an-exported-model-tied-its-surest-scores.md) |
 | An export forgets a branch on the batch's size | Fixed |
@@ -116,4 +116,7 @@ The journal, the docs and the tests of release 0.3.0 already knew or suspected t
 | The tests of slow sites had few seeds | Restored, as drills |
 | Two scenarios were made easier | [Restored](../promises.md) |
 | The promises on thefts, stalled hospitals and convolutions, and the changes to five further checks | Not yet looked at again |
+| The check that one model's bottom gets no gradient leaves out handshakes | Sound. Only the count of a link's bytes has that allowance. `test_an_operator_exports_the_whole_model_without_any_hospital` demands that every saved step has exactly 0 bytes of gradient. |
+| The test of stopping early lets the last epoch be the best | Sound. Training goes on while epochs are scored, as the guide says, so the last epoch can win. The test still demands that the patience was spent before the stop, and `tests/protocol/test_epochs.py` checks the rule exactly. |
+| The weights equal plain PyTorch's only with splitledger's convolutions | That is true of the last bits. `tests/learning/test_as_plain_pytorch.py` now compares with a process that never imports splitledger, to within 0.2% of each weight's movement. No processor but AMD's was at hand, which is [a stated limit](../../docs/reference/known-issues.md). |
 | Much was not checked on the release | The folders of 0.3.0 are stored. The drills and mutants have run only in part. |

@@ -23,3 +23,8 @@ The held-out share is approximate, and other studies are held out than before. W
 empty, one patient's side does depend on the others. Two new files lie with the credentials, and the cache's format has
 changed. Each file is read once more when it is first decoded. A study whose patient ID and picture have both changed is
 not recognised.
+
+**What stays open, and why.** A study with a new ID and other pixels has nothing in common with the record, which holds only keyed digests. A match by
+likeness would need the record to keep something of each picture, and would refuse different patients whose scans look alike. A study that comes back at
+another hospital could be found only if hospitals could test each other's records, which would tell them who is whose patient. We built neither.
+`test_no_study_is_held_out_that_has_trained_under_another_id_and_picture` in `tests/scans/test_lost_sides.py` is expected to fail.

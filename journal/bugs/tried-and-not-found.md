@@ -40,3 +40,6 @@ Each of these came from reading the code. Those that turned out to be real have 
 | Nobody hears that a server's or a member's certificate expires. | `status` and the console warn of it in the alliance's folder. Prometheus has no such alert, and none is promised. |
 | A member that has lost its state folder cannot start on a full disk. | It needs room for its copy, and only waits. A real member on a full file system said `No space left on device`, while the other three committed. Once room was freed, it rejoined by itself with the whole log. |
 | Under overload, something keeps a snapshot from completing for minutes. | We read the code, and ran nothing. Each hospital settles its part with up to 32 passes, and measures a trunk's statistics with 32 more, one at a time beside its training. Passes of 2 to 4 s therefore make two minutes. We found no timer that discards that work, but a measurement begins again at each server that the hospital moves to. |
+| With `keep_best`, an absent hospital slows the others for the job's first 10 s. | That is so, and [it is meant](../epochs-together.md): otherwise a start that is some seconds late costs a short job all its early epochs. We ran nothing. |
+| `[start]` accepts a change from `Findings` to `Classes`. | We read the code, and ran nothing. In both tasks a higher logit means more of the finding with that name, and the names and their order must be the same. So the weights are a sound start, and every score and export is of the new task. A change to or from `Regression` is refused. |
+| A pretrained model gives wrong answers, because it gets scans from -2 to 2. | We read the code, and ran nothing. Training, scoring, `predict` and `read_scans` all use that scale, and `about.json` states it. A model that expects another scale may start from worse features, but its scores are true of it. |

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from unittest import mock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -22,6 +23,7 @@ from splitledger.installation import consent
 from splitledger.installation.copy import Copy
 from splitledger.learning.studies import Census
 from splitledger.protocol.notices import Offer, Plan
+from splitledger.protocol.ports import HistoryLine
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger
 from tests.installation.lonely import extend, signed_by
@@ -135,7 +137,7 @@ def test_an_epsilon_that_flips_hardly_a_label_is_no_protection(kit: RunFolder, e
 
 
 @pytest.mark.parametrize("census", [Census(8, [1], {}), Census(8, [0], {1: 1})])
-def test_an_old_job_that_would_expose_labels_is_not_begun(kit: RunFolder, census) -> None:
+def test_an_old_job_that_would_expose_labels_is_not_trained(kit: RunFolder, census) -> None:
     job, config = replace(kit.job(), privacy=Privacy(label_epsilon=1)), load_kit(kit.root)
     old, studies = job.with_versions(SECOND), mock.Mock(census=lambda: census)
     require_whole_protection(job, config, studies)
@@ -144,5 +146,10 @@ def test_an_old_job_that_would_expose_labels_is_not_begun(kit: RunFolder, census
     config.history_path.touch()
     with pytest.raises(BadInputError, match=KEY):
         require_whole_protection(old, config, studies)
-    has_trained(kit)
+    saved = msgspec.json.encode(HistoryLine(0.0, "a step", "saved")) + b"\n"
+    old = replace(old, batch_size=4)
+    config.history_path.write_bytes(saved)
+    with pytest.raises(BadInputError, match=KEY):
+        require_whole_protection(old, config, studies)
+    config.history_path.write_bytes(2 * saved)  # a whole epoch, after which nothing is new
     require_whole_protection(old, config, studies)

@@ -35,7 +35,7 @@ PATHS = (16, 1), (8, 3), (4, 2), (16, 7)  # the lanes of a vector, and the threa
 def widest_vectors_and_one_thread_afterwards() -> Iterator[None]:
     yield
     kernel().limit_lanes(16)
-    torch.set_num_threads(1)
+    torch._C.set_num_threads(1)
 
 
 def drawn(shape: tuple[int, ...], *key: Any) -> Tensor:
@@ -93,10 +93,10 @@ def assert_right_on_every_path(
     exact, found = results(layer, plain, seed=2), []
     for lanes, threads in PATHS:
         kernel().limit_lanes(lanes)
-        torch.set_num_threads(threads)
+        torch._C.set_num_threads(threads)
         with using_chains():
             found.append(results(layer, tensors, seed))
-    torch.set_num_threads(1)
+    torch._C.set_num_threads(1)
     assert len(set(map(bits, found))) == 1, seed
     assert_close(found[0], exact, seed)
 

@@ -103,9 +103,3 @@ def test_a_users_loss_sees_only_plain_labels_and_still_finds_the_truth(task, row
     ending = Ending(task, own_loss, None, None, None, JOB.versions.arithmetic)
     loss = protection.weighing(ending.training_loss(1))
     assert fitted(task, loss, said) == pytest.approx([0.2, 0.8], abs=0.08)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A stored job keeps its bits.")
-def test_a_job_that_has_begun_under_an_earlier_release_hides_missing_labels_too() -> None:
-    said, _ = protected(Findings(), [[1, 0], [NAN, NAN]], SCANS[:500], JOB.with_versions(SECOND))
-    assert np.isfinite(said).all()

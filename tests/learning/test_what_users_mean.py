@@ -1,6 +1,7 @@
 """Code that works in a plain training loop gives the same results here, or is refused."""
 
 import contextlib
+import dataclasses
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,11 +13,17 @@ from torch import nn
 
 from splitledger import Findings, Measure, SplitNetwork
 from splitledger.audit import models
+from splitledger.config.job import Privacy
+from splitledger.config.training import Training
 from splitledger.config.versions import SECOND
 from splitledger.errors import BadInputError
 from splitledger.learning.augmentation import augmented
 from splitledger.learning.network.check import check_network
+from splitledger.learning.network.one_model import FIXED
 from splitledger.learning.network.pretrained import load_weights
+from splitledger.learning.network.user_code import imported
+from splitledger.learning.tensors import decode, encode
+from splitledger.learning.trunk import Trunk
 from splitledger.results import export
 from tests.learning.one_site import OneSite, job_of
 
@@ -129,3 +136,60 @@ def test_a_bare_state_dict_gives_no_number_for_an_untrained_finding(tmp_path):
     (path := tmp_path / "model.safetensors").write_bytes(file)
     load_weights(next_jobs := build(None).model, [next_jobs[0], next_jobs[1]], path)
     assert next_jobs[2].bias.isfinite().all() and next_jobs[2].bias[:2].equal(bare[2].bias[:2])
+
+
+class WarmingUp(nn.Module):
+    def __init__(self, calls):
+        super().__init__()
+        self.calls = calls
+
+    def forward(self, logits, labels):
+        self.calls += 1
+        return (logits - labels).square().mean() * (1 + (self.calls > 999))
+
+
+def build_counting(setting, where):
+    kept = {"calls": 0, "log": []}
+
+    def in_a_closure(logits, labels):
+        kept["calls"] += 1
+        return (logits - labels).square().mean() * (1 + (kept["calls"] > 999))
+
+    def logging(logits, labels):
+        kept["last"] = loss = (logits - labels).square().mean()
+        kept["log"].append(loss.item())
+        return loss
+
+    losses = {"number": WarmingUp(0), "tensor": WarmingUp(torch.tensor(0)), "closure": in_a_closure}
+    return dataclasses.replace(build(setting), loss=losses.get(where, logging))
+
+
+@pytest.mark.parametrize("where", ["number", "tensor", "closure", "nowhere"])
+def test_a_loss_may_not_count_its_calls(where):
+    refusal = pytest.raises(BadInputError, match=r"the loss changes `.*calls")
+    with contextlib.nullcontext() if where == "nowhere" else refusal:
+        check_network(job_of(build_counting, {"where": where}, {"cut_after": ("0", "1")}))
+
+
+def test_a_users_module_cannot_change_the_number_of_threads(tmp_path):
+    (tmp_path / "greedy.py").write_text("import torch\ntorch.set_num_threads(7)")
+    before = torch.get_num_threads()
+    imported("greedy", str(tmp_path))
+    assert torch.get_num_threads() == before
+
+
+@pytest.mark.parametrize("epsilon", [None, 2])
+def test_the_variables_regression_does_not_amplify_what_was_learnt_from_noise(epsilon):
+    network = {"cut_after": ("0", "1"), "variables": {"age": (0, 100)}}
+    job = job_of(build, network=network, privacy=Privacy(label_epsilon=epsilon))
+    gradients = decode(OneSite(job, SCANS.repeat(2, 1), np.nan_to_num(LABELS)).step()[0])
+    assert gradients["head.study.regression.of_age"].any()
+    assert gradients["head.study.regression.gain"].any() == (epsilon is None)
+
+
+@pytest.mark.parametrize("rate", [None, 0])
+def test_a_frozen_one_model_keeps_the_statistics_that_it_starts_from(rate):
+    training = Training(trunk_learning_rate=0, head_learning_rate=rate)
+    job = job_of(build, network={"cut_after": ("0", "1"), "one_model": True}, training=training)
+    start = encode(decode(Trunk(job).initial_state()) | {FIXED: torch.ones(1)})
+    assert decode(Trunk(job, start).initial_state())[FIXED] == (rate == 0)

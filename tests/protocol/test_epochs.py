@@ -7,6 +7,7 @@ from splitledger.config.job import Job
 from splitledger.config.training import Training
 from splitledger.config.versions import FIRST, SECOND
 from splitledger.protocol.accounts import Batches
+from splitledger.protocol.disk_needs import planned_snapshots
 from splitledger.protocol.entries import (
     Admit,
     Begin,
@@ -95,6 +96,14 @@ def test_a_short_absence_costs_no_epoch() -> None:
     train(state, 350, hospitals=(B,))
     assert [each.epochs for each in state.snapshots] == [*range(1, 8), 0, *range(8, 31)]
     assert not any(each.behind for each in state.snapshots)
+
+
+def test_the_estimates_of_disk_space_count_the_spare_snapshots() -> None:
+    state = begun(job := replace(UNEVEN, studies=(640, 640), training=Training(keep_best=True)))
+    for _ in range(3):
+        train(state, 200, hospitals=(A,))
+        train(state, 200, hospitals=(B,))
+    assert job.epochs < len(state.snapshots) <= planned_snapshots(job)
 
 
 def test_a_stop_makes_no_epoch_of_a_hospital_that_is_far_behind() -> None:

@@ -6,6 +6,7 @@ from pathlib import Path
 from unittest.mock import Mock
 
 import numpy as np
+import pydicom
 import pytest
 from msgspec.structs import replace
 from PIL import Image
@@ -170,6 +171,24 @@ def test_a_test_picture_is_refused_whichever_hospital_trained_on_it(tmp_path: Pa
     job = npz_job(tmp_path, range(4, 8), range(4))
     job = replace(job, studies={"renamed": 4}, start=Start(run=str(tmp_path / "first")))
     with pytest.raises(BadInputError, match="trained on 4 of the test pictures"):
+        check_scans(job, RunFolder(tmp_path / "second"))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Nothing links the two.")
+def test_no_study_is_held_out_that_has_trained_under_another_id_and_picture(tmp_path) -> None:
+    write_scans(folder := tmp_path / "scans", range(30), held_out=range(10))
+    job = Job(
+        studies=(20,), data=Data(findings=("effusion", "mass")), scans=Scans(folder=str(folder))
+    )
+    (credentials := RunFolder(tmp_path / "first").credentials(NAME)).mkdir(parents=True)
+    sides.note(credentials, open_own(job, NAME).sides())
+    write_scans(folder := tmp_path / "exported again", range(30), held_out=range(11))
+    study = pydicom.dcmread(folder / "010.dcm")
+    study.PatientID = "another pseudonym"
+    study.set_pixel_data(np.roll(study.pixel_array, 1, 0), "MONOCHROME2", 8)
+    study.save_as(folder / "010.dcm")
+    job = replace(job, scans=Scans(folder=str(folder)), start=Start(run=str(tmp_path / "first")))
+    with pytest.raises(BadInputError, match="starting weights were trained on"):
         check_scans(job, RunFolder(tmp_path / "second"))
 
 

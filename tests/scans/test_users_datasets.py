@@ -27,7 +27,7 @@ from splitledger.data.opening import open_studies
 from splitledger.data.own_studies import OwnStudies
 from splitledger.data.repeatable import require_repeatable
 from splitledger.data.wanted import Wanted
-from splitledger.errors import BadInputError, FatalError
+from splitledger.errors import BadInputError
 from splitledger.learning.hospital import HeldOut
 from splitledger.results.evaluation.site import Evaluated
 from splitledger.results.predict import in_dataset, write_mask
@@ -151,22 +151,24 @@ class InADatabase(OneFile):
         return super().__getitem__(*self._connection.execute("select ?", [index]).fetchone())
 
 
-class InTheModulesDatabase(InADatabase):
+IN_A_MODULES_DATABASE = f"""
+import sqlite3
+from {__name__} import InADatabase
+
+class studies(InADatabase):
     _connection = sqlite3.connect(":memory:")
 
-    def __init__(self, hospital: str) -> None:
+    def __init__(self, hospital):
         pass
-
-
-NO_SECOND_CONNECTION = pytest.mark.xfail(strict=True, raises=FatalError)
+"""
 
 
 @pytest.mark.parametrize(
-    "name",
-    ["OneFile", "InADatabase", pytest.param("InTheModulesDatabase", marks=NO_SECOND_CONNECTION)],
+    "name", [f"{__name__}:OneFile", f"{__name__}:InADatabase", "connected:studies"]
 )
 def test_a_dataset_need_not_be_thread_safe_when_the_cache_is_deleted(tmp_path, name) -> None:
-    scans = Scans(dataset=f"{__name__}:{name}", cache=str(tmp_path / "cache"))
+    (tmp_path / "connected.py").write_text(IN_A_MODULES_DATABASE)
+    scans = Scans(dataset=name, path=str(tmp_path), cache=str(tmp_path / "cache"))
     job = Job(studies=(7,), data=Data(findings=sites.FINDINGS), scans=scans)
     studies = open_studies(job, "hospital-0")
     places = np.arange(studies.training_count)

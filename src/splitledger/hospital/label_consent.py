@@ -10,6 +10,8 @@ gradients. A hospital refuses such a job, unless one of its own records says oth
   hospital must also have a history of the job, and no note that it began the job after being asked.
 """
 
+import contextlib
+import math
 from pathlib import Path
 
 from splitledger.config.job import Job
@@ -32,10 +34,9 @@ def label_refusal(job: Job, config: NodeConfig) -> str | None:
 
 
 def require_whole_protection(job: Job, config: NodeConfig, studies: Studies) -> None:
-    """Raises before a hospital begins a job whose arithmetic would expose its blanks or copies."""
-    has_begun = _has_a_history(config) or Credentials(Path(config.credentials)).studies.exists()
+    """Raises before a hospital trains on in a job that would expose more blanks or copies."""
     is_old = job.versions.arithmetic <= SECOND.arithmetic
-    if has_begun or not (is_old and studies.census) or why_unprotected(job):
+    if not (is_old and studies.census) or why_unprotected(job):
         return
     why = (
         "The job was made for release 0.3.0 or earlier, whose label protection hides neither a "
@@ -43,8 +44,16 @@ def require_whole_protection(job: Job, config: NodeConfig, studies: Studies) -> 
         "such studies. A job that is submitted with this release hides both."
     )
     census = studies.census()
+    if _has_saved(config, math.ceil(census.studies / job.batch_size)):
+        return  # later epochs only repeat the answers of the first
     if (any(census.missing) or census.ranks) and (refusal := _unless_accepted(why, config)):
         raise BadInputError(refusal)
+
+
+def _has_saved(config: NodeConfig, steps: int) -> bool:
+    with contextlib.suppress(FileNotFoundError), config.history_path.open("rb") as history:
+        return sum(b'"saved"' in line for line in history) >= steps
+    return False
 
 
 def _unless_accepted(why: str, config: NodeConfig) -> str | None:

@@ -18,7 +18,7 @@ from splitledger.learning.losses import Loss
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.isolation import alone
 from splitledger.learning.network.parts import Part, PartPass
-from splitledger.learning.network.views import REGRESSION, variable_gradients
+from splitledger.learning.network.views import GAIN, REGRESSION, variable_gradients
 from splitledger.learning.network.zeros import last_arithmetic, without_minus_zero
 from splitledger.learning.optimisers import Rule
 from splitledger.learning.protection import Protection
@@ -123,6 +123,9 @@ class BottomAndHead:
             return self._studies.training(self._order.places_in(batch)).scans
 
         record = untrained.of_batch(weights, self._network, true_scans, read.labels)
+        if self._protection and GAIN in weights and self._network.arithmetic > SECOND.arithmetic:
+            # The network learns the noise in its labels by heart, which a gain would amplify.
+            record[GAIN] = torch.zeros_like(weights[GAIN])
         return _Pass(self._network, self._bottom, self.loss, weights, read, key, record)
 
     def is_finite_alone(self, batch: int) -> bool:
@@ -277,7 +280,7 @@ class _Pass:
         weights: Tensors,
         batch: Batch,
         key: tuple[draws.Key, ...],
-        record: Tensors,
+        record: Tensors,  # goes with the gradient, in place of any tensor of the same name
     ) -> None:
         self._record = record
         self._network, self._loss, self._weights, self._key = network, loss, weights, key

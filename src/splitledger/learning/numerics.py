@@ -55,12 +55,22 @@ def slowness_of(kernels: Kernels) -> str | None:
     )
 
 
+def keep_threads() -> None:
+    """Makes `torch.set_num_threads` do nothing, before a user's code runs.
+
+    More threads would change the last bits, and a process that forks after they have started hangs.
+    """
+    import torch
+
+    vars(torch)["set_num_threads"] = lambda threads: None
+
+
 def share_passes(threads: int) -> None:
     """From now on each operation is divided among so many threads. It must not fork afterwards."""
     import torch
 
     if threads > 1:
-        torch.set_num_threads(threads)
+        torch._C.set_num_threads(threads)
         # Some operations would add in the order in which their threads arrive. The public switch
         # for that imports the compiler, which takes seconds.
         torch._C._set_deterministic_algorithms(True, warn_only=True)

@@ -129,7 +129,10 @@ class Trunk:
                 "had its own. Let the layer run in training mode."
             )
         start = self._start and self.served(self._start)  # with its lead, as it was scored
-        if start and self._job.network.one_model:  # whose statistics are to be pooled anew
+        training, is_new = self._job.training, self._network.arithmetic > SECOND.arithmetic
+        is_frozen = is_new and training.trunk_learning_rate == training.head_learning_rate == 0
+        # Its statistics are pooled anew, unless no weight could adapt to new ones.
+        if start and self._job.network.one_model and not is_frozen:
             start = encode(decode_unaligned(start) | {FIXED: torch.zeros(1)})
         return optimisers.first_state(self._network.trunk.initial, start)
 

@@ -21,7 +21,6 @@ from splitledger.learning.network.building import network_of
 from splitledger.learning.owners import owners_for
 from splitledger.learning.trunk import Trunk, sizes_of
 from splitledger.protocol.accounts import MEASURED_BATCHES
-from splitledger.protocol.disk_needs import planned_snapshots
 from splitledger.protocol.models import Buffer, RoundFacts, TrunkModel
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
 from splitledger.trunk.aggregation.states import STANDBY_BYTES
@@ -81,7 +80,7 @@ def duration(job: Job, cores: int) -> datetime.timedelta:
 
 def _batches_forward(job: Job) -> int:
     """Counts the batches that only go forward: to score epochs, and to settle snapshots."""
-    snapshots = planned_snapshots(job)
+    snapshots = job.epochs if job.training.keeps_best else 1  # if no hospital is absent
     measurings = job.epochs if network_of(job).has_own_statistics else 0
     return sum(
         job.epochs * math.ceil((job.data.held_out or job.studies_of(name) / 20) / job.batch_size)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.versions import SECOND
+from splitledger.protocol.epochs import most_spare_snapshots
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, history_bytes, round_span, rounds_within
 
 # History goes one checkpoint at a time, and hospitals take a while to mirror.
@@ -33,8 +34,11 @@ def prunes_to_fit(job: Job) -> bool:
 
 
 def planned_snapshots(job: Job) -> int:
-    """Counts the snapshots that a job takes without an operator's order."""
-    return job.epochs if job.training.keeps_best else 1
+    """Counts the snapshots that a job may take without an operator's order."""
+    if not job.training.keeps_best:
+        return 1
+    has_spares = job.versions.rules > SECOND.rules and len(job.hospitals) > 1
+    return job.epochs + has_spares * most_spare_snapshots(job.epochs)
 
 
 def reserve_bytes(weights_bytes: int, state_bytes: int, frozen_bytes: int) -> int:

@@ -62,7 +62,7 @@ class Absences(msgspec.Struct):
                 self.seen[name] = site.saved, steps, passed
         marked = next((each.epochs for each in reversed(snapshots) if each.epochs), 0)
         last = max(marked, self.spared)
-        is_due = passed > last + min(last, max(_MOST_SKIPPED, last // 4))
+        is_due = passed >= _due_after(last)
         if passed <= marked or not (is_due or self.spared > marked):
             return None
 
@@ -84,6 +84,17 @@ class Absences(msgspec.Struct):
             self.spared = passed
             return 0
         return None
+
+
+def _due_after(epoch: int) -> int:
+    return epoch + 1 + min(epoch, max(_MOST_SKIPPED, epoch // 4))
+
+
+def most_spare_snapshots(epochs: int) -> int:
+    count, epoch = 0, 0
+    while (epoch := _due_after(epoch)) <= epochs - _LEAD_EPOCHS:
+        count += 1
+    return count
 
 
 def _passed_by_most(sites: Collection[Batches], epochs: int) -> int:

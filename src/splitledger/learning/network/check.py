@@ -39,7 +39,7 @@ from splitledger.learning.network.own_files import files_read, how_to_list
 from splitledger.learning.network.parts import Part
 from splitledger.learning.network.shared_draws import require_no_shared_draw
 from splitledger.learning.network.sizes import require_same_calls
-from splitledger.learning.network.stateless import kept_by_forward
+from splitledger.learning.network.stateless import kept_by_forward, kept_by_loss
 from splitledger.learning.studies import Floats
 from splitledger.learning.tensors import Tensors, decode, encode
 from splitledger.protocol.entries import TRUNK
@@ -347,6 +347,14 @@ def _check_loss(network: BuiltNetwork, logits: Tensor) -> None:
         f"{[*labels.shape]}."
     )
     _check_repeats(network, "the loss", fix, loss)
+    is_new = network.arithmetic > SECOND.arithmetic  # a stored job must still resume
+    if is_new and (kept := kept_by_loss(network.ending.bare_loss, logits, labels)):
+        raise fault(
+            network.choice,
+            f"the loss changes `{kept}` from call to call, which would not be saved with a step. "
+            "Let the loss count and add up nothing. To change it after a warm-up, train a second "
+            "job with `[start]`.",
+        )
     # A sum may begin as `torch.tensor(0.0, requires_grad=True)`, which is new at each call.
     first, second = (_leaves(network.loss(logits, labels)) for _ in range(2))
     if {*map(id, first)} & {*map(id, second)} - {id(logits)}:

@@ -7,20 +7,28 @@ The model is run here as it was written: it scores, trains on some batches, and 
 
 import contextlib
 import copy
-from collections.abc import Callable
+import functools
+import inspect
+import sys
+from collections.abc import Callable, Iterator
+from types import FunctionType, MethodType
+from typing import Any
 
 import torch
 from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _NormBase
 
+from splitledger.learning.losses import Loss
 from splitledger.learning.network.agreement import move_weights
 from splitledger.learning.network.definition import SplitNetwork
 from splitledger.learning.network.joined import layers_of
 from splitledger.learning.network.torch_draws import KeyedDraws
+from splitledger.learning.tasks.task import Task
 from splitledger.learning.tensors import tensors_of
 from splitledger.protocol.steps import digest
 
 _FAR = 1000.0
+_DEEPEST = 8  # steps from a loss to what it holds
 
 
 def kept_by_forward(build: Callable[[], SplitNetwork], scans: Tensor) -> str | None:
@@ -77,6 +85,55 @@ def kept_by_forward(build: Callable[[], SplitNetwork], scans: Tensor) -> str | N
         if changed := [name for name in weights if _digest(weights[name]) != before[name]]:
             return f"`{changed[0]}`"
     return None
+
+
+def kept_by_loss(loss: Loss, outputs: Tensor, labels: Tensor) -> str | None:
+    """Names a number or a tensor of the loss that depends on more than its last call."""
+
+    def after_a_call(own_labels: Tensor) -> dict[str, object]:
+        with KeyedDraws("stateless"):
+            loss(outputs.detach().requires_grad_().clone(), own_labels.clone())
+        return dict(_numbers_in(loss, "", {}))
+
+    first, _, again = map(after_a_call, (labels, labels.roll(1, 0), labels))
+    return next((name[1:] for name in first if again.get(name, first[name]) != first[name]), None)
+
+
+def _numbers_in(thing: object, name: str, seen: dict[int, object]) -> Iterator[tuple[str, object]]:
+    """Yields what it can reach through attributes, containers, closures and globals."""
+    if isinstance(thing, int | float | Tensor):
+        yield name, _digest(thing) if isinstance(thing, Tensor) else repr(thing)
+    elif id(thing) not in seen and name.count(".") < _DEEPEST:
+        seen[id(thing)] = thing
+        for key, inner in _held_by(thing).items():
+            yield from _numbers_in(inner, f"{name}.{key}", seen)
+
+
+def _held_by(thing: object) -> dict[Any, object]:
+    match thing:
+        case dict():
+            return dict(thing)
+        case list() | tuple():
+            return dict(enumerate(thing))
+        case MethodType():
+            return {"self": thing.__self__, thing.__name__: thing.__func__}
+        case functools.partial():
+            return {"func": thing.func, "args": thing.args, **thing.keywords}
+        case FunctionType():
+            with contextlib.suppress(ValueError):  # a cell is empty
+                found = inspect.getclosurevars(thing)
+                return {**found.nonlocals, **(found.globals if _is_users(thing) else {})}
+        case nn.Module() | Task():
+            own = vars(type(thing)) if _is_users(type(thing)) else {}
+            return {**own, **vars(thing)}
+        case _ if _is_users(type(thing)):
+            return {**vars(type(thing)), **getattr(thing, "__dict__", {})}
+    return {}
+
+
+def _is_users(code: type | FunctionType) -> bool:
+    package = str(code.__module__).partition(".")[0]
+    return package not in {*sys.stdlib_module_names, "numpy", "torch", "splitledger"}
 
 
 def _state(model: nn.Module) -> dict[str, object]:

@@ -11,12 +11,14 @@ import functools
 import importlib
 import importlib.util
 import os
+import sqlite3
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import ModuleType
+from typing import Any
 
 import msgspec
 from blake3 import blake3
@@ -24,6 +26,7 @@ from blake3 import blake3
 from splitledger.config.folder import RunFolder
 from splitledger.config.network import STAND_IN, NetworkChoice
 from splitledger.errors import BadInputError
+from splitledger.learning import numerics
 from splitledger.whole_files import copy_whole, files_under
 
 PIP_FOLDERS = "site-packages", "dist-packages"
@@ -81,6 +84,9 @@ def load_function(choice: NetworkChoice) -> Callable[..., object]:
 @functools.cache
 def imported(module: str, folder: str | None) -> ModuleType:
     """Leaves in place any package of the same name that was imported from elsewhere."""
+    if not module.startswith("splitledger."):
+        numerics.keep_threads()
+        vars(sqlite3)["connect"] = _connect_for_any_thread
     _add_to_path(folder)
     spec, package = _spec_in(folder, module), module.partition(".")[0]
     if spec is None:
@@ -100,6 +106,13 @@ def imported(module: str, folder: str | None) -> ModuleType:
         if others:
             taken_out()
             sys.modules.update(others)
+
+
+def _connect_for_any_thread(*given: Any, **options: Any) -> sqlite3.Connection:
+    """A user's module is imported in one thread, and then called in others, one at a time."""
+    usual = {"check_same_thread": False} if len(given) < 5 else {}
+    connection: sqlite3.Connection = sqlite3.dbapi2.connect(*given, **(usual | options))
+    return connection
 
 
 @contextlib.contextmanager

@@ -28,6 +28,7 @@ from splitledger.learning.packing import Packing
 from splitledger.learning.tensors import Tensors, pull_back
 
 REGRESSION = "head.study.regression."  # begins the name of each of its weights
+GAIN = f"{REGRESSION}gain"  # by which it scales the pictures' logits, less 1
 
 
 OfAView = tuple[Outputs, Outputs]  # what the model gives for one view, in `eval` and in training
