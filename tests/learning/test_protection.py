@@ -103,3 +103,9 @@ def test_a_users_loss_sees_only_plain_labels_and_still_finds_the_truth(task, row
     ending = Ending(task, own_loss, None, None, None, JOB.versions.arithmetic)
     loss = protection.weighing(ending.training_loss(1))
     assert fitted(task, loss, said) == pytest.approx([0.2, 0.8], abs=0.08)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ε must hide so few missing labels.")
+def test_a_tiny_site_trains_no_finding_that_it_has_never_labelled() -> None:
+    said, _ = protected(Findings(), [[1, NAN]], SCANS[:8], JOB)
+    assert np.isnan(said[:, 1]).all()

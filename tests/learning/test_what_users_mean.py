@@ -11,14 +11,17 @@ import safetensors.torch
 import torch
 from torch import nn
 
-from splitledger import Findings, Measure, SplitNetwork
+from splitledger import Findings, Measure, Regression, SplitNetwork
 from splitledger.audit import models
 from splitledger.config.job import Privacy
+from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training
-from splitledger.config.versions import SECOND
+from splitledger.config.versions import NEWEST, SECOND
 from splitledger.errors import BadInputError
 from splitledger.learning.augmentation import augmented
+from splitledger.learning.network.building import BuiltNetwork
 from splitledger.learning.network.check import check_network
+from splitledger.learning.network.check_as_run import checks_as_run
 from splitledger.learning.network.one_model import FIXED
 from splitledger.learning.network.pretrained import load_weights
 from splitledger.learning.network.user_code import imported
@@ -193,3 +196,28 @@ def test_a_frozen_one_model_keeps_the_statistics_that_it_starts_from(rate):
     job = job_of(build, network={"cut_after": ("0", "1"), "one_model": True}, training=training)
     start = encode(decode(Trunk(job).initial_state()) | {FIXED: torch.ones(1)})
     assert decode(Trunk(job, start).initial_state())[FIXED] == (rate == 0)
+
+
+def build_regressor(setting, last):
+    (network := build(setting)).model.append(getattr(nn, last)())
+    return dataclasses.replace(network, task=Regression(0, 100))
+
+
+@pytest.mark.parametrize("last", ["Softplus", "ReLU", "Sigmoid", "Tanh", "Identity"])
+def test_a_regressor_must_be_able_to_reach_its_scaled_labels(last):
+    refusal = pytest.raises(BadInputError, match="from -2 to 2")
+    with contextlib.nullcontext() if last == "Identity" else refusal:
+        check_network(job_of(build_regressor, {"last": last}, {"cut_after": ("0", "1")}))
+
+
+@pytest.mark.parametrize("extra", ["1.2.weight", "1.1.positions", "2.old.weight", "aux.weight"])
+def test_the_weights_of_a_deeper_trunk_are_not_loaded_in_part(tmp_path, extra):
+    torch.save(build(None).model.state_dict() | {extra: torch.ones(8, 8)}, tmp_path / "start.pt")
+    (tmp_path / "net.py").write_text(f"from {__name__} import build")
+    choice = NetworkChoice(
+        build="net:build", path=str(tmp_path), cut_after=("0", "1"), weights="start.pt"
+    )
+    refusal = pytest.raises(BadInputError, match=r"no layer `1\.2`")
+    with refusal if extra == "1.2.weight" else contextlib.nullcontext():
+        for check in checks_as_run(BuiltNetwork(choice, 0, 3, NEWEST.arithmetic), 2):
+            check()

@@ -36,6 +36,14 @@ def check_outputs(network: BuiltNetwork) -> None:
             "trials do not tell what the model gives, as its outputs keep within narrow bounds. "
             'Set `network.outputs` to "logits", "probabilities" or "log-probabilities".',
         )
+    is_scaled = type(network.task).predict is Regression.predict
+    if is_scaled and not network.ending.in_scoring.take_offsets:
+        raise fault(
+            network.choice,
+            "`Regression` scales the labels to run from -2 to 2, but the model's outputs keep to "
+            "narrower bounds. Remove its last activation, such as Softplus, ReLU or Sigmoid. If it "
+            'has none, set `network.outputs` to "logits".',
+        )
     kinds = {network.ending.in_training.kind, network.ending.in_scoring.kind} - {"logits"}
     if kinds and network.choice.variables:
         raise fault(

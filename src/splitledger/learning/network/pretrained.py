@@ -41,6 +41,23 @@ def load_weights(model: nn.Module, needed: list[nn.Module], path: Path) -> None:
     model.load_state_dict(fitting, strict=False)
 
 
+def require_every_layer(model: nn.Module, needed: list[nn.Module], path: Path) -> None:
+    """Refuses a file with further layers inside a module that has only `needed` weights."""
+    required = {id(each) for part in needed for each in part.parameters()}
+    modules = dict(model.named_modules(remove_duplicate=False))
+    for name in _read(path):
+        around = layer = name.rpartition(".")[0]
+        while around not in modules:
+            layer, around = around, around.rpartition(".")[0]
+        weights = {id(each) for each in modules[around].parameters()}
+        if layer not in modules and weights and weights <= required:
+            raise BadInputError(
+                f"{path}, which `network.weights` names, does not fit the model: it has `{name}`, "
+                f"but the model has no layer `{layer}`. Give a `state_dict` of this model, or "
+                "delete the layers that you mean to drop from the file."
+            )
+
+
 def loaded_matrices(weights: Tensors, with_another_seed: Tensors) -> frozenset[str]:
     """Returns the names of the matrices that owe little or nothing to the seed, and were learnt.
 

@@ -1,0 +1,14 @@
+# The weights of a deeper model were loaded in part
+
+**Found by** an independent test of researchers' interfaces.
+
+**How it showed.** `network.weights` had five blocks of the trunk, and the model had two. Three were dropped without a word.
+
+**Cause.** Only the model's own names were looked for in the file.
+
+**Fix.** A new job is refused if the file has a further layer inside a module of the bottom or the trunk. An old head, or a
+further buffer, is still passed over.
+
+**Test.** `tests/learning/test_what_users_mean.py`.
+
+**Cost.** Whoever means to drop layers must delete them from the file.
