@@ -181,7 +181,7 @@ def test_no_study_is_held_out_that_has_trained_under_another_id_and_picture(tmp_
         studies=(20,), data=Data(findings=("effusion", "mass")), scans=Scans(folder=str(folder))
     )
     (credentials := RunFolder(tmp_path / "first").credentials(NAME)).mkdir(parents=True)
-    sides.note(credentials, open_own(job, NAME).sides())
+    sides.note(credentials, open_own(job, NAME, Past(secret=bytes(32))).sides())
     Credentials(credentials).secret_file.write_text(bytes(32).hex())
     write_scans(folder := tmp_path / "exported again", range(30), held_out=range(11))
     study = pydicom.dcmread(folder / "010.dcm")
