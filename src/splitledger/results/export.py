@@ -78,27 +78,14 @@ def as_program(model: OwnModel, trunk_part: bytes) -> bytes:
 
 def as_weights(model: OwnModel, trunk_part: bytes) -> bytes:
     """Of a model that was given whole, they are its `state_dict`."""
-    choice, (trained, offsets) = model.job.network, _trained(model, trunk_part, _blanks(model))
-    held = tensors_of(nn.ModuleDict(trained.parts))
-    if trained.model is not None:
-        common = as_cut(choice, model.network.setting)
-        fill(nn.ModuleDict(common.parts), held)  # which are the model's own
-        assert common.model is not None
-        held = common.model.state_dict()
-    if offsets is not None:
-        held[EXPORTED_OFFSETS] = offsets
-        logging.getLogger(__name__).warning(
-            "The head does not end with a bias, so the file has the further tensor `%s`, which "
-            "must be added to the logits. `splitledger.load_model` does that.",
-            EXPORTED_OFFSETS,
-        )
+    choice, (trained, offsets) = model.job.network, _trained(model, trunk_part)
+    tensors = _tensors(model, trained, offsets)
     recipe = {"build": choice.build, "options": choice.options, "seed": model.job.seed}
     if (outputs := model.network.ending.in_scoring).kind != "logits":
         recipe["head_gives"] = outputs
     if model.network.of_a_view != LOGITS:
         recipe["view_gives"] = model.network.of_a_view
     about = msgspec.json.encode(described(model) | recipe).decode()
-    tensors = {name: each.detach().contiguous().clone() for name, each in held.items()}
     fix = (
         "Export it as `model.pt2`, or keep whatever it draws at random in a parameter or a "
         "persistent buffer."
@@ -111,7 +98,27 @@ def as_weights(model: OwnModel, trunk_part: bytes) -> bytes:
             again = restored(build, json.loads(about) | {"seed": seed}, tensors)
             whole = _of_the_parts(model.network, trained, offsets)
             _require_same_logits(again, whole, model.network.made_up_scans(3))
+    if (blanks := _blanks(model)) is not None:
+        tensors = _tensors(model, *_trained(model, trunk_part, blanks))
+    if EXPORTED_OFFSETS in tensors:
+        logging.getLogger(__name__).warning(
+            "The head does not end with a bias, so the file has the further tensor `%s`, which "
+            "must be added to the logits. `splitledger.load_model` does that.",
+            EXPORTED_OFFSETS,
+        )
     return safetensors.torch.save(tensors, {"about.json": about})
+
+
+def _tensors(model: OwnModel, trained: SplitNetwork, offsets: Tensor | None) -> Tensors:
+    held = tensors_of(nn.ModuleDict(trained.parts))
+    if trained.model is not None:
+        common = as_cut(model.job.network, model.network.setting)
+        fill(nn.ModuleDict(common.parts), held)  # which are the model's own
+        assert common.model is not None
+        held = common.model.state_dict()
+    if offsets is not None:
+        held[EXPORTED_OFFSETS] = offsets
+    return {name: each.detach().contiguous().clone() for name, each in held.items()}
 
 
 def _untrained(network: BuiltNetwork, secret: bytes | None) -> SplitNetwork:
@@ -263,9 +270,8 @@ def _require_alike(copy: nn.Module, original: nn.Module, scans: Tensor) -> None:
 
 def _require_same_logits(copy: nn.Sequential, original: nn.Sequential, scans: Tensor) -> None:
     """Predictions would hide a difference wherever they are sure."""
-    wanted, found = _logits(original, scans), _logits(copy, scans)
-    wanted, found = (each[~wanted.isnan()] for each in (wanted, found))  # of trained findings
-    if not (found - wanted).norm() <= 1e-4 * wanted.norm() + 1e-6:
+    wanted = _logits(original, scans)
+    if not (_logits(copy, scans) - wanted).norm() <= 1e-4 * wanted.norm() + 1e-6:
         raise ValueError("the copy gives other logits")
 
 
