@@ -110,7 +110,7 @@ def imported(module: str, folder: str | None) -> ModuleType:
 
 def _connect_for_any_thread(*given: Any, **options: Any) -> sqlite3.Connection:
     """A user's module is imported in one thread, and then called in others, one at a time."""
-    usual = {"check_same_thread": False} if len(given) < 5 else {}
+    usual: dict[str, Any] = {"check_same_thread": False} if len(given) < 5 else {}
     connection: sqlite3.Connection = sqlite3.dbapi2.connect(*given, **(usual | options))
     return connection
 
