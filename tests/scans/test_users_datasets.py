@@ -1,6 +1,7 @@
 """A `Dataset` or a call that is written in an ordinary way is read rightly, or is refused."""
 
 import json
+import os
 import random
 import shutil
 import sqlite3
@@ -17,7 +18,7 @@ import torch
 from PIL import Image
 from torch.utils.data import random_split
 
-from splitledger import Findings
+from splitledger import Classes, Findings
 from splitledger.cli.calls import _plain
 from splitledger.config.job import Data, Job
 from splitledger.config.scans import Scans
@@ -96,6 +97,50 @@ def test_a_set_has_the_same_order_in_every_command(monkeypatch: pytest.MonkeyPat
     code = "from splitledger import cli; cli.main = lambda: print(*set(map(str, range(50))))\n"
     command = [sys.executable, "-c", f"{code}cli.program()", "evaluate"]
     assert subprocess.check_output(command) == subprocess.check_output(command) != b""
+
+
+class Relative:
+    """Goes to its folder, and reads by relative paths."""
+
+    def __init__(self, hospital: str) -> None:
+        os.chdir(hospital)
+
+    def __len__(self) -> int:
+        return 1
+
+    def __getitem__(self, index: int) -> str:
+        return Path("scan").read_text()
+
+
+def test_a_dataset_changes_only_its_own_working_folder(tmp_path: Path, monkeypatch) -> None:
+    monkeypatch.chdir(tmp_path.parent)
+    monkeypatch.setattr(sources, "_working_folder", [], raising=False)
+    (tmp_path / "scan").write_text("pixels")
+    [(_, _, dataset)] = sources.datasets(Scans(dataset=f"{__name__}:Relative"), str(tmp_path), "")
+    assert dataset[0] == "pixels" and Path.cwd() == tmp_path.parent
+
+
+class Folders(list):
+    """Numbers its classes by the alphabet, as torchvision's `ImageFolder` does."""
+
+    def __init__(self) -> None:
+        super().__init__((torch.full((1, 8, 8), float(n)), n % 2) for n in range(4))
+        self.class_to_idx = {"covid": 0, "normal": 1}
+
+
+def folders(hospital: str) -> list:
+    return random_split(Folders(), [2, 2])
+
+
+def test_classes_that_a_dataset_numbers_otherwise_than_the_job_are_refused() -> None:
+    def listed(*classes: str) -> sources.Listing:
+        wanted = Wanted(classes, Classes(), (1, 8, 8))
+        return sources.list_dataset(Scans(dataset=f"{__name__}:folders"), "", wanted)
+
+    assert len(listed("COVID", "Normal").studies) == len(listed("ill", "well").studies) == 4
+    for classes in ("Normal", "COVID"), ("covid", "flu", "normal"):
+        with pytest.raises(BadInputError, match="numbers the class"):
+            listed(*classes)
 
 
 @pytest.mark.parametrize("blank", [None, float("nan"), "<NA>", ""])

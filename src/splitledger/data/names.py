@@ -11,7 +11,7 @@ import functools
 import math
 import re
 import unicodedata
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
@@ -69,13 +69,13 @@ class Names:
             doubts = {name for name in others if cells.truth(name) == -1}
             names -= doubts | unread | {n for n in others if cells.is_blank(n, self._arithmetic)}
             is_blank, is_uncertain = not names, bool(doubts)
-        if is_blank:
+        if is_blank or (unread and self._are_classes):
             if is_uncertain:
                 return [MEANINGS[self._scans.uncertain_of(each)] for each in self._findings]
             return [MEANINGS["unknown" if unread else self._scans.blank]] * len(self._findings)
         self._met |= names
         named = set(map(plain, names))
-        strange, otherwise = self._strange(names), 0.0
+        strange, otherwise = self._strange(names), math.nan if unread else 0.0
         # In a protected job, whether one finding is named must decide nothing about another.
         is_in_doubt = strange and (strange == names or self._is_protected)
         if self._arithmetic >= 3 and is_in_doubt and not self._are_classes:
@@ -91,6 +91,17 @@ class Names:
         """The findings that no label names, if the labels are names at all."""
         named = set(map(plain, self._met))
         return [finding for finding in self._findings if named and plain(finding) not in named]
+
+    def require_same_numbers(self, origin: str, own: Mapping[object, object]) -> None:
+        """Refuses a `Dataset` that has its `own` numbers for the classes that the job names."""
+        of_the_job = {plain(finding): number for number, finding in enumerate(self._findings)}
+        for name, number in own.items():
+            if (wanted := of_the_job.get(plain(str(name)), number)) != number:
+                raise BadInputError(
+                    f"{origin}: it numbers the class `{name}` {number}, and the job numbers it "
+                    f"{wanted}. Return each class's name instead, as by `dataset.target_transform "
+                    "= dataset.classes.__getitem__`."
+                )
 
     def check(self, origin: str) -> None:
         """Raises `BadInputError` if the names that were met could have been misunderstood."""

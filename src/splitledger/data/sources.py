@@ -7,6 +7,7 @@ view of a study is decoded and cached by itself, and they are packed only when a
 import contextlib
 import functools
 import logging
+import os
 import random
 import threading
 import weakref
@@ -32,6 +33,7 @@ from splitledger.errors import BadInputError
 from splitledger.learning.network.user_code import imported, own_modules
 from splitledger.learning.packing import Packing
 from splitledger.learning.studies import Floats, Shape
+from splitledger.learning.tasks.classes import Classes
 from splitledger.protocol.steps import digest
 
 log = logging.getLogger(__name__)
@@ -52,6 +54,7 @@ _WHOSE_STUDY = (
 # Several steps may read at once if the cache is gone, and a `Dataset` may share a file's position.
 _reading_an_item = threading.RLock()
 _after_import = weakref.WeakKeyDictionary[ModuleType, Callable[[], None]]()
+_working_folder: list[Path] = []  # of the `Dataset`'s code, if that has changed it
 _BySide = dict[bool | None, Any]  # each `Dataset`, by whether it is held out
 
 
@@ -301,7 +304,7 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
     identifiers.require_none(origin, wanted.findings, scans)
     names = Names(scans, wanted)
     studies, problems, doubts = [], [], Doubts(wanted.is_protected)
-    for kind, is_held_out, dataset in datasets(scans, hospital, origin):
+    for kind, is_held_out, dataset in (made := datasets(scans, hospital, origin)):
         for index in range(len(dataset)):
             name = doubts.study = f"{kind} {index}"
             try:
@@ -321,6 +324,9 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
             except Exception as error:
                 raise_if_passing(error)
                 problems.append(f"{name}: {why(error)}. Fix it, or leave it out.")
+    are_numbered = isinstance(wanted.task, Classes) and any(each.is_by_place for each in studies)
+    for _, _, dataset in made if are_numbered and wanted.arithmetic_of_labels >= 3 else ():
+        names.require_same_numbers(origin, dataset.class_numbers)
     for place, finding in enumerate(wanted.findings if wanted.may_reveal_numbers else ()):
         whole = (each for each in studies if each.labels.shape == (len(wanted.findings),))
         said = ((str(float(each.labels[place])), each.patient or each.name) for each in whole)
@@ -408,7 +414,7 @@ def has_made_a_dataset() -> bool:
 
 def _made(scans: Scans, hospital: str) -> _BySide:
     module, _, function = str(scans.dataset).partition(":")
-    with own_modules(scans.path), _seeded():
+    with _at_home(scans.path), _seeded():
         # A module may seed or draw as it is imported, which only a process's first call sees.
         code = imported(module, scans.path)
         _after_import.setdefault(code, _generators_now())()
@@ -417,6 +423,21 @@ def _made(scans: Scans, hospital: str) -> _BySide:
         training, held_out = made
         return {False: training, True: held_out}
     return {None: made}
+
+
+@contextlib.contextmanager
+def _at_home(folder: str | None) -> Iterator[None]:
+    """Runs a `Dataset`'s code, whose `chdir` must not move the paths that a command was given."""
+    with _reading_an_item, own_modules(folder):
+        ours = Path.cwd()
+        for its_own in _working_folder:
+            os.chdir(its_own)
+        try:
+            yield
+        finally:
+            _working_folder[:] = {Path.cwd()} - {ours}
+            if _working_folder:
+                os.chdir(ours)
 
 
 @contextlib.contextmanager
@@ -465,12 +486,24 @@ class _AtHome:
         self._threads = threading.local()
         self._threads.own = dataset
 
+    @property
+    def class_numbers(self) -> Mapping[object, object]:
+        """As torchvision's `ImageFolder` tells them, also from inside a `Subset`."""
+        from torch.utils.data import Subset
+
+        whole = self._dataset
+        while isinstance(whole, Subset):
+            whole = whole.dataset
+        told = getattr(whole, "class_to_idx", None)
+        is_true = isinstance(told, Mapping) and not getattr(whole, "target_transform", None)
+        return whole.class_to_idx if is_true else {}
+
     def __len__(self) -> int:
-        with own_modules(self._folder):
+        with _at_home(self._folder):
             return len(self._dataset)
 
     def __getitem__(self, index: int) -> Any:
-        with _reading_an_item, own_modules(self._folder):
+        with _at_home(self._folder):
             if not hasattr(self._threads, "own"):
                 try:
                     return self._dataset[index]

@@ -147,6 +147,13 @@ def queue_notices(queue: Alliance, overview: Overview, is_answered: bool) -> Ite
     for job in [job for job in others if overview.is_over or job.unanswered][:3]:
         awaited = f" for an answer from {some_of(job.unanswered)}" if job.unanswered else ""
         yield Notice(False, f"Job {job.name} is {queue.state_of(job)}{awaited}", see)
-    latest = max((job for job in queue.jobs if job.has_begun), key=lambda job: job.place)
-    if latest.failure and not (latest.is_cancelled or latest.is_removed):
-        yield Notice(True, f"Job {latest.name} has failed, because {latest.failure}", see)
+    begun = [job for job in queue.jobs if job.has_begun]
+    for job in (job for job in begun if job.failure and not (job.is_cancelled or job.is_removed)):
+        if not any(later.place > job.place and _takes_over(later, job) for later in begun):
+            yield Notice(True, f"Job {job.name} has failed, because {job.failure}", see)
+
+
+def _takes_over(later: Queued, job: Queued) -> bool:
+    """Says whether the later job can only have begun once the other had ended."""
+    share_a_site = not {*later.job.hospitals}.isdisjoint(job.job.hospitals)
+    return share_a_site or later.needs_the_servers or job.needs_the_servers

@@ -10,7 +10,7 @@ def exposition(overview: Overview, *beside: Overview) -> bytes:
     for job in overview, *beside:
         _progress(job, metrics.labelled(run=job.run))
         _hospitals(job, metrics.labelled(run=job.run))
-    words = "1 if the latest job has failed, or no server says how later jobs stand"
+    words = "1 if a hospital's latest job has failed, or no server says how later jobs stand"
     metrics.gauge("queue_needs_operator", words, overview.does_queue_need_operator)
     _servers(overview, metrics)
     for name in [each.name for each in overview.servers] + [m.name for m in overview.members]:

@@ -211,6 +211,11 @@ class Watch:
 
     async def _read_log(self) -> None:
         """From the server that has the most of it on disk or, if that fails, from the next."""
+        if await self._has_been_restored():
+            log.warning("the servers have been restored, so the log is read again from the start")
+            self._store.path.unlink(missing_ok=True)
+            self._chronicle = Chronicle(State.initial(self._job, self._run))
+            self._steps, self._rounds, self._forked = [], [], set()
         state, date = self._chronicle.state, self._date(time.time())
         final = {name: vitals.durable for name, vitals in self._vitals.items()}
         for server in sorted(final, key=final.__getitem__, reverse=True)[:_TRIES]:
@@ -218,8 +223,7 @@ class Watch:
                 page = await self._ask(server, FetchLog(state.position), messages.Log)
                 if page is None or not page.entries:
                     break
-                chain_hash = functools.reduce(next_chain_hash, page.entries, state.chain_hash)
-                if chain_hash != page.chain_hash:
+                if not self._continues(page.entries, page.chain_hash):
                     self._forked.add(server)
                     break
                 self._forked.discard(server)
@@ -227,6 +231,24 @@ class Watch:
             else:
                 self._chronicle.note_all_read(time.time())
                 return
+
+    def _continues(self, entries: list[bytes], chain_hash: bytes) -> bool:
+        own = self._chronicle.state.chain_hash
+        return functools.reduce(next_chain_hash, entries, own) == chain_hash
+
+    async def _has_been_restored(self) -> bool:
+        """Says whether most servers are at work, and none has the entry that was read last."""
+        state, vitals, without = self._chronicle.state, dict(self._vitals), 0
+        if not state.position:
+            return False
+        for server in sorted(vitals, key=lambda name: -vitals[name].durable):
+            page = await self._ask(server, FetchLog(state.position - 1), messages.Log)
+            if page is None or (
+                page.entries and self._continues(page.entries[1:], page.chain_hash)
+            ):
+                return False
+            without += vitals[server].ready
+        return 2 * without > len({*self._network.servers} - {*state.retired})
 
     async def _read_folder(self) -> None:
         """A run on this machine that is over has no servers, but the log is in its folder."""
