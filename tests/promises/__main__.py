@@ -24,6 +24,7 @@ from pathlib import Path
 from tests.promises import (
     consent,
     forgeries,
+    guides,
     long_links,
     membership,
     mistakes,
@@ -55,6 +56,7 @@ SCENARIOS = {
         partitions.partitions,
         refusals.refusals,
         restores.restore,
+        guides.guides,
         partitions.cancels,
         consent.revoked_keys,
         scenarios.queue,
@@ -102,7 +104,7 @@ SCENARIOS |= {
     for release in COMMITS
 }
 RIGS = dict.fromkeys(["launcher", "scores"], Launcher)
-RIGS |= dict.fromkeys(["refusals", "restore", "mistakes"], Enrolled)
+RIGS |= dict.fromkeys(["refusals", "restore", "mistakes", "guides"], Enrolled)
 # With the row for which each must have timed a gap.
 ALONE = {
     "lost-zone": "Z3",

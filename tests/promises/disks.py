@@ -24,6 +24,16 @@ def digest(data, secret=None):
     return blake3(data, key=key).digest(16).hex()
 
 
+def digests(paths):
+    return [f"{path.name} {digest(path.read_bytes())}" for path in sorted(paths) if path.is_file()]
+
+
+def records(run):
+    """Lists a run's records, without the index and empty journal that SQLite's readers make."""
+    paths = [path for part in ("nodes", "history", "egress") for path in (run / part).rglob("*")]
+    return [path for path in paths if path.stat().st_size and not path.name.endswith("-shm")]
+
+
 def tensors(data):
     size = struct.unpack("<Q", data[:8])[0]
     header = json.loads(data[8 : 8 + size])
@@ -140,8 +150,10 @@ def _plain(entry, run):
             return [{"kind": "Prune", "snapshot": None, "version": version}] if version else []
         case ["Prune", snapshot, version]:
             return [{"kind": "Prune", "snapshot": snapshot, "version": version}]
-        case [("Score" | "Evaluation") as kind, hospital, *_]:
-            return [{"kind": kind, "about": hospital}]
+        case ["Score", hospital, epochs, digits, *_]:
+            return [{"kind": "Score", "about": hospital, "epochs": epochs, "digits": digits}]
+        case ["Evaluation", hospital, *_]:
+            return [{"kind": "Evaluation", "about": hospital}]
         case [("Mark" | "Retire" | "Drain" | "Leave" | "Pause" | "Resume") as kind, about, *_]:
             return [{"kind": kind, "about": about}]
     return [{"kind": entry[0]}]

@@ -5,7 +5,9 @@ Each forgery falsifies a true record in one way, and the promise that it names m
 
 import json
 
-from tests.promises.judge import judge
+import numpy
+
+from tests.promises.judge import agrees, judge
 
 FORGERIES = []
 
@@ -34,6 +36,23 @@ def tried(record, verdicts):
             ):  # this record has nothing to forge in that way
                 continue
             yield forge.__name__, promise, bool(judge(forged)[promise][1])
+    for each in record["compared"]:
+        for forge in an_answer_is_slightly_wrong, an_answer_is_missing:
+            yield (
+                forge.__name__,
+                each["promise"],
+                not agrees(forge(each), each["true"], each["within"]),
+            )
+
+
+def an_answer_is_slightly_wrong(compared):
+    said = numpy.array(compared["true"], dtype=object)
+    said.flat[-1:] += "0" if isinstance(next(said.flat, 0), str) else 0.002
+    return said.tolist()
+
+
+def an_answer_is_missing(compared):
+    return compared["true"][:-1] if isinstance(compared["true"], list) else None
 
 
 def saved(job, hospital="hospital-0"):
@@ -297,3 +316,15 @@ def two_jobs_train_at_once(record, job):
 @breaks("Q3")
 def code_runs_before_its_approval(record, job):
     record["marks"].append([0.0, "hospital-0", "kit/jobs/a/network/tiny.py"])
+
+
+@breaks("A49")
+def an_epoch_gets_a_second_score(record, job):
+    score = next(each for each in job["entries"] if each["kind"] == "Score")
+    job["entries"].append(score | {"digits": score["digits"] + 1})
+
+
+@breaks("A52")
+def a_size_depends_on_the_scans(record, job):
+    step = saved(job)[0]["step_id"].partition("/")[2]
+    next(line for line in job["egress"]["hospital-0"] if line[2:4] == ["Activations", step])[4] -= 4

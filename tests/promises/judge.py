@@ -11,6 +11,8 @@ import json
 import math
 import re
 
+import numpy
+
 from tests.promises.rig import LATE, STOPPED, fingerprint
 
 # By the row that a stall is timed for.
@@ -316,6 +318,23 @@ def boundary(job):
         asks = sum(kind == "Ask" for _, _, kind, _, _ in lines)
         saved = sum(step["hospital"] == name for step in job.saved)
         yield "B3", asks >= saved, f"{name} has saved {saved} steps, and recorded {asks} `Ask`s"
+        studies = {step["step_id"].partition("/")[2]: step["studies"] for step in job.saved}
+        sizes = {
+            (studies[s], size)
+            for _, _, kind, s, size in lines
+            if kind == "Activations" and s in studies
+        }
+        if sizes:  # every scenario has a dense cut
+            yield (
+                "A52",
+                len(sizes) == len(dict(sizes)),
+                f"{name} sent these studies and bytes: {sizes}",
+            )
+    scores = collections.defaultdict(set)
+    for each in job.entries["Score"]:
+        scores[each["about"], each.get("epochs")].add(each.get("digits"))
+    for (name, epochs), shared in scores.items():
+        yield "A49", len(shared) == 1, f"{name} has shared {shared} for epoch {epochs}"
     if not job.spec.get("training", {}).get(
         "keep_best"
     ):  # for which a trial's policy shares scores
@@ -773,7 +792,21 @@ def is_incomplete_check(command):
     return is_check and command["status"] == 3 and has_said
 
 
+def agrees(said, true, within):
+    """An answer must have the truth's shape, and an empty truth confirms nothing."""
+    said, true = numpy.array(said), numpy.array(true)
+    if not true.size or said.shape != true.shape:
+        return False
+    if {said.dtype.kind, true.dtype.kind} <= {"i", "f"}:
+        return numpy.allclose(said, true, rtol=0, atol=within)
+    return said.tolist() == true.tolist()
+
+
 def whole_run(record):
+    for each in record.get("compared", ()):
+        said, true = each["said"], each["true"]
+        what = f"{each['what']} is given as {said!s:.300}, and is {true!s:.300}"
+        yield each["promise"], agrees(said, true, each["within"]), what
     for seen in record["seen"]:
         yield seen["promise"], seen["holds"], seen["what"]
     yield "C1", not record["exits"], f"{STOPPED}: {record['exits']}"

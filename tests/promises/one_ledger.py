@@ -1,6 +1,7 @@
 """Scenarios in which several jobs share the one ledger, and that ledger is down or lost."""
 
 import contextlib
+import json
 import shutil
 import time
 
@@ -140,6 +141,9 @@ def no_ledger(rig):
     rig.see(
         "Q18", 0 < before == sent(), f"{leaving} sent {sent() - before} messages after `decline`"
     )
+    shown = {job["name"]: job for job in json.loads(rig.insist("jobs", rig.dir, "--json")["out"])}
+    said = [shown["a"]["state"], *shown["a"]["left_out"]]
+    rig.compare("A69", "the job after `leave-out`", said, ["finished", revoked])
     late = rig.saved(revoked, "a", revoked_at)
     rig.see("X8", not late, f"{revoked} has saved {late} steps since it was revoked")
 

@@ -1,17 +1,22 @@
 """A scenario in which the checker scores the models itself, and sees what they train on."""
 
 import csv
+import functools
+import itertools
 import json
+import re
 import shutil
 import time
 
 import numpy
 from PIL import Image
 
-from tests.promises import disks
+from tests.promises import disks, models
+from tests.promises.enrolment import FINDINGS
+from tests.promises.mistakes import changed
 from tests.promises.rig import COMMAND, SetUpError
 
-PICTURES, EPOCHS, FINDINGS = 800, 12, ["effusion", "mass"]
+PICTURES, EPOCHS = 800, 12
 SIGN = [11, 222, 33, 244]  # the first pixels of every picture. The next two give its number.
 
 # It notes each picture that it trains on.
@@ -74,11 +79,8 @@ class Studies:
 
     def aurocs(self, folder, name, snapshot, numbers):
         chances = self.chances(folder, name, snapshot, numbers).T
-        truths = numpy.stack([self.labels[n] for n in numbers]).T == 1
-        return [
-            numpy.sign(chance[truth][:, None] - chance[~truth]).mean() / 2 + 0.5
-            for chance, truth in zip(chances, truths, strict=True)
-        ]
+        truths = numpy.stack([self.labels[n] for n in numbers]).T
+        return [*map(models.auroc, chances, truths)]
 
 
 def run(rig, job, folder, killed_at_steps=()):
@@ -103,8 +105,17 @@ def evaluate(rig, folder):
     return figures, held_out
 
 
+def passes(rig):
+    """Returns the number of each picture, once for every time that a bottom has trained on it."""
+    return [*map(int, (rig.home / "marks.trained").read_text().split())]
+
+
 def trained_on(rig):
-    return {*map(int, (rig.home / "marks.trained").read_text().split())}
+    return {*passes(rig)}
+
+
+def report_of(folder):
+    return json.loads((folder / "report.json").read_text())
 
 
 def check_sides(rig, studies, held_out, when):
@@ -118,10 +129,9 @@ def check_sides(rig, studies, held_out, when):
 
 def check_scores(rig, studies, folder, figures, held_out):
     def compare(what, said, true, within=0.0005):
-        is_true = said is not None and numpy.allclose(said, true, rtol=0, atol=within)
-        rig.see("V2", is_true, f"{what} is given as {said}, and is {true}")
+        rig.compare("V2", what, said, true, within)
 
-    report = json.loads((folder / "report.json").read_text())
+    report = report_of(folder)
     best, means = report["best"], []
     rig.see("V2", len(report["epochs"]) == EPOCHS, f"the report has {len(report['epochs'])} epochs")
     for snapshot, epoch in enumerate(report["epochs"]):
@@ -151,16 +161,76 @@ def check_scores(rig, studies, folder, figures, held_out):
         files = [studies.sites / name / f"{number:05}.png" for number in numbers[:4]]
         snapshot = rig.chance.randrange(EPOCHS)
         done = rig.must("predict", folder, *files, "--hospital", name, "--snapshot", snapshot)
-        rows = csv.DictReader(done["out"].splitlines())
-        said = [[float(row[finding]) for finding in FINDINGS] for row in rows]
+        said = models.predictions(done)
         true = studies.chances(folder, name, snapshot, numbers[:4])
         compare(f"{name}'s prediction", said, true, 1e-5)
+
+
+def check_counts(rig, studies, held_out):
+    report, scored = report_of(rig.dir), [n for numbers in held_out.values() for n in numbers]
+    used = sorted([*trained_on(rig), *scored])
+    rig.compare("A34", "what is trained on or scored", used, sorted(studies.pictures))
+    rig.read()
+    said = [report["saved_steps"], report["activation_bytes"]]
+    true = [rig.saved(), len(trained_on(rig)) * EPOCHS * 16 * 4]
+    rig.compare("A9", "the count of saved steps and of their bytes", said, true)
+    listed = models.rows(rig.insist("held-out", rig.dir, "--hospital", models.SITE)["out"])
+    said = sorted(int(row["file"][-9:-4]) for row in listed)
+    true = [n for n in sorted(studies.pictures.keys() - trained_on(rig)) if n // 1000 == 1]
+    rig.compare("A36", "the list of `held-out`", said, true)
+
+
+def run_again(rig, job):
+    """Neither a check nor a refused `run` changes a finished run. `run` mends a lost hospital."""
+    before, best = disks.digests(disks.records(rig.dir)), report_of(rig.dir)["best"]
+    with changed(job, lambda text: text.replace("batch_size = 32", "batch_size = 16")):
+        rig.see_refusal("A6", rig.call("run", job, "--dir", rig.dir), 2, "batch_size")
+    later = functools.partial(re.sub, r"folder_format = \d+", "folder_format = 999")
+    with changed(rig.dir / "job.toml", later):
+        rig.see_refusal("A5", rig.call("run", job, "--dir", rig.dir), 2, "999")
+    rig.compare("A5", "each record after a refusal", disks.digests(disks.records(rig.dir)), before)
+    rig.insist("verify", rig.dir)
+    rig.insist("replay", rig.dir, "--workers", 1)
+    rig.compare("A59", "each record after a check", disks.digests(disks.records(rig.dir)), before)
+
+    files = [*rig.state(models.SITE).glob("snapshots/*")]
+    before = disks.digests(files)
+    with rig.noting("faults", kind="wipe", nodes=[models.SITE]):
+        shutil.rmtree(rig.state(models.SITE))
+    run(rig, job, rig.dir)
+    rig.compare("A7", "each rebuilt snapshot", disks.digests(files), before)
+    rig.compare("A7", "the best epoch", json.dumps(report_of(rig.dir)["best"]), json.dumps(best))
+
+
+def stand_still(rig, tables):
+    """A run that learns nothing must run out of patience, with the weights that it started from."""
+    rates = "".join(f"{part}_learning_rate = 0.0\n" for part in ("bottom", "trunk", "head"))
+    (job := rig.home / "still.toml").write_text(
+        f"studies = [640, 640]\ntrunk_servers = 2\nepochs = 200\n{tables}"
+        f"[training]\npatience = 2\n{rates}"
+    )
+    folder, best = rig.home / "still", report_of(rig.dir)["best"]["snapshot"]
+    with changed(job, lambda text: text.replace(str(FINDINGS), str(FINDINGS[::-1]))):
+        rig.see_refusal("A12", rig.call("run", job, "--dir", folder), 2, "findings")
+    run(rig, job, folder)
+    report = report_of(folder)
+    is_early = report["stopped_early"] and 2 < len(report["epochs"]) < 20
+    rig.see("A11", is_early, f"with a patience of 2, a run scored {len(report['epochs'])} epochs")
+    last = max(disks.snapshots(folder / "nodes/trunk-0"), key=int)
+    for node, part in ("trunk-0", "trunk"), *itertools.product(rig.hospitals, ["bottom", "head"]):
+        said, true = (
+            disks.weights(place / f"nodes/{node}/snapshots/{number}.safetensors")[f"{part}.weight"]
+            for place, number in ((folder, last), (rig.dir, best))
+        )
+        for promise in "A12", "A19":
+            rig.compare(promise, f"{node}'s frozen {part}", said, true)
 
 
 def scores(rig):
     """`run` keeps the best epoch, while hospitals lose their state folders, and is killed.
 
-    A patient is then added, and a second run starts from the first one's weights.
+    The finished run loses a hospital's state, and its model is used after its code has changed. A
+    patient is then added, and two more runs start from the first one's weights.
     """
     tables = (
         '[network]\nbuild = "scored:build"\npath = "."\ncut = "float32"\n'
@@ -190,11 +260,27 @@ def scores(rig):
     figures, held_out = evaluate(rig, rig.dir)
     check_sides(rig, studies, held_out, "in the first run")
     check_scores(rig, studies, rig.dir, figures, held_out)
+    check_counts(rig, studies, held_out)
+    numbers = sorted(held_out[models.SITE])
+    true = studies.chances(rig.dir, models.SITE, report_of(rig.dir)["best"]["snapshot"], numbers)
+    run_again(rig, job)
+    with changed(rig.home / "scored.py", lambda text: text.replace(".relu()", ".tanh()")):
+        models.use_model(rig, studies, numbers, true)
+
     studies.sites = shutil.copytree(studies.sites, rig.home / "more-sites")
     studies.add("hospital-0", 998)
+    tables = f'{tables.replace("sites/", "more-sites/")}[start]\nrun = "alliance"\n'
     (job := rig.home / "second.toml").write_text(
-        "studies = [640, 640]\ntrunk_servers = 2\n"
-        f'{tables.replace("sites/", "more-sites/")}[start]\nrun = "alliance"\n'
+        f"studies = [640, 640]\ntrunk_servers = 2\n{tables}"
     )
-    run(rig, job, rig.home / "second")
-    check_sides(rig, studies, evaluate(rig, rig.home / "second")[1], "after `[start]`")
+    before = len(passes(rig))
+    run(rig, job, second := rig.home / "second")
+    epoch, later = passes(rig)[before:], evaluate(rig, second)[1]
+    check_sides(rig, studies, later, "after `[start]`")
+    kept = sorted({*later[models.SITE]} - {998})
+    rig.compare("A31", "what is held out beside a new patient", kept, numbers)
+    wanted = studies.pictures.keys() - {n for each in later.values() for n in each}
+    rig.compare("BR4", "what one epoch has trained", sorted({*epoch}), sorted(wanted))
+    again, refused = len(epoch) - len(wanted), report_of(second)["refused_steps"]
+    rig.see("BR4", again <= 32 * refused, f"{again} studies came again, in {refused} refused steps")
+    stand_still(rig, tables)

@@ -19,6 +19,8 @@ import time
 import tomllib
 from pathlib import Path
 
+import numpy
+
 from tests.promises import disks
 
 COMMAND = str(Path(".venv/bin/splitledger").absolute())
@@ -239,6 +241,7 @@ class Rig:
                 "commands",
                 "exits",
                 "seen",
+                "compared",
                 "autopsies",
                 "outages",
                 "stalls",
@@ -343,8 +346,16 @@ class Rig:
     def _provision_again(self, names):
         for name in names:
             self.machines[name] = self.new_machine()
+        patterns = (
+            "authorities/**/*key*",
+            "kits/*/credentials/*/key.pem",
+            "kits/*/credentials/*/secret",
+        )
+        keys = [path for pattern in patterns for path in self.dir.glob(pattern)]
+        before = disks.digests(keys)
         if (done := self._write_kits())["status"]:
             raise SetUpError(f"provision: {done['err']}")
+        self.compare("A64", "each key after a second `provision`", disks.digests(keys), before)
 
     def _write_kits(self, mirrors=False):
         core = [*self.servers, *MEMBERS]
@@ -635,6 +646,24 @@ class Rig:
         )
         return holds
 
+    def see_refusal(self, promise, done, status, reason):
+        """The command must have ended with that status, and for that reason."""
+        said = done["out"] + done["err"]
+        what = f"`{' '.join(done['words'])}` exits {done['status']}, not {status} for `{reason}`"
+        self.see(promise, done["status"] == status and reason in said, f"{what}: {said[-600:]}")
+
+    def compare(self, promise, what, said, true, within=0):
+        """Notes an answer beside the checker's own. Each is a number, a text or a table of them."""
+        said, true = (numpy.array(each).tolist() for each in (said, true))
+        self.record["compared"].append(
+            {"promise": promise, "what": what, "said": said, "true": true, "within": within}
+        )
+
+    def marks(self):
+        """Returns the time, the node and the file of each import of a job's code."""
+        text = path.read_text() if (path := self.home / "marks").exists() else ""
+        return [[float(when), node, file] for when, node, file in map(str.split, text.splitlines())]
+
     @contextlib.contextmanager
     def noting(self, key, **about):
         self.record[key].append(noted := {**about, "began": time.time(), "ended": 1e18})
@@ -839,10 +868,7 @@ class Rig:
             for path in logs
             if "Traceback" in (text := path.read_text(errors="replace"))
         }
-        marks = (
-            (self.home / "marks").read_text().splitlines() if (self.home / "marks").exists() else []
-        )
-        record["marks"] = [[float(when), node, file] for when, node, file in map(str.split, marks)]
+        record["marks"] = self.marks()
         for job in record["jobs"].values():
             job |= {"told": {}, "egress": {}, "kept": {}}
         for (name, hospital, kind), path in self._files():
