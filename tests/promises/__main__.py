@@ -8,6 +8,7 @@ work. See README.md.
 
 import argparse
 import collections
+import compileall
 import contextlib
 import functools
 import json
@@ -18,6 +19,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -48,6 +50,7 @@ from tests.promises.rig import Launcher, Rig, Stuck, enclosed
 from tests.stored.releases import COMMITS
 
 LONGEST_S = 1800  # of one scenario. It only ends a checker that hangs, and judges no promise.
+CORES = 2  # for each of the scenarios that are played at once
 
 # Longest first. Those that measure time are played one at a time, after the others.
 SCENARIOS = {
@@ -186,6 +189,9 @@ def main():
     if given.inside:
         return play_inside(given.seed, given.scenarios[0], given.inside)
     given.keep.mkdir(parents=True, exist_ok=True)
+    compileall.compile_dir(
+        "src", quiet=1
+    )  # or every node and command would, as none keeps bytecode
     chosen = given.scenarios or list(SCENARIOS)
     counts, broken, troubles, caught = (
         collections.Counter(),
@@ -195,6 +201,13 @@ def main():
     )
 
     def one(scenario):
+        try:
+            play_and_judge(scenario)
+        except Exception:  # which must not cost the other scenarios their verdicts
+            troubles.append(f"{scenario} could not be judged: {traceback.format_exc()}")
+            print(troubles[-1], flush=True)
+
+    def play_and_judge(scenario):
         began = time.monotonic()
         if isinstance(record := play(given.seed, scenario, given.keep), str):
             troubles.append(f"{scenario} could not be played: {record}")
@@ -225,7 +238,7 @@ def main():
             flush=True,
         )
 
-    with ThreadPoolExecutor(max(1, min(4, len(os.sched_getaffinity(0)) // 2))) as pool:
+    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES)) as pool:
         list(pool.map(one, [each for each in chosen if each not in ALONE]))
     for scenario in (each for each in chosen if each in ALONE):
         one(scenario)

@@ -59,6 +59,15 @@ def check_new_kit(rig):
         rig.see_refusal("A57", done, 2, reason)
 
 
+def check_crowded_alliance(rig):
+    addresses = (f'"{rig.machines[name].address}"' for name in ("ledger-1", "ledger-0"))
+    text = (rig.home / "alliance.toml").read_text().replace(*addresses)
+    (file := rig.home / "crowded.toml").write_text(text)
+    rig.see_refusal(
+        "A65", rig.call("provision", file, "--dir", rig.home / "crowded"), 2, "ledger-1"
+    )
+
+
 def correct_held_out_labels(rig):
     """Nine held-out patients are left with a mass, which is one too few to share."""
     rows = table(rig)
@@ -190,6 +199,7 @@ def guides(rig):
     strikes, chance = Faults(rig), rig.chance
     for name in rig.hospitals:
         rig.set_policy(name, **SHARING)
+    check_crowded_alliance(rig)
     check_new_kit(rig)
     rig.halt(SITE)
     lose_two_scans(rig)

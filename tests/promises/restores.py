@@ -48,10 +48,13 @@ def restore_kits(rig, since):
 def rewind(rig, name, number, told):
     """From here on, the hospital is held to its steps in the backup and to its new history."""
     rig.halt(name)
+    before = disks.digests(rig.state(name).glob("snapshots/*"))
     with rig.new_history(name, told) as old:
         rig.insist("rewind", rig.kit(name), "--snapshot", number, by=name, chance=rig.chance)
     kept = [path.read_bytes() for path in rig.kit(name).glob(f"**/rewound-*/**/{name}.jsonl")]
     rig.see("U6", any(each.startswith(old) for each in kept), f"`rewind` lost {name}'s history")
+    after = disks.digests(rig.state(name).glob("**/snapshots/*"))
+    rig.compare("A71", "what `rewind` keeps", [each for each in before if each in after], before)
     rig.start(name)
 
 

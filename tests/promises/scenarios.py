@@ -11,12 +11,13 @@ import signal
 import socket
 import ssl
 import time
+import tomllib
 
 import numpy
 
 from tests.promises.enrolment import PLANTED, write_scans
 from tests.promises.faults import Faults
-from tests.promises.rig import COMMAND, MEMBERS, SetUpError, until
+from tests.promises.rig import COMMAND, MEMBERS, STILL_S, SetUpError, until
 
 ANY = {
     "kill hospital": 3,
@@ -411,6 +412,8 @@ def recover(rig):
             f"every party says what it waits for: {waits}",
         )
     rig.wait_for("L4", "training to resume", trains_again(rig, rig.hospitals))
+    is_clear = until(lambda: not rig.waits(), STILL_S)
+    rig.see("A83", is_clear, f"nodes that train say that they wait: {rig.waits()}")
     rig.call("recover", rig.dir)
     rig.see(
         "C9",
@@ -451,17 +454,11 @@ def launcher(rig):
         "[disks]\nhistory_mib = 8\nmirror = true\n[training]\nkeep_best = true",
         epochs=4,
     )
-    if rig.call(
-        "drill",
-        path,
-        "--out",
-        drill := rig.home / "drill.toml",
-        "--seed",
-        rig.record["seed"],
-        "--faults",
-        8,
-    )["status"]:
-        raise SetUpError("drill fails")
+    drill, again = (rig.home / f"{name}.toml" for name in ("drill", "again"))
+    for out in drill, again:
+        rig.must("drill", path, "--out", out, "--seed", rig.record["seed"], "--faults", 8)
+    said, true = ([*map(str, tomllib.loads(each.read_text())["event"])] for each in (again, drill))
+    rig.compare("A8", "the second drill of a seed", said, true)
     rig.record["machines"] = {name: name for name in rig.nodes}
     for steps in *sorted(rig.chance.sample(range(50, 800), 2)), None:
         rig.spawn("run", [COMMAND, "run", drill, "--dir", rig.dir])
