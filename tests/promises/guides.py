@@ -10,8 +10,7 @@ from tests.promises.enrolment import EPSILON, FINDINGS, HELD_OUT, PROTECTED
 from tests.promises.faults import Faults
 from tests.promises.mistakes import changed
 from tests.promises.one_ledger import wait_until_finished, wait_until_training
-from tests.promises.rig import STILL_S, until
-from tests.promises.scenarios import answer, finish_queue
+from tests.promises.scenarios import answer, finish_queue, states
 
 STUDIES = [160, 163]
 OTHER, SITE, SECOND = "hospital-0", "hospital-1", "operator-two"
@@ -109,9 +108,10 @@ def check_shared_results(rig):
             said = [own[finding]["positives"], own[finding]["negatives"]]
             rig.compare("A33", f"{name}'s count of {finding}", said, true)
             if found := shared[name].get(finding):
-                said = [found["positives"], found["negatives"], found["auroc"]]
-                coarse = [*(count // 10 * 10 for count in true), round(own[finding]["auroc"], 3)]
-                rig.compare("A48", f"{name}'s shared {finding}", said, coarse, 1e-9)
+                said = [found["positives"], found["negatives"], auroc := found["auroc"]]
+                coarse = [*(count // 10 * 10 for count in true), round(auroc, 3)]
+                rig.compare("A48", f"{name}'s shared {finding}", said, coarse)
+                rig.compare("A48", "that AUROC", auroc, own[finding]["auroc"], 0.0005 + 1e-9)
 
 
 def restore_machine(rig):
@@ -146,8 +146,8 @@ def approve_risky_job(rig):
     with changed(rig.kit(SITE, "a") / "network/tiny.py", lambda text: f"{text}\nEDITED = 1\n"):
         since, known = time.time(), len(rig.log_of(SITE))
         answer(rig, "approve", "a", 0)
-        rig.wait_for("L4", "job a to train", lambda: rig.saved(OTHER, "a"), "a")
-        has_said = until(lambda: "tiny.py" in rig.log_of(SITE)[known:], STILL_S)
+        rig.wait_for("A70", "job a to fail", lambda: states(rig).get("a") == "failed", "a")
+        has_said = "tiny.py" in rig.log_of(SITE)[known:]
         ran = [file for when, node, file in rig.marks() if node == SITE and when > since]
         is_refused = has_said and "/jobs/a/" not in str(ran) and not rig.sent(SITE, "a")
         rig.see("A54", is_refused, f"{SITE} ran {ran}, and says: {rig.log_of(SITE)[known:]}")
@@ -227,7 +227,7 @@ def guides(rig):
     for verb, *more in ("remove", "first", "--yes"), ("drain", "trunk-0"), ("retire", "trunk-0"):
         rig.see_refusal("A66", rig.call(verb, rig.kit(SECOND), *more, by=SECOND), 2, "authorities")
     approve_risky_job(rig)
-    rig.call("retry", rig.dir, "a")  # in case the job has failed for the edited code
+    rig.insist("retry", rig.dir, "a")
     wait_until_finished(rig, "a")
     finish_queue(rig)
     rig.compare("A35", "the steps of a job that names other scans", rig.saved(SITE, "a"), 21)

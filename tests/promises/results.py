@@ -187,7 +187,7 @@ def run_again(rig, job):
         rig.see_refusal("A6", rig.call("run", job, "--dir", rig.dir), 2, "batch_size")
     later = functools.partial(re.sub, r"folder_format = \d+", "folder_format = 999")
     with changed(rig.dir / "job.toml", later):
-        rig.see_refusal("A5", rig.call("run", job, "--dir", rig.dir), 2, "999")
+        rig.see_refusal("A5", rig.call("run", job, "--dir", rig.dir), 2, "a later release")
     rig.compare("A5", "each record after a refusal", disks.digests(disks.records(rig.dir)), before)
     rig.insist("verify", rig.dir)
     rig.insist("replay", rig.dir, "--workers", 1)
