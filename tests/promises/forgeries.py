@@ -294,6 +294,7 @@ def a_settlement_is_not_the_one_that_was_filed(record, job):
 
 @breaks("C13")
 def a_job_is_pruned_unasked(record, job):
+    job["spec"].pop("disks", None)
     job["entries"].append({"at": 1, "kind": "Prune", "snapshot": None, "version": 8})
 
 
