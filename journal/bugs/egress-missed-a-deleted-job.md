@@ -11,3 +11,6 @@ found nothing wrong.
 `egress` requires a record for every job with such a trace.
 
 **Test.** `test_egress_misses_the_deleted_record_of_a_job_that_has_no_model` in `tests/boundary/test_gate.py`.
+
+The guide lets a hospital delete a removed job's folder, after which `egress` called the record broken. For such a job it now says that it
+could not check the record, unless it was given a seal of that job.

@@ -411,3 +411,22 @@ def test_a_hospital_may_copy_its_own_settings_into_a_new_file(site, real, is_fro
         assert policy_of(site.copy) == looser
     takes_the_operators_file(site, real, policy=looser)
     assert load_kit(site.kit.root).policy == looser
+
+
+def test_a_job_stays_spent_if_the_hospitals_answers_are_lost_too(site: Site) -> None:
+    config = lay_out(site.copy, job := site.approves(SAFE))
+    record = gate.Gate(config, config.own_job()).guarding(mock.AsyncMock(), Waits())
+    asyncio.run(record.note(mock.Mock(kind="FeatureGradient")))
+    shutil.rmtree(site.kit.queue.parent)
+    copy = Copy(site.copy.node_file)
+    later = [each for each in consent.approved_jobs(copy) if not each.is_first]
+    assert consent.spent(copy, later) == {consent.ALL_LABELS: 1}
+    assert consent.may_have_run(copy, later[0]) and not copy.find(job.run)  # so it is no approval
+
+
+def test_egress_cannot_check_a_removed_job_whose_folder_is_deleted(site: Site, monkeypatch) -> None:
+    config = lay_out(site.copy, job := site.approves(SAFE))
+    gate.Gate(config, config.own_job()).leave_trace("sent")
+    monkeypatch.setattr("splitledger.audit.egress.removed_runs", lambda _: {job.run})
+    summary = summarise_all(site.kit.root, None)[SITE]
+    assert not summary.problems and job.run in summary.unchecked[-1]

@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from splitledger.audit.installation import removed_runs
 from splitledger.config.folder import OPERATOR
 from splitledger.errors import BadInputError
 from splitledger.installation import commands
@@ -114,6 +115,7 @@ def test_a_job_is_rescued_once_the_note_of_its_removal_is_deleted(lonely, desks,
         await desks.all(lambda node: node.hears_that_first_has_finished())
         restore, copy = backed_up(desks), lonely(OPERATOR).copy
         await commands.remove(copy, "first", is_confirmed=True)
+        assert removed_runs(copy.config) == {copy.config.run}
         [note] = copy.kit.queue.glob("*.order")
         note.unlink()
         if is_ledger_down:

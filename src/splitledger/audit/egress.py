@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 
 from splitledger.audit.findings import not_hiding
+from splitledger.audit.installation import removed_runs
 from splitledger.audit.log import Log, hospitals_in, read_facts
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.node import NodeConfig, load_node, role_of
@@ -90,8 +91,13 @@ def _sum_up_kit(summary: Summary, node: NodeConfig, log: Log | None, seal: str) 
             summary.seal += f"{_BETWEEN_JOBS}{job.run}{_AFTER_JOB}{seals}"
         if is_begun(job.egress_path):
             recorded.add(job.run)
-    for run in sorted(trained - recorded | sought.keys()):
-        summary.problems.append(f"the record of job {run} is missing")
+    missing = trained - recorded | sought.keys()
+    removed = removed_runs(node) - sought.keys() if missing else set()
+    for run in sorted(missing):
+        if run in removed:  # whose folder a hospital may delete
+            summary.unchecked.append(f"the record of the removed job {run}, which is deleted")
+        else:
+            summary.problems.append(f"the record of job {run} is missing")
 
 
 def _later_jobs(node: NodeConfig) -> list[NodeConfig]:

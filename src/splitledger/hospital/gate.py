@@ -10,10 +10,11 @@ import asyncio
 import contextlib
 import functools
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 from splitledger.concurrency import Waits
@@ -28,6 +29,7 @@ from splitledger.hospital.label_consent import began_unasked, label_refusal
 from splitledger.hospital.origins import Origin
 from splitledger.identity.credentials import Credentials, write_private
 from splitledger.protocol.messages import Activations, FeatureGradient, Propose, Vote
+from splitledger.protocol.notices import Plan
 from splitledger.protocol.ports import Departure, Egress
 from splitledger.storage.files import files_in
 
@@ -83,7 +85,9 @@ class Gate:
         if what not in self._traces:
             with contextlib.suppress(OSError):  # it is tried again with the next message
                 if not (path := self._own.enrolment / f"{self._config.run}.{what}").exists():
-                    write_private(path, b"")
+                    approval = _answer_path(self._kit, self._config.run, "approved")
+                    has_plan = what == _SPENT and approval.exists()
+                    write_private(path, approval.read_bytes() if has_plan else b"")
                 self._traces.add(what)
 
     def as_accepted(self, job: Job) -> Job:
@@ -148,6 +152,14 @@ class _Guarded:
 def has_spent(own: Credentials, run: str) -> bool:
     """Returns whether the credentials show that gradients have left in that job."""
     return any(files_in(own.enrolment, f"{run}.{each}") for each in (_SPENT, "model-*"))
+
+
+def spent_plans(own: Credentials) -> Iterator[Plan]:
+    """Yields the later jobs in which gradients have left, by the credentials alone."""
+    for path in files_in(own.enrolment, f"*.{_SPENT}"):
+        with contextlib.suppress(msgspec.DecodeError, ValueError):  # it is only a third copy
+            if plan := msgspec.msgpack.decode(path.read_bytes(), type=origins.StoredAnswer)[1]:
+                yield plan
 
 
 def runs_with_traces(own: Credentials) -> set[str]:
@@ -245,4 +257,8 @@ def _kit_of(config: NodeConfig) -> NodeConfig:
 
 def _withdrawal_path(kit: NodeConfig, run: str) -> Path:
     """The file counts even if it is damaged, as only `decline` writes it."""
-    return origins.answer_path(RunFolder(Path(kit.job).parent).queue, run, "declined")
+    return _answer_path(kit, run, "declined")
+
+
+def _answer_path(kit: NodeConfig, run: str, says: str) -> Path:
+    return origins.answer_path(RunFolder(Path(kit.job).parent).queue, run, says)

@@ -254,7 +254,9 @@ def approved_jobs(copy: Copy) -> list[Queued]:
             return name in job.job.hospitals
         return name in job.ended.known or copy.config.history_path.exists()
 
-    return [job for job in copy.known_jobs if was_in(job) and job.is_approved_by(name)]
+    jobs = {job.run: job for job in copy.known_jobs if was_in(job) and job.is_approved_by(name)}
+    forgotten = (plan for plan in gate.spent_plans(copy.credentials) if plan.run not in jobs)
+    return [*jobs.values(), *(Queued(of.run, of.job, of, approved={name}) for of in forgotten)]
 
 
 def may_have_run(copy: Copy, job: Queued) -> bool:
