@@ -104,6 +104,7 @@ class OwnParts:
         if part.party == TRUNK:
             if part.snapshot in state.parts and filed.version is not None:
                 state.versions[part.snapshot] = filed.version
+                state.trunks[part.snapshot] = part.digest
         elif part.digest == state.parts[part.snapshot]:
             if settlement:
                 state.settlements[part.snapshot] = settlement

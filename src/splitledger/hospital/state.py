@@ -44,6 +44,7 @@ class HospitalState(msgspec.Struct):
     parts: dict[int, bytes] = {}  # the digests of its parts, by snapshot
     unfiled: list[int] = []  # snapshots whose part is written, but not yet in the log
     versions: dict[int, int] = {}  # of the trunk, by snapshot, once the trunk's part is filed
+    trunks: dict[int, bytes] = {}  # likewise, that part's digest. Release 0.3.0 kept none.
     unmeasured: dict[int, list[int]] = {}  # by snapshot, the batches to measure and settle on
     statistics: dict[int, bytes] = {}  # the trunk's digests, by snapshot, once its part is filed
     settlements: dict[int, bytes] = {}  # likewise, but whole, so that the mirror has them

@@ -202,6 +202,12 @@ def _as_noted(
     number, name = origin.number, config.name
     if state.versions.get(number, origin.snapshot.version) != origin.snapshot.version:
         raise BadInputError(f"{trunk_file} is damaged. Have the operator send it again.")
+    known = {TRUNK: state.trunks.get(number), name: state.parts.get(number)}
+    if any(known.get(party) not in (None, part) for party, part in origin.snapshot.parts.items()):
+        raise BadInputError(
+            f"{trunk_file} is not of the snapshot {number} that {name} has. It may be from before "
+            "a restore of the servers. Have the operator export the trunk again."
+        )
     parts = origin.snapshot.parts | ({name: state.parts[number]} if number in state.parts else {})
     own = {name: state.statistics[number]} if state.statistics.get(number) else {}
     kept = state.settlements.get(number)
