@@ -1,9 +1,11 @@
 """A `Dataset` or a call that is written in an ordinary way is read rightly, or is refused."""
 
 import json
+import multiprocessing
 import os
 import random
 import shutil
+import signal
 import sqlite3
 import subprocess
 import sys
@@ -81,6 +83,7 @@ def unseeded(hospital: str) -> list:
 
 
 def seeded_once(hospital: str) -> list:
+    multiprocessing.get_context("fork").Process(target=signal.pause).start()  # an idle worker
     return drawn(CHANCE)
 
 
@@ -92,11 +95,27 @@ def test_a_function_that_differs_in_every_process_is_refused_before_it_trains(mo
         OwnStudies(Job(studies=(8,)), "hospital-0", Scans(dataset=f"{__name__}:unseeded"), wanted)
 
 
-def test_a_set_has_the_same_order_in_every_command(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
-    code = "from splitledger import cli; cli.main = lambda: print(*set(map(str, range(50))))\n"
-    command = [sys.executable, "-c", f"{code}cli.program()", "evaluate"]
-    assert subprocess.check_output(command) == subprocess.check_output(command) != b""
+SEEDS_EVERYTHING = """
+import os, subprocess, sys
+from splitledger import cli
+
+def main():
+    print(*set(map(str, range(50))), flush=True)
+    os.environ["PYTHONHASHSEED"] = "42"
+    if sys.argv[1] == "run":
+        subprocess.run([sys.executable, *sys.orig_argv[1:-1], "hospital"])
+
+cli.main = main
+cli.program()
+"""
+
+
+def test_a_set_has_the_same_order_in_every_command() -> None:
+    orders = []
+    for word, environment in ("run", {}), ("evaluate", {"PYTHONHASHSEED": "random"}):
+        command = [sys.executable, "-c", SEEDS_EVERYTHING, word]
+        orders += subprocess.check_output(command, env=environment).splitlines()
+    assert orders == orders[:1] * 3 != []
 
 
 class Relative:

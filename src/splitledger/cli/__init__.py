@@ -39,10 +39,13 @@ _FAILING_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
 def program() -> None:
     """Is `main` in a process of its own, in which a set of strings always has the same order.
 
-    A hospital's code may divide `set(patients)`, and must do so alike in every process.
+    A hospital's code may divide `set(patients)`, and must do so alike in every process. Such code
+    often sets `PYTHONHASHSEED` too, so child processes get their seed by a variable of our own.
     """
-    if "PYTHONHASHSEED" not in os.environ and not _WITHOUT_STUDIES.issuperset(sys.argv[1:2]):
-        os.environ["PYTHONHASHSEED"] = "0"
+    given = os.environ.get("PYTHONHASHSEED", "")
+    seed = os.environ.setdefault("SPLITLEDGER_HASH_SEED", given if given.isdecimal() else "0")
+    if given != seed and not _WITHOUT_STUDIES.issuperset(sys.argv[1:2]):
+        os.environ["PYTHONHASHSEED"] = seed
         os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
     main()
 

@@ -3,7 +3,9 @@
 import contextlib
 import io
 import multiprocessing
-from concurrent.futures import ProcessPoolExecutor
+import os
+
+import psutil
 
 from splitledger.config.scans import Scans
 from splitledger.data import sources
@@ -19,19 +21,37 @@ def require_repeatable(scans: Scans, hospital: str, wanted: Wanted) -> None:
     """Makes it in two other processes, as its module may draw while it is imported."""
     if sources.has_made_a_dataset():  # whose threads and open files may not bear a fork
         return
-    samples = []
-    for _ in range(2):
-        with ProcessPoolExecutor(1, multiprocessing.get_context("fork"), follow_parent) as pool:
-            made = pool.submit(_sample, scans, hospital, wanted.shape, wanted.packing.views)
-            if made.exception():
-                return  # the listing meets that too, and says which item has it
-            samples.append(made.result())
-    if samples[0] != samples[1]:
+    first = _sample_in_a_fork(scans, hospital, wanted)
+    if first and _sample_in_a_fork(scans, hospital, wanted) not in (first, None):
         raise BadInputError(
             f"`scans.dataset` ({scans.dataset}) gives other studies each time, or another order, "
             "so this hospital could not restart. Seed each generator that its code uses, as in "
             "`default_rng(0)`, and move any random transforms to the network's `augment`."
         )
+
+
+def _sample_in_a_fork(scans: Scans, hospital: str, wanted: Wanted) -> object:
+    """Returns None after an error, which the listing meets too, and can say more about."""
+    fork = multiprocessing.get_context("fork")
+    answers, answering = fork.Pipe(duplex=False)
+
+    def answer() -> None:
+        try:
+            follow_parent()
+            answering.send(_sample(scans, hospital, wanted.shape, wanted.packing.views))
+        finally:  # an orderly exit would wait for any idle workers of the `Dataset`'s
+            for worker in psutil.Process().children(recursive=True):
+                with contextlib.suppress(psutil.Error):
+                    worker.kill()
+            os._exit(0)
+
+    with answers:
+        with answering:
+            (child := fork.Process(target=answer)).start()
+        child.join()  # the answer is small enough to wait in the pipe
+        with contextlib.suppress(EOFError):
+            return answers.recv() if answers.poll() else None
+    return None
 
 
 def _sample(scans: Scans, hospital: str, shape: tuple[int, ...], views: int) -> list[object]:
