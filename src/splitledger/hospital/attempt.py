@@ -99,7 +99,7 @@ class Attempts:
                     await self._until_decided(attempt, own, activations, granted)
             except LinkError as error:
                 if not isinstance(error, DeclinedError) or error.reason in _SERVERS_FAULT:
-                    self._servers.failed(granted.server, error)
+                    self._servers.lost_a_step(granted.server, error)
                 raise
 
     async def _until_decided(

@@ -7,6 +7,7 @@ If step after step at a server is slower on the wire than the link allows, the h
 
 The servers of a zone often fail together, so after a failure it turns to another zone. A server
 that it could not reach gets no step until it answers again, as each try would cost a step seconds.
+One that answers, but fails step after step while others do not, is tried ever more seldom.
 """
 
 import asyncio
@@ -44,6 +45,9 @@ class Servers:
             lambda: collections.deque(maxlen=SLOW_STRIPED_STEPS)
         )
         self._left_s: dict[str, float] = {}  # when, for a slow path
+        self._voted_s = -math.inf  # when a step last did, at any server
+        # Of each server that has failed every step of late: since when it gets none, and how long.
+        self._shunned: dict[str, tuple[float, float]] = {}
         self._vacated: list[str] = []  # one for each step that has ended and has no successor yet
         self._last: str | None = None  # where a step last voted
         self._has_lanes = False  # that step had
@@ -98,6 +102,15 @@ class Servers:
         if server == self.home or (self.home in self._beside_failures() and self._apart()):
             self.home = self._any()
 
+    def lost_a_step(self, server: str, why: LinkError) -> None:
+        """The server is shunned for twice as long as before, if another has served a step since."""
+        self.failed(server, why)
+        if isinstance(why, DeclinedError) and why.reason in ("no-room", "lease-expired"):
+            return  # which a slow hospital meets at the very servers that are kept for it
+        since_s, for_s = self._shunned.get(server, (-math.inf, AVOID_S / 2))
+        if now_s() >= since_s + for_s and self._voted_s > since_s:
+            self._shunned[server] = now_s(), min(2 * for_s, SLOW_PATH_S)
+
     async def keep_trying(self, call: Callable[[str], Awaitable[object]]) -> NoReturn:
         """Calls the servers that take steps, but that it could not reach, until they answer."""
 
@@ -134,6 +147,8 @@ class Servers:
             self._left_s[slowest] = now_s()
             self._were_slow.clear()
         self._vacated.append(server)
+        self._shunned.pop(server, None)
+        self._voted_s = now_s()
         self._last, self._has_lanes = server, is_striped
 
     def _share_of_slow_payloads(self, server: str) -> float:
@@ -185,7 +200,9 @@ class Servers:
 
     def _trusted(self) -> list[str]:
         known = set(self._network.servers) - self._unreached
-        return [s for s in self._ready if s in known and not self._has_failed(s)]
+        trusted = [s for s in self._ready if s in known and not self._has_failed(s)]
+        shunned = {s for s, (since_s, for_s) in self._shunned.items() if now_s() < since_s + for_s}
+        return [server for server in trusted if server not in shunned] or trusted
 
     def _apart(self) -> list[str]:
         """The trusted servers in whose zone no other has failed lately."""
