@@ -121,6 +121,13 @@ def test_training_goes_on_while_the_servers_are_split(zones: str, group: tuple[i
         require_little_cost(alliance, between(near, far))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a detour has only one member")
+def test_training_goes_on_although_no_member_reaches_both_zones() -> None:
+    apart = between(["trunk-0"], ["trunk-1", *MEMBERS[2:]]) + between(["trunk-1"], [*MEMBERS[:2]])
+    with training("ab") as alliance:
+        require_little_cost(alliance, apart)
+
+
 def test_rounds_close_although_a_split_hides_every_replica_of_a_gradient() -> None:
     near, far = (["trunk-" + number for number in team] for team in ("045", "123"))
     with training("abcdef", studies=(320_000,) * 3) as alliance:

@@ -11,9 +11,11 @@ from splitledger.config.job import Job
 from splitledger.hospital.boundary import Boundary, Exchange
 from splitledger.hospital.servers import Servers
 from splitledger.protocol.messages import Delays, Features, Heartbeat
+from splitledger.protocol.ports import DeclinedError
 from splitledger.trunk.aggregation.states import States
 from splitledger.trunk.coordination.coordinator import Coordinator
 from splitledger.trunk.membership.peers import Peers
+from splitledger.trunk.passes.serving import Passes
 from tests.signing import signing_by_hashes
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.nemesis import stutter
@@ -151,7 +153,8 @@ def test_no_step_waits_for_a_slow_server_to_finish_its_pass(scene) -> None:
     scene.require_little_cost()
 
 
-def test_a_server_that_computes_slowly_but_wakes_on_time_is_named(scene) -> None:
+def named_in_status(scene: Scene) -> dict[str, str]:
+    """Returns a dictionary that will gather every node which a server's status calls slow."""
     named, note = dict[str, str](), Peers.note
 
     def noting(peers: Peers, *heard) -> None:
@@ -159,6 +162,47 @@ def test_a_server_that_computes_slowly_but_wakes_on_time_is_named(scene) -> None
         named.update(peers.lately_slow())
 
     scene.patch.setattr(Peers, "note", noting)
+    return named
+
+
+@pytest.mark.parametrize(("thin", "verdict"), [("trunk-3", {"trunk-3": "edge"}), ("trunk", {})])
+def test_a_server_whose_link_is_thin_only_towards_the_hospitals_is_named(scene, thin, verdict):
+    """If the ways to all servers are thin, the hospitals' own links are at fault."""
+    receive_payload, named = End.receive_payload, named_in_status(scene)
+
+    async def receiving(end: End, *arguments, **options) -> memoryview:
+        ends = end.peer + end.process.name
+        await asyncio.sleep(0.5 * (thin in ends and "hospital" in ends))
+        return await receive_payload(end, *arguments, **options)
+
+    scene.patch.setattr(End, "receive_payload", receiving)
+    choose = Servers.choose
+    scene.prefer(scene.servers[3])
+    scene.run_until(STRUCK_S + 1)
+    scene.patch.setattr(Servers, "choose", choose)
+    scene.run_until(MENDED_S)
+    assert named == verdict
+
+
+def test_a_server_that_fails_every_pass_gets_ever_fewer_steps_until_it_is_mended(scene) -> None:
+    forward, tried_s, mended_s = Passes._forward, list[float](), STRUCK_S + 24
+
+    async def failing(passes: Passes, *given):
+        if asyncio.get_running_loop().name == "trunk-3":
+            tried_s.append(scene.world.now_s)
+            if scene.world.now_s < mended_s - 6:
+                raise DeclinedError("model-failed")
+        return await forward(passes, *given)
+
+    scene.patch.setattr(Passes, "_forward", failing)
+    scene.prefer(scene.servers[3])
+    scene.run_until(mended_s + 4)
+    assert not [at_s for at_s in tried_s if STRUCK_S + 14 < at_s < STRUCK_S + 20]
+    assert tried_s[-1] > mended_s
+
+
+def test_a_server_that_computes_slowly_but_wakes_on_time_is_named(scene) -> None:
+    named = named_in_status(scene)
     scene.prefer(server := scene.servers[3])
     server.slowness = 25
     scene.run_until(MENDED_S)

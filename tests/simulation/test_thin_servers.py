@@ -7,10 +7,13 @@ network does at 1 Mbit/s, and all that cross the thin link in one direction shar
 import asyncio
 import collections
 
+import pytest
+
 from splitledger.config.job import Job
 from tests.simulation.network import End
 from tests.simulation.run import STALL_COST_S
 from tests.simulation.test_crowding import longest_gap_s
+from tests.simulation.test_cut_links import require_little_cost, training
 from tests.simulation.test_slow_sites import STUDIES, all_but_the_first, slowed
 
 CUT_S, WEIGHTS_S = 0.26, 1.06  # for 32 KiB of activations, and 130 KiB of a gradient or a version
@@ -41,3 +44,25 @@ def test_a_server_on_a_thin_link_costs_no_more_than_one_that_stalls(monkeypatch)
     with slowed(monkeypatch, job, 8, "upload", all_but_the_first(0)) as alliance:
         gaps_s = [longest_gap_s(alliance, h, THIN_FROM_S, THIN_UNTIL_S) for h in job.hospitals]
     assert max(gaps_s) <= STALL_COST_S["trunk"]
+
+
+LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next one is thin too")
+
+
+@pytest.mark.parametrize("thin", ["0", "23", pytest.param("01", marks=LATE)])
+def test_thin_links_cost_little_though_heartbeats_queue_behind_payloads(monkeypatch, thin) -> None:
+    names, free_s = {f"trunk-{number}" for number in thin}, collections.defaultdict(float)
+
+    def post(end: End, frame) -> None:
+        at_s, ends = world.now_s, (end.process.name, end.peer)
+        took_s = CUT_S if "hospital" in "".join(ends) else WEIGHTS_S
+        for way in enumerate(ends):
+            if way[1] in names and world.now_s > thin_from_s:
+                at_s = free_s[way] = max(at_s, free_s[way]) + took_s * bool(frame and frame[1])
+        end._outbox.append(frame)
+        world.after(at_s - world.now_s + end._delay_s(), end._deliver)
+
+    with training("aabbcc", studies=(320_000,) * 3) as alliance:
+        world, thin_from_s = alliance.world, alliance.world.now_s + 5
+        monkeypatch.setattr(End, "_post", post)
+        require_little_cost(alliance, [])

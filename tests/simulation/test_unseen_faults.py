@@ -5,11 +5,7 @@ import asyncio
 import pytest
 
 from splitledger.trunk.passes.proposals import Proposals
-from tests.simulation.network import End
 from tests.simulation.test_cut_links import speed, training
-from tests.simulation.test_slow_nodes import MENDED_S, scene
-
-__all__ = ["scene"]  # a fixture
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no clock has shown the pause")
@@ -34,18 +30,3 @@ def test_no_step_is_saved_after_a_pause_that_is_hidden_from_its_server(monkeypat
         alliance.wires.refresh()
         speed(alliance, 8)
         assert entry not in [step.save for step in alliance.oracle.replay.steps]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only servers' transfers are timed")
-def test_a_server_whose_link_is_thin_only_towards_the_hospitals_is_named(scene) -> None:
-    receive_payload = End.receive_payload
-
-    async def receiving(end: End, *arguments, **options) -> memoryview:
-        ends = end.peer + end.process.name
-        await asyncio.sleep(0.5 * ("trunk-3" in ends and "hospital" in ends))
-        return await receive_payload(end, *arguments, **options)
-
-    scene.patch.setattr(End, "receive_payload", receiving)
-    scene.prefer(scene.servers[3])
-    scene.run_until(MENDED_S)
-    assert scene.ever_slow == {"trunk-3"}

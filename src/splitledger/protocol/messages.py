@@ -317,7 +317,7 @@ class Slowness(msgspec.Struct, frozen=True, array_like=True):
 
 
 Delay = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
-Cause = Literal["processor", "disk", "link", "commits", "passes"]
+Cause = Literal["processor", "disk", "link", "commits", "passes", "edge"]
 
 
 class Delays(msgspec.Struct, frozen=True, array_like=True):
@@ -336,7 +336,7 @@ class Stragglers(msgspec.Struct, frozen=True, array_like=True):
     step_s: float = 0.0  # how long a step usually takes, if that is known
     handovers: Number = 0  # by slow coordinators, since one was last quick
     doubts_s: dict[str, float] = {}  # for how long each of the others has seemed slow, if it has
-    slow_to_compute: list[str] = []  # which are only named, as the scheduler gives them less work
+    only_named: dict[str, Cause] = {}  # as the scheduler gives these less work by itself
 
 
 class Departures(msgspec.Struct, frozen=True, array_like=True):
@@ -696,7 +696,7 @@ class Status(Tagged, frozen=True, kw_only=True):
     def unmirrored(self, number: int) -> list[str]:
         """Returns the hospitals that could not rebuild a lost disk after pruning to a snapshot."""
         safe = {*self.retired, *self.mirrored_by_hospital}
-        parties = self.snapshots[number].parts.keys() - safe
+        parties = self.snapshots[number].parties - safe
         return [name for name, saved in self.saved_by_hospital.items() if saved and name in parties]
 
     def yet_to_consent(self, number: int) -> list[str]:

@@ -33,10 +33,11 @@ from splitledger.config.timing import (
     PARDON_S,
     RECOVERING_S,
     RELAPSE_S,
+    SLOW_PATH_S,
     STRAGGLING_S,
     SUSPECT_S,
 )
-from splitledger.protocol.messages import Cause, Delays, Stragglers
+from splitledger.protocol.messages import Cause, Delays, Lag, Stragglers
 
 SLOWER_TIMES = 3
 NOTICEABLE = 0.1  # of a step's time: a shorter delay costs less than doing without the node
@@ -51,6 +52,7 @@ SYMPTOMS: Mapping[Cause, str] = {
     "link": "its transfers to or from other servers are slow",
     "commits": "it is slow to commit",
     "passes": "its passes take far longer to compute",
+    "edge": "its link to the hospitals is slow",
 }
 
 
@@ -105,6 +107,8 @@ class Judge:
         self._standings |= {name: _Standing(cause) for name, cause in inherited.causes.items()}
         self._standings |= {name: _Standing(slow_s=s) for name, s in inherited.doubts_s.items()}
         self._visited_s: dict[tuple[str, str], float] = {}  # when a server last had a hospital
+        # By hospital and server: the lags of the last two whole passes, and when each ended.
+        self._lags = collections.defaultdict[str, dict[str, list[tuple[float, float]]]](dict)
         self._judged_s = math.inf
         self._busiest_s = 0.0  # a running mean of the longest delay of a quick server
 
@@ -113,6 +117,12 @@ class Judge:
 
     def note_visitors(self, server: str, hospitals: Collection[str], now_s: float) -> None:
         self._visited_s |= {(server, hospital): now_s for hospital in hospitals}
+
+    def note_lags(self, server: str, lags: Collection[Lag], now_s: float) -> None:
+        for lag in lags:
+            if lag.is_whole:
+                at = self._lags[lag.hospital]
+                at[server] = [*at.get(server, ())[-1:], (lag.for_s, now_s)]
 
     def judge(self, servers: Collection[str], step_s: float, now_s: float) -> Stragglers:
         """Returns the verdict for the next heartbeat. `servers` are those that could take steps.
@@ -134,7 +144,25 @@ class Judge:
         standings = self._standings.items()
         doubts_s = {name: each.slow_s for name, each in standings if each.slow_s and not each.cause}
         handovers = self._handovers + (self._coordinator in causes)
-        return Stragglers(causes, self._step_s, handovers, doubts_s, self._slow_to_compute(servers))
+        only_named: dict[str, Cause] = dict.fromkeys(self._slow_at_the_edge(servers, now_s), "edge")
+        only_named |= dict.fromkeys(self._slow_to_compute(servers), "passes")
+        return Stragglers(causes, self._step_s, handovers, doubts_s, only_named)
+
+    def _slow_at_the_edge(self, servers: Collection[str], now_s: float) -> list[str]:
+        """Returns the servers where most hospitals, and two or more, lag far more than elsewhere.
+
+        A hospital is compared only with itself, and with a pass that ended after the first slow
+        one. So a hospital whose own link has turned slow blames no server.
+        """
+        verdicts = collections.defaultdict[str, list[bool]](list)
+        for at in self._lags.values():
+            latest = [passes[-1] for passes in at.values()]
+            for server, passes in at.items():
+                (lag_s, _), since_s = min(passes), passes[0][1]
+                if len(passes) > 1 and now_s - since_s < SLOW_PATH_S:
+                    best_s = min(for_s for for_s, at_s in latest if at_s >= since_s)
+                    verdicts[server].append(is_far_slower(lag_s, best_s, LEAST_TRANSFER_S))
+        return [s for s in servers if sum(verdicts[s]) > max(1, len(verdicts[s]) // 2)]
 
     def _slow_to_compute(self, servers: Collection[str]) -> list[str]:
         """These are no stragglers, as a weak machine is of use while the others are full."""

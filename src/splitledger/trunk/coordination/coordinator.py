@@ -148,6 +148,7 @@ class Coordinator:
         if report.delays:
             self.note_delays(server, report.delays)
             self._judge.note_visitors(server, report.hospitals, now_s())
+        self._judge.note_lags(server, report.memory.lags, now_s())
         if server in self._stragglers.causes:
             report = replace(report, credits=0)
         self._scheduler.note(server, report, now_s())

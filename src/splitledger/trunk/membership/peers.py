@@ -196,9 +196,8 @@ class Peers:
 
     def lately_slow(self) -> dict[str, Cause]:
         """Returns the slow nodes, unless the last heartbeat is too old to be repeated to people."""
-        weak: dict[str, Cause] = dict.fromkeys(self.stragglers.slow_to_compute, "passes")
         is_fresh = now_s() - self._heard_s < timing().out_of_touch_s
-        return weak | self.stragglers.causes if is_fresh else {}
+        return self.stragglers.only_named | self.stragglers.causes if is_fresh else {}
 
     def is_slow(self, server: str) -> bool:
         return server in self.stragglers.causes
