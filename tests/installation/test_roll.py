@@ -9,7 +9,8 @@ from unittest import mock
 import pytest
 
 from splitledger.protocol.messages import Departures
-from splitledger.protocol.sightings import Roll, has_stopped
+from splitledger.protocol.ports import LinkError
+from splitledger.protocol.sightings import Roll, Sightings, has_stopped
 from splitledger.storage.roll import read_roll, write_roll
 from splitledger.transport import door as doors
 from tests.alliance.test_revoking import Alliance
@@ -55,6 +56,28 @@ def test_a_hospital_is_present_before_it_has_sent_a_message(tmp_path, monkeypatc
 )
 def test_a_hang_up_counts_only_if_no_port_can_have_seen_the_hospital_later(other, verdict):
     assert has_stopped(SITE, [Departures(0, hung_up_s={SITE: 5}), other]) is verdict
+
+
+def test_every_job_learns_of_a_hospital_that_calls_on_another_wire(tmp_path, monkeypatch):
+    alliance, of_a_job = Alliance(tmp_path), Sightings()
+    alliance.own[SITE] = alliance.authorities.issue(SITE, tmp_path / SITE)
+    monkeypatch.setattr(doors, "HERE_S", 3600)
+
+    @played
+    async def _():
+        async with alliance.running("trunk-0") as door:
+            monkeypatch.setattr("splitledger.transport.network.label_of", lambda _: "splitledger 0")
+            with alliance.network_of(SITE) as network, pytest.raises(LinkError):
+                async with network.dial("trunk-0"):
+                    pass
+            await until(lambda: door.roll().present == (SITE,))
+            write_roll(tmp_path, door.roll())
+
+    of_a_job.note_roll(read_roll(tmp_path), 100)
+    assert [*of_a_job.turned_away_since(0)] == [SITE]
+    of_a_job.note(SITE, (9, 8, 7), 101)  # it has been upgraded, though the roll still has it
+    of_a_job.note_roll(read_roll(tmp_path), 102)
+    assert not of_a_job.turned_away_since(0)
 
 
 @pytest.mark.parametrize("can_overwrite", [False, True])

@@ -52,6 +52,7 @@ from splitledger.protocol.notices import (
 )
 from splitledger.protocol.ports import LedgerUnavailableError
 from splitledger.protocol.queue import Queued
+from splitledger.protocol.sightings import Roll
 from splitledger.storage.log_end import LogEnd
 from splitledger.storage.queue_log import BookmarkFile
 from splitledger.storage.readings import Readings, has_decayed
@@ -84,8 +85,7 @@ class Server(Node):
 
     async def run(self, *beside: Work) -> None:
         self._desk.withdrawals.read()
-        jobs = self._inboxes, self.open, self.running_label
-        answering = self._door.serve_jobs(self._desk.answer, *jobs)
+        answering = self._door.serve_jobs(self._desk.answer, self._inboxes, self.open)
         await super().run(answering, self._keep_doing(self._read), *beside)
 
     def _learn(self, addresses: dict[str, str]) -> list[str]:
@@ -111,9 +111,6 @@ class Server(Node):
         until_s = now_s() + 2 * QUEUE_GOSSIP_S
         while not self._scribe.is_in_touch and now_s() < until_s:
             await asyncio.sleep(RETRY_S)
-
-    def running_label(self) -> str | None:
-        return next((job.label for job in self._copy.queue.open), None)
 
     def _is_removed(self, label: str) -> bool:
         return any(job.is_removed and job.label == label for job in self._copy.queue.jobs)
@@ -143,8 +140,10 @@ class Server(Node):
 
     async def _call_the_roll(self) -> None:
         """Only a job that retires its absent hospitals needs to know whose `serve` runs."""
-        if any(job.job.retire_after_s for job in self._copy.queue.open):
-            await asyncio.to_thread(write_roll, self._copy.kit.queue, self._door.roll())
+        folder, roll = self._copy.kit.queue, self._door.roll()
+        if not any(job.job.retire_after_s for job in self._copy.queue.open):
+            roll = Roll(other_wires=roll.other_wires)
+        await asyncio.to_thread(write_roll, folder, roll)
 
     async def _found(self) -> None:
         """Begins the queue, with whatever release 0.2.0 has left."""

@@ -15,7 +15,7 @@ from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from splitledger.config.job import MEMBERS
-from splitledger.config.timing import CORE_REVOCATIONS_EVERY_S, timing
+from splitledger.config.timing import CORE_REVOCATIONS_EVERY_S, HERE_S, timing
 from splitledger.protocol.messages import Departures, RaftRole, Sighting, Surroundings
 
 
@@ -25,6 +25,7 @@ class Roll(NamedTuple):
     present: tuple[str, ...] = ()  # the hospitals whose programs run
     stopped: tuple[str, ...] = ()  # those whose programs were just seen to end
     departures: Departures | None = None  # by the monotonic clock of the server's machine
+    other_wires: tuple[tuple[str, str], ...] = ()  # any nodes just turned away, and their releases
 
 
 def has_stopped(hospital: str, ports: Collection[Departures]) -> bool | None:
@@ -55,8 +56,16 @@ class Sightings:
         self._last[caller] = label.partition(" for ")[0], now_s
         self._of_other_wires.add(caller)
 
-    def turned_away_since(self, since_s: float) -> list[str]:
-        return sorted(name for name in self._of_other_wires if self._last[name][1] > since_s)
+    def note_roll(self, roll: Roll, now_s: float) -> None:
+        self.roll, called_s = roll, now_s - 3 * HERE_S  # at the earliest
+        for caller, release in roll.other_wires:
+            if caller not in self._last or self._last[caller][1] < called_s:
+                self.note_other_wire(caller, release, called_s)
+
+    def turned_away_since(self, since_s: float) -> dict[str, str]:
+        """Returns the release of each such caller."""
+        last = {name: self._last[name] for name in sorted(self._of_other_wires)}
+        return {name: release for name, (release, at_s) in last.items() if at_s > since_s}
 
     def surroundings(self, raft_roles: Mapping[str, RaftRole], now_s: float) -> Surroundings:
         """A member without a quorum may run no etcd, but it still calls every server."""

@@ -19,8 +19,9 @@ def read_roll(folder: Path) -> Roll:
 
 def write_roll(folder: Path, roll: Roll) -> None:
     """Writes in place, which a full disk allows. An old roll is worse than none."""
-    if (path := folder / "roll").exists() and read_roll(folder) == roll:
+    if read_roll(folder) == roll:
         return
+    path = folder / "roll"
     try:
         with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
             size_bytes = max(_ROOM_BYTES, path.stat().st_size)

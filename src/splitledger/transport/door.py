@@ -95,10 +95,12 @@ class Door(TlsNetwork):
     def roll(self) -> Roll:
         """A hospital's `serve` keeps dialling the servers, even while it may send no message."""
         present = {each.peer for each in self._of_hospitals if not each.has_hung_up()}
+        turned_away = self.sightings.turned_away_since(now_s() - 2 * HERE_S)
+        present |= {name for name in turned_away if role_of(name) == "hospital"}
         left = copy.deepcopy(self._departures)
         lately = (name for name, at_s in left.hung_up_s.items() if now_s() < at_s + 2 * HERE_S)
         stopped = {*lately, *(each.peer for each in self._of_hospitals)} - present
-        return Roll(tuple(sorted(present)), tuple(sorted(stopped)), left)
+        return Roll(tuple(sorted(present)), tuple(sorted(stopped)), left, (*turned_away.items(),))
 
     async def _answer(self, channel: TlsChannel, handler: Handler) -> None:
         if role_of(channel.peer) != "hospital":
@@ -118,22 +120,19 @@ class Door(TlsNetwork):
         handler: Handler,
         inboxes: str,
         open_job: Callable[[str, str], bool],
-        running: Callable[[], str | None] = lambda: None,
     ) -> None:
         """`inboxes` is their name. `open_job` says whether a job's process is coming.
 
-        `running` returns the label of the running job. Its process turns away the callers of other
-        wires, whichever job they ask for, and so sees that they are not absent.
+        Callers of other wires are turned away here, and the roll tells every job of them.
         """
-        self._inboxes, self._open_job, self._running = Inboxes(inboxes), open_job, running
+        self._inboxes, self._open_job = Inboxes(inboxes), open_job
         await race(self.serve(handler), self._inboxes.keep_open())
 
     async def _take(self, plain: socket.socket, address: str, handler: Handler) -> None:
         with plain, contextlib.suppress(OSError):
             async with self._limits.stranger(address):
-                job = job_in(label := _label_in(await _first_record(plain)))
-                taker = self._running() if label and job is None else job
-                if taker not in (None, QUEUE) and await self._inboxes.hand_over(plain, taker or ""):
+                job = job_in(_label_in(await _first_record(plain)))
+                if job not in (None, QUEUE) and await self._inboxes.hand_over(plain, job or ""):
                     return
             await self._serve_caller(plain, address, handler, job)
 

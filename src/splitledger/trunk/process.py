@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import Waits, first_cause, race
+from splitledger.concurrency import Waits, first_cause, now_s, race
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig
@@ -211,7 +211,7 @@ async def _keep_sharing(server: TrunkServer, model: ForkedTrunk, share: Share) -
 async def _keep_reading_the_roll(folder: Path, sightings: Sightings) -> None:
     while True:
         with contextlib.suppress(OSError, RuntimeError):  # the latter for want of a thread
-            sightings.roll = await asyncio.to_thread(read_roll, folder)
+            sightings.note_roll(await asyncio.to_thread(read_roll, folder), now_s())
         await asyncio.sleep(LOOK_S)
 
 
@@ -329,7 +329,7 @@ async def _live(
                 else [until_replaced(generation.rank, revocations, credentials, members)]
             )
             parents = Path(share.queue) if share else RunFolder(Path(config.job).parent).launcher
-            if is_open and job.retire_after_s:
+            if is_open and (share or job.retire_after_s):
                 later.append(_keep_reading_the_roll(parents, network.sightings))
             await race(
                 run(server),
