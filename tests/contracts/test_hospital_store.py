@@ -9,6 +9,7 @@ import psutil
 import pytest
 
 from splitledger.concurrency import Waits
+from splitledger.errors import StartAgainError
 from splitledger.hospital import keeping
 from splitledger.hospital.keeping import records_of
 from splitledger.hospital.store import CHECKPOINT_FACTS, Store
@@ -169,3 +170,26 @@ def test_a_restart_checks_many_snapshots_only_later(tmp_path, monkeypatch, train
     with pytest.raises(DamagedError):
         asyncio.run(restart())
     assert started
+
+
+def test_no_loop_of_restarts_can_put_the_check_off_for_ever(tmp_path) -> None:
+    async def restart() -> None:
+        config = mock.Mock(state=str(tmp_path), credentials=str(tmp_path), run="run")
+        config.name = "hospital-0"
+        async with records_of(config, Waits()) as records:
+            await records.write([("snapshots", n, b"weights") for n in range(100)])
+        path = storage.records_path(tmp_path)
+        path.write_bytes(b"snapwhots".join(path.read_bytes().rsplit(b"snapshots", 1)))
+        async with records_of(config, Waits(), is_urgent=True):
+            raise ExceptionGroup("", [StartAgainError("its mirror has given that record back")])
+
+    with pytest.raises(DamagedError):
+        asyncio.run(restart())
+
+
+def test_records_are_checked_again_after_the_wait_for_the_log(monkeypatch) -> None:
+    calls = mock.AsyncMock(mend_history=mock.Mock())
+    for name in "mend_history", "mend_with_mirror", "ask_the_log":
+        monkeypatch.setattr(keeping, name, getattr(calls, name))
+    asyncio.run(keeping.keep_unfinished(mock.Mock(), asks=True))
+    assert [call[0] for call in calls.mock_calls][-2:] == ["ask_the_log", "mend_with_mirror"]

@@ -13,11 +13,11 @@ from typing import Any, cast
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import Signal, Waits
+from splitledger.concurrency import Signal, Waits, first_cause
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import MIRROR_EVERY_S, RETRY_AT_ONCE_S, SCRUB_S
-from splitledger.errors import FatalError
+from splitledger.errors import FatalError, StartAgainError
 from splitledger.hospital import rewinds
 from splitledger.hospital.aftermath import ask_the_log, mend_history
 from splitledger.hospital.metrics import mend_scores
@@ -58,7 +58,12 @@ async def records_of(
             await records.write(whole)
         if is_new and (count := rewinds.noted(config)):
             await records.write([(REWINDS, count, b"rewound")])
-        yield records
+        try:
+            yield records
+        except Exception as error:
+            if is_put_off and isinstance(first_cause(error), StartAgainError):
+                records.check()  # as damage may be the cause, and each start would put this off
+            raise
         if is_put_off:
             records.check()
 
@@ -109,6 +114,7 @@ async def keep_unfinished(config: NodeConfig, asks: bool = False) -> None:
     await mend_with_mirror(config)
     if asks:
         await ask_the_log(config)
+        await mend_with_mirror(config)  # as `serve` takes the folder, as it is now, for sound
 
 
 async def mend_with_mirror(config: NodeConfig, writes: bool = True) -> None:
