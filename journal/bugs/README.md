@@ -87,7 +87,6 @@ Testers left these leads, mostly from reading the code. Each needs a reproductio
 
 | Where | What may happen |
 |---|---|
-| Full disks | A closed job's repair ignores the running job's reserve. |
 | Mirrors | A withdrawal that lands after its hospital has finished holds `prune` back until that hospital is started again. |
 | Restores | A hospital that declined a job after the backup is never told to rewind, and its `verify` fails. |
 | Slow and cut links | A server that answers calls, but fails every pass, still gets a step from each hospital every 3 s. One of four detours cost a gap of 6 s, under load. Detours were not measured under the main job's load. |

@@ -58,7 +58,7 @@ from splitledger.storage.queue_log import BookmarkFile
 from splitledger.storage.readings import Readings, has_decayed
 from splitledger.storage.roll import write_roll
 from splitledger.transport.door import Door
-from splitledger.trunk.share import Closing, Share, checked_path, starting_path
+from splitledger.trunk.share import Closing, Share, checked_path, reserve_path, starting_path
 
 log = logging.getLogger(__name__)
 
@@ -269,7 +269,8 @@ class Server(Node):
         for job in self._kept():
             if self._is_whole(self._keeping(job)) and await has_decayed(self._state_of(job)):
                 self._lacking.setdefault(job.run, REFILL_TURN_S)
-                checked_path(self._copy.kit.queue, job.run).unlink(missing_ok=True)
+                for path_of in checked_path, reserve_path:
+                    path_of(self._copy.kit.queue, job.run).unlink(missing_ok=True)
 
     async def _after_reading(self) -> str:
         """Returns the repairs that are due, by a fresh reading of the closed jobs."""

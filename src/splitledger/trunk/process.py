@@ -29,7 +29,12 @@ from splitledger.protocol.models import ModelError, TrunkSizes
 from splitledger.protocol.sightings import Sightings
 from splitledger.protocol.turns import FIRST_TURN
 from splitledger.storage.blobs import BlobFiles, BlobStore
-from splitledger.storage.files import PartFiles, files_in, move_aside, part_path
+from splitledger.storage.files import (
+    PartFiles,
+    files_in,
+    move_aside,
+    part_path,
+)
 from splitledger.storage.log_end import LogEnd
 from splitledger.storage.ownership import own_records, server_of
 from splitledger.storage.queue_log import BookmarkFile
@@ -56,8 +61,9 @@ from splitledger.trunk.log.comparing import BlankedLogError
 from splitledger.trunk.log.reader import TRIM_ENTRIES
 from splitledger.trunk.log.salvage import Found, keep_taking_back, start_again_for, take_back_if_due
 from splitledger.trunk.log.window import Window
+from splitledger.trunk.reserved_room import is_reserved, keep_reserving
 from splitledger.trunk.server import TrunkServer
-from splitledger.trunk.share import Closing, Share, checked_path, starting_path
+from splitledger.trunk.share import Closing, Share, checked_path, reserve_path, starting_path
 from splitledger.trunk.shared_memory import allocate_aside
 
 log = logging.getLogger(__name__)
@@ -163,7 +169,11 @@ async def run_server(config: NodeConfig, share: Share | None = None) -> None:
         def run(server: TrunkServer) -> Work:
             model.limit_bytes = server.bytes_for_passes
             work = run_closed(server) if closing else server.run()
-            sharing = [_keep_sharing(server, model, share)] if share and not closing else []
+            sharing = []
+            if share and not closing:
+                sizes = model.sizes.weights_bytes, model.sizes.frozen_bytes
+                note = reserve_path(Path(share.queue), config.run)
+                sharing = [_keep_sharing(server, model, share), keep_reserving(note, *sizes)]
             return race(work, model.end_with_the_fork_server(), *sharing)
 
         rounds_bytes = beside_the_rounds(model.sizes)
@@ -271,6 +281,9 @@ async def _live(
         with contextlib.suppress(OSError):  # it tries again
             path_of(Path(share.queue), config.run).touch()
 
+    def is_room_reserved() -> bool:
+        return bool(share and share.closing and is_reserved(Path(share.queue), state))
+
     async def serve_a_generation(network: TlsNetwork, waits: Waits) -> None:
         revocations = network.trust.revocations
         generation = share.generation if share else revocations.generation
@@ -309,6 +322,7 @@ async def _live(
                 zoned_s=share.zoned_s if share else 0,
                 is_doubted=lambda: bool(checked and not checked.exists()),
                 vouch=lambda: tell_serve(checked_path),
+                is_room_reserved=is_room_reserved,
                 note_starting=lambda: tell_serve(starting_path),
             )
             server = make(ports)
