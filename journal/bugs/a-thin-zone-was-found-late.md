@@ -15,8 +15,11 @@ the last one showed. Doubt grows about any server that the others' transfers nam
 **What is left.** We have not shown that a thin zone now leaves 80% of the speed. Before the fixes, three strikes of 22 s had gaps of
 3.2 to 4.8 s and kept 78% to 94%, at a load of 53. After the first two fixes, five strikes had gaps of 3.2 to 4.7 s and kept 71% to 109%,
 at a load of 178. No healthy server was blamed in those, but the second thin server was still named only after 8 to 13 s. The third fix was
-not measured on real processes. Three strikes at one server, before the fixes, kept 97% or more. The simulator does not show the loss, as its
-thin links delay no heartbeat.
+not measured on real processes. Three strikes at one server, before the fixes, kept 97% or more.
+
+The simulator shows the loss once heartbeats queue behind payloads. With the coordinator's zone thin, eight seeds had gaps of 2.8 to 6.6 s, and the worst
+kept 39% of the speed. We guessed that the coordinator's thin neighbour delays the election, and let servers of other zones stand first. That failed: the
+gaps were again 2.8 to 6.6 s, as a server of another zone had won every election anyway. `tests/simulation/test_thin_servers.py` has the case, which is expected to fail.
 
 **Test.** `tests/trunk/test_timed_transfers.py`. In `tests/protocol/test_stragglers.py`,
 `test_a_coordinator_is_not_blamed_for_a_thin_zone_that_only_it_sends_to` and

@@ -13,5 +13,5 @@ exception.
 **Cost.** With the key set, an uplink that is down for so long retires the hospitals beyond it, if one beside the servers
 has finished.
 
-[A later fix](a-running-hospital-was-retired-as-absent.md) removed that cost. A majority is now retired only if its programs were
-seen to end.
+[A later fix](a-running-hospital-was-retired-as-absent.md) removed that cost. A majority is now retired only if
+[no cut can explain its absence](a-silent-majority-was-not-retired.md).

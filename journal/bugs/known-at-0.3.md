@@ -72,7 +72,7 @@ The journal, the docs and the tests of release 0.3.0 already knew or suspected t
 | A job stays waiting after a restore | Not reproduced. [A relative](a-job-of-the-lost-time-blocked-the-queue.md) is fixed. |
 | Elections without end | [Does not happen](../detours.md) |
 | The coordinator's `KeyError` | Was fixed in 0.3.0 |
-| `run` hung once, and a hospital once saved nothing for 150 s | Not yet looked at again |
+| `run` hung once, and a hospital once saved nothing for 150 s | Neither was reproduced. [The likely cause of the hang](relay-outrun-by-retries.md) is gone, and [three repeats of the stall](tried-and-not-found.md) held. We ran nothing more. |
 | A sector that never reads holds a node up | [Fixed](records-that-could-not-be-taken-back.md), also [in a mirror](an-unreadable-snapshot-held-a-hospital-up.md), unless it has the last copy of the weights |
 | A container runs out of memory at every start | [Fixed](records-that-could-not-be-taken-back.md) |
 | A slow job loses every turn | [Fixed](a-slow-job-lost-every-turn.md) |
@@ -90,15 +90,15 @@ The journal, the docs and the tests of release 0.3.0 already knew or suspected t
 | A proxy that queues | [Fixed](a-proxy-that-queues.md) |
 | Slow hospitals add up with one or two steps | [Open](slow-hospitals-add-up-at-servers-of-one-room.md) |
 | They add up with nine steps | [Fixed](slow-downloads-crowd-out-the-workspaces.md) |
-| Gaps of 5.5 s on separate machines | Not yet looked at again |
+| Gaps of 5.5 s on separate machines | Not measured again, for want of separate machines. Both came before [the rules for slow nodes](../slow-nodes.md). The calm one fits [a thin link at two servers](a-thin-zone-was-found-late.md), which is open. |
 | A lone server starves slow hospitals | [Open](the-last-server-of-one-step-starves-slow-sites.md) |
 | A slow hospital misses its turns | [Fixed](a-slow-site-avoided-its-only-server.md) |
 | An older copy stops the newer | [Fixed](an-older-copy-stopped-the-newer.md) |
 | A server exceeds its memory | [Open in part](a-full-disk-costs-memory.md) |
 | A restart grows with the snapshots | [Fixed](a-restart-grows-with-the-snapshots.md) |
 | A retired hospital cannot `replay` | [Fixed](a-retired-hospital-was-not-helped.md). So is [the bound on a feed](server-exhausted-verify.md). |
-| Some slow nodes are not named | [Open in part](some-slow-servers-were-not-named.md) |
-| An election without a fault under ViT | Not yet looked at again |
+| Some slow nodes are not named | [Fixed](some-slow-servers-were-not-named.md), though such a server still costs speed for some seconds |
+| An election without a fault under ViT | Never traced, and [three later runs](../large-trunks.md) had none. The run with [the gap of 33 s](../busy-cores.md) had no election and no refused step. We ran nothing more. |
 | Two members lose a request as they change IDs | Reproduced, and [fixed](etcd-dropped-a-change-of-members.md) |
 | No clear error beyond the fault model | [Fixed](a-run-waited-for-a-lost-log.md) for the servers. The members' case is a [stated limit](../../docs/explanation/ledger.md). |
 | A waiting hospital logs errors | [Fixed](a-waiting-hospital-logged-errors.md) |

@@ -10,6 +10,12 @@ If another server lost that link, it kept taking steps, and each was refused.
 **Fix.** A server that reaches no second zone with room takes [a detour](../detours.md) through a member. On real processes with links of
 0.4 Mbit/s, on a busy machine, four such cuts then cost gaps of 3, 6, 3 and 4 s.
 
+**What is left.** Four later cuts cost 6, 6, 4 and 6 s, and up to 7.7 s from the last saved step before the cut. The detour was not late: it carried the
+coordinator's link about 2.5 s after the first cut. But these hospitals had gaps of up to 4.3 s between the cuts too. After a cut they found healthy
+servers silent for `silence_s`, and dialled anew, presumably because their own links were crowded. With links of 2 Mbit/s, the four cuts cost 2, 3, 3 and 1 s.
+We tried giving the hospital's feed the longer patience that a step has on a thin link. The gaps were then 5, 5, 5 and 6 s, so we did not keep that.
+No test shows this, as a hospital's link has no queue in the simulator.
+
 **Test.** `test_any_one_cut_link_costs_little` in `tests/simulation/test_cut_links.py`, and `tests/contracts/test_tunnels.py`.
 
 **Cost.** Two new kinds of message. The design's page has the rest.

@@ -18,6 +18,10 @@ downloads add up to 2.5 s, and more sites add more.
 | Among many slow sites, a pass is refused at 1.5 times its own site's usual lag | 14 s or more | 2.1 s |
 | Both, and the server looks four times as often | 14 s or more | 20 s |
 
+Two later attempts had 64 slow downloads at one server of two steps, and six seeds, which added 1.1 to 2.2 s without them. Eight times as many
+extra credits during the search added 1.0 to 2.3 s, so the scheduler is not what limits it. Counting only a third of a room while its gradient is sent
+broke the simulator's check of the memory budget, and gained nothing at servers of one step.
+
 The quick site looks like the others until its step has run. So each slow site adds the time by which the server's patience exceeds a quick
 step. With less patience, the server takes the quick site for slow at its first hitch, and that site then queues behind all the others.
 A bound for any number of sites needs rooms without a limit, which means activations on the servers' disks. The privacy page rules that out.

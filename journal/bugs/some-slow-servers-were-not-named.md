@@ -10,12 +10,15 @@ time.
 **Fix.** Servers also report how long their backward passes take, and one that is far slower than its peers is named. It is not
 treated as a straggler. A weak machine in a mixed fleet would otherwise get no work, even while the others are full.
 
-**What is left.** A server whose link is thin only towards the hospitals is still not named. Its passes look like those of slow
-hospitals, and the hospitals that use it are taken for slow. In the simulator they kept 68% to 95% of their speed from the fifth
+A server whose link is thin only towards the hospitals is named in the same way. The coordinator compares each hospital's lags at
+different servers, so a hospital's own thin link blames no server. That takes two hospitals which have also used another server.
+
+**What is left.** Neither kind of server is spared work at once, and the hospitals that use a thin one are taken for slow. In the simulator they kept 68% to 95% of their speed from the fifth
 to the tenth second, and 85% or more over half a minute. With a server that computes 8 times as slowly, they kept 70% to 89%, and
 81% or more. A ledger's leader that is cut from one server is not slow, and the table of cut links shows that it costs little.
 
-**Test.** `test_a_server_that_computes_slowly_but_wakes_on_time_is_named` in `tests/simulation/test_slow_nodes.py`. The open case
-is in `tests/simulation/test_unseen_faults.py`.
+**Test.** `test_a_server_that_computes_slowly_but_wakes_on_time_is_named` and
+`test_a_server_whose_link_is_thin_only_towards_the_hospitals_is_named` in `tests/simulation/test_slow_nodes.py`. The lost speed is
+in `tests/simulation/test_thin_servers.py`.
 
 **Cost.** A server that has recovered stays named until it has computed two passes, or for a minute.

@@ -13,7 +13,8 @@ from splitledger.config.job import Job
 from tests.simulation.network import End
 from tests.simulation.run import STALL_COST_S
 from tests.simulation.test_crowding import longest_gap_s
-from tests.simulation.test_cut_links import require_little_cost, training
+from tests.simulation.test_cut_links import require_little_cost, speed, training
+from tests.simulation.test_slow_nodes import KEPT
 from tests.simulation.test_slow_sites import STUDIES, all_but_the_first, slowed
 
 CUT_S, WEIGHTS_S = 0.26, 1.06  # for 32 KiB of activations, and 130 KiB of a gradient or a version
@@ -46,7 +47,16 @@ def test_a_server_on_a_thin_link_costs_no_more_than_one_that_stalls(monkeypatch)
     assert max(gaps_s) <= STALL_COST_S["trunk"]
 
 
-LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next one is thin too")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its share falls only slowly")
+def test_a_server_that_only_computes_slowly_costs_little_from_the_fifth_second() -> None:
+    for seed in range(8):
+        with training("abcd", seed=seed, studies=(320_000,) * 3) as alliance:
+            calm, alliance.servers[1].slowness = speed(alliance, 5), 8
+            speed(alliance, 5)
+            assert speed(alliance, 5) >= KEPT * calm
+
+
+LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the coordinator is found late")
 
 
 @pytest.mark.parametrize("thin", ["0", "23", pytest.param("01", marks=LATE)])
