@@ -16,7 +16,9 @@ import contextlib
 import itertools
 import json
 import math
+import os
 import resource
+import secrets
 import subprocess
 import sys
 import time
@@ -39,6 +41,12 @@ def splitledger(*arguments: object, status: int | None = 0) -> subprocess.Comple
     assert status in (None, done.returncode), done.stdout + done.stderr
     assert "Traceback" not in done.stderr, done.stderr
     return done
+
+
+def own_subnet() -> str:
+    """Returns three numbers of a loopback address, which no other worker of this suite can draw."""
+    worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    return f"127.{1 + worker % 25 + 25 * secrets.randbelow(10)}.{secrets.randbelow(250)}"
 
 
 def event(at: float, action: str, target: str | None = None, for_s: float = 0) -> str:

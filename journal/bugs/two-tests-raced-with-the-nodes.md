@@ -14,3 +14,7 @@ from settling its final model, if scoring happened to begin first. On four cores
 and now also waits until the hospital is really held. Its checks and its limits are unchanged.
 
 **The tests.** Those two.
+
+We then ran the tests of real clusters on a few busy cores. `test_faulty_machines` failed once, because its server sat out a whole fault while it paused after the one before.
+Each fault now lasts until both nodes have met it. By reading, we found three tests that read a node's words once too early or once too often. And two workers could draw
+the same loopback addresses, in about one run of the suite in a hundred.

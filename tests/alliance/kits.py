@@ -7,7 +7,6 @@ import contextlib
 import dataclasses
 import json
 import os
-import secrets
 import shutil
 import signal
 import socket
@@ -24,7 +23,7 @@ from splitledger.config.node import NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy
 from splitledger.identity.credentials import Credentials
 from splitledger.process import dying_with_us
-from tests.clusters import SPLITLEDGER, splitledger, wait_until, write_job
+from tests.clusters import SPLITLEDGER, own_subnet, splitledger, wait_until, write_job
 
 
 @dataclasses.dataclass
@@ -63,7 +62,7 @@ class Kits(contextlib.ExitStack):
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self._entries: dict[str, _DnsEntry] = {}
         self._moved: dict[str, Path] = {}
-        subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}"
+        subnet = own_subnet()
         listeners = self.job.servers + self.job.members
         self.hosts = {name: f"{subnet}.{n + 1}" for n, name in enumerate(listeners)}
         self.zones: dict[str, list[str]] = {}
@@ -166,6 +165,12 @@ class Kits(contextlib.ExitStack):
         with contextlib.suppress(FileNotFoundError):
             return (RunFolder(self.kit(name)).state(name) / "waiting").read_text()
         return ""
+
+    def until_waiting(self, name: str, words: str) -> str:
+        """Returns the very reading that has these words, as the next may differ."""
+        readings: list[str] = []
+        wait_until(lambda: readings.append(self.waiting(name)) or words in readings[-1])
+        return readings[-1]
 
     def saved_by(self, name: str) -> int:
         history = RunFolder(self.kit(name)).history(name)

@@ -49,8 +49,7 @@ def a_link_too_slow_for_the_lease(kits: Kits) -> None:
     with thin_link(address, mbit_s=6) as thin:
         kits.edit(SITE, address, thin)
         kits.start(SITE)
-        wait_until(lambda: "lease-expired" in kits.waiting(SITE))
-        assert "raise `lease_s` in every job file" in kits.waiting(SITE)
+        assert "raise `lease_s` in every job file" in kits.until_waiting(SITE, "lease-expired")
         for name in (SERVER, SITE):
             spoil(kits.kit(name) / "job.toml", b"lease_s = 2.0", b"lease_s = 60.0")
             restart(kits, name)
@@ -82,8 +81,7 @@ def a_blocked_port(kits: Kits) -> None:
     with blocked_port() as blocked:
         kits.edit(SITE, address, blocked)
         kits.start(SITE)
-        wait_until(lambda: f"{blocked} does not answer" in kits.waiting(SITE))
-        assert "open port" in kits.waiting(SITE)
+        assert "open port" in kits.until_waiting(SITE, f"{blocked} does not answer")
         stop(kits, SITE)
     kits.edit(SITE, blocked, address)
 

@@ -43,7 +43,7 @@ from splitledger.transport.door import Door
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import watch
 from tests.alliance.kits import Kits
-from tests.clusters import splitledger, wait_until
+from tests.clusters import own_subnet, splitledger, wait_until
 from tests.installation.lonely import extend
 
 THIEF, SERVERS = "operator-two", ("trunk-0", "trunk-1")
@@ -56,7 +56,7 @@ class Alliance:
         self.authorities = Authorities.found(home / "authorities")
         names = *SERVERS, "ledger-0", "ledger-1", "operator", THIEF
         self.own = {name: self.authorities.issue(name, home / name) for name in names}
-        subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}"
+        subnet = own_subnet()
         self.servers = {name: f"{subnet}.{n + 1}:7443" for n, name in enumerate(SERVERS)}
         self.orders: list[str] = []
         self.serials: list[bytes] = []  # of those who gave them

@@ -94,7 +94,9 @@ def test_faulty_machines(tmp_path: Path, studies: int, for_s: float) -> None:
                 with machines.injecting(pair, **{fault: 1}):
                     await asyncio.sleep(for_s)
                     # A hospital has nothing to write while its steps wait for the faulty server.
-                    await asyncio.to_thread(wait_until, partial(has_said, "hospital-0", complaint))
+                    # And that server may still be sitting out the fault before.
+                    for name in pair:
+                        await asyncio.to_thread(wait_until, partial(has_said, name, complaint))
             injected_faults = [
                 machines.injecting(cluster.job.servers, disk_full=1),
                 machines.injecting(cluster.job.servers, fsync_fails=1),

@@ -9,14 +9,13 @@ would do, as these tests run under it.
 import contextlib
 import os
 import re
-import secrets
 import shutil
 import signal
 import subprocess
 import sys
 from pathlib import Path
 
-from tests.clusters import wait_until
+from tests.clusters import own_subnet, wait_until
 from tests.docs.pages import Block, blocks
 from tests.repository import EXAMPLES, ROOT
 
@@ -48,7 +47,7 @@ class Reader(contextlib.ExitStack):
         super().__init__()
         self.home, self.desk = home, home / "desk"
         self.instead = {r"\.venv/bin/": "", **instead}
-        self._subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}"
+        self._subnet = own_subnet()
         self._shells: dict[str, subprocess.Popen[str]] = {}
         self._taken: set[Block] = set()
         shutil.copytree(EXAMPLES, self.desk / "examples")

@@ -58,7 +58,7 @@ def test_jobs_of_different_hospitals_train_side_by_side_and_one_outlives_the_oth
         kits.submit("both", "studies = [32, 32]", OWN_NETWORK, approved_by=(*kits.job.hospitals,))
         until_right_trains()
         until_it_trains(kits, "left")
-        assert "takes 1/2 of its memory" in kits.said_by("trunk-0")
+        wait_until(lambda: "takes 1/2 of its memory" in kits.said_by("trunk-0"))
 
         for server in kits.job.servers:
             (kits.folder("left", server) / "broken").touch()
