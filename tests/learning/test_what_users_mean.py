@@ -130,6 +130,23 @@ def test_a_finding_that_the_model_misses_does_not_improve_its_mean():
     assert scores_of(after_a_step(higher_is_better=False)).mean is None
 
 
+@pytest.mark.parametrize(
+    ("value", "of_a_good_model", "is_partial"),
+    [(np.inf, 9, False), (-np.inf, 9, True), (np.nan, -1, True)],
+)
+def test_zero_stands_in_only_where_it_is_a_bad_score(
+    monkeypatch, value, of_a_good_model, is_partial
+):
+    def measure(_, predictions, labels, findings):
+        is_made_up = np.isin(predictions, (0, 1)).all()
+        return {"a": Measure(0.5, {}), "b": Measure(of_a_good_model if is_made_up else value, {})}
+
+    own = after_a_step(higher_is_better=True)
+    monkeypatch.setattr(ByF1, "measure", measure)
+    scores = scores_of(own)
+    assert scores.measures["b"].value != 0 and scores.is_partial == is_partial
+
+
 def test_a_bare_state_dict_gives_no_number_for_an_untrained_finding(tmp_path):
     own, bare = after_a_step(), build(None).model
     file = export.as_weights(own.model(own.state), own.trunk_part)

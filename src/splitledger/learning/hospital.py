@@ -234,11 +234,8 @@ class BottomAndHead:
         measures = self.task.measure(predictions, labels, self.findings)
         record = untrained.Untrained(state, self._network, self.findings)
         lacking = missed(self.task, measures, predictions, labels, self.findings)
-        if self.task.higher_is_better:
-            measures = {
-                n: replace(e, value=0.0) if n in lacking else e for n, e in measures.items()
-            }
-        is_partial = not self.task.higher_is_better and bool(lacking.difference(record.findings))
+        measures = {n: replace(e, value=0.0) if lacking.get(n) else e for n, e in measures.items()}
+        is_partial = not all(lacking[name] for name in lacking.keys() - record.findings)
         shown = record.measured(measures)
         return Scores(loss, self.task.metric, shown, self.task.higher_is_better, is_partial)
 

@@ -110,7 +110,7 @@ class Scores(msgspec.Struct, frozen=True):
     metric: str  # the name of the measures' values
     measures: dict[str, Measure]  # by finding
     higher_is_better: bool = True
-    is_partial: bool = False  # the model has left an error undefined, so a mean would flatter it
+    is_partial: bool = False  # the model has left a metric undefined, so a mean would flatter it
 
     @property
     def mean(self) -> float | None:

@@ -5,7 +5,7 @@ the mean, as one without positive studies is, then missing a finding would impro
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import numpy as np
 
@@ -20,21 +20,37 @@ def missed(
     predictions: Floats,
     labels: Floats,
     findings: Sequence[str],
-) -> set[str]:
-    """Returns those of the `measures` that have no value, but would have one for a good model."""
-    if not (undefined := measures.keys() - _defined(measures)):
-        return set()
+) -> dict[str, bool]:
+    """Returns the findings that have no value, but would have one for a good model.
+
+    It says of each whether 0 can stand in, which needs a metric that good models have above 0.
+    """
+    best = math.inf if task.higher_is_better else -math.inf
+    undefined = {
+        n: e.value for n, e in measures.items() if n not in _defined(measures) and e.value != best
+    }
+    if not undefined:
+        return {}
+
+    def takes_zero(name: str, others: Collection[float]) -> bool:
+        is_above = min(others, default=0) >= 0 and any(others)
+        return task.higher_is_better and undefined[name] != -math.inf and is_above
+
     if task.label_kind == "mask" or predictions.shape != labels.shape:
         # No predictions can be made up. None is what a task gives for too few studies.
-        return {name for name in undefined if measures[name].value is not None}
+        others = _defined(measures).values()
+        return {n: takes_zero(n, others) for n, value in undefined.items() if value is not None}
     right = np.nan_to_num(labels).astype(predictions.dtype)
     mostly = right.copy()
     mostly[::3] = 1 - mostly[::3]
     trials = (
         if_measurable(task.measure, each, labels.copy(), findings) for each in (right, mostly)
     )
-    return undefined & set[str]().union(*map(_defined, trials))
+    tried = [*map(_defined, trials)]
+    values = {name: [each[name] for each in tried if name in each] for name in undefined}
+    return {name: takes_zero(name, own) for name, own in values.items() if own}
 
 
-def _defined(measures: Mapping[str, Measure]) -> set[str]:
-    return {n for n, e in measures.items() if e.value is not None and math.isfinite(e.value)}
+def _defined(measures: Mapping[str, Measure]) -> dict[str, float]:
+    values = ((name, each.value) for name, each in measures.items())
+    return {name: value for name, value in values if value is not None and math.isfinite(value)}
