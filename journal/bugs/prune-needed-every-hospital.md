@@ -16,3 +16,6 @@ The latter replaces a case that expected no waiver.
 **What went wrong on the way.** On real processes, the first version named a version between two checkpoints. The servers then looked for spared rounds that had not closed, and took their
 records for damaged (`test_no_round_is_spared_that_may_not_have_closed`). The new timing also showed that a hospital could offer a withdrawal just before its mirror restored it.
 If that entry lands late, it holds pruning back until the hospital waives again. The hospital now gives its mirror a moment first.
+
+An independent reading of this fix found that a hospital could give its mirror up while `prune` waited for it. The command now looks again before each proposal
+(`test_prune_stops_for_a_hospital_that_gives_its_mirror_up_meanwhile`). The log itself does not check consent, so a `Join` can still overtake a proposal that is on its way.

@@ -10,8 +10,8 @@ from splitledger.hospital import rewinds
 
 @pytest.mark.parametrize("count", [1, 2])
 @pytest.mark.parametrize("is_state_old", [False, True])
-@pytest.mark.parametrize("is_history_old", [False, True])
-def test_a_history_goes_by_its_own_count(tmp_path, is_history_old, is_state_old, count) -> None:
+@pytest.mark.parametrize("restored", ["", "in its place", "over it"])
+def test_a_history_goes_by_its_own_count(tmp_path, restored, is_state_old, count) -> None:
     history, backup = tmp_path / "history" / "mercy.jsonl", tmp_path / "backup"
     config = mock.Mock(state=tmp_path / "state", credentials=tmp_path, history_path=history)
     history.parent.mkdir(), config.state.mkdir()
@@ -22,8 +22,9 @@ def test_a_history_goes_by_its_own_count(tmp_path, is_history_old, is_state_old,
     with mock.patch.object(rewinds, "_has_missed", side_effect=[False, is_state_old]):
         rewinds.set_lost_time_aside(config, [])
         history.write_text("true")
-        if is_history_old:
+        if restored == "in its place":
             shutil.rmtree(history.parent)
-            backup.rename(history.parent)
+        if restored:
+            shutil.copytree(backup, history.parent, dirs_exist_ok=True)
         rewinds.set_lost_time_aside(config, [])
-    assert history.exists() != is_history_old
+    assert history.exists() != bool(restored)

@@ -9,11 +9,14 @@ from msgspec.structs import replace
 
 from splitledger.config.job import Disks, Job
 from splitledger.config.training import Training
+from splitledger.errors import FatalError
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.rebuilding import Recomputer
 from splitledger.hospital.snapshots import OwnParts
+from splitledger.operations import orders
 from splitledger.protocol.entries import Mark, Pause, Prune, Retire, Stop, encode
 from tests.simulation.machines import Alliance, Machine
+from tests.simulation.outsiders import Operator
 from tests.simulation.test_recoveries import run_for
 from tests.simulation.test_snapshot_losses import serving
 
@@ -340,3 +343,22 @@ def test_an_old_part_is_checked_and_mended_once_the_hospital_has_joined(monkeypa
         assert [each for each, incarnation in checked.items() if incarnation == 1] == [
             *range(4, 12)
         ]
+
+
+def test_prune_stops_for_a_hospital_that_gives_its_mirror_up_meanwhile(monkeypatch) -> None:
+    async def prune(connection) -> None:
+        with pytest.raises(FatalError, match="Nothing was pruned"):
+            await orders.prune(connection, 0)
+
+    with training(BY_HAND) as (alliance, hospital):
+        hospital.mirror.failing += 1
+        order(alliance, Pause(0))
+        order(alliance, Mark(0))
+        (operator := Operator(alliance)).is_calm = True
+        operator._begin(operator._give(prune))
+        run_for(alliance, 1)
+        monkeypatch.setattr("tests.simulation.machines.FakeMirror", lambda *_: None)
+        restart(hospital)
+        run_for(alliance, 5)
+        replay = alliance.oracle.replay
+        assert replay.sites[SITE].mirrored is None and not replay.pruned

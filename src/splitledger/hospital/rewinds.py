@@ -73,18 +73,27 @@ def set_lost_time_aside(config: NodeConfig, in_mirror: Sequence[str]) -> None:
 
 
 def _bring_history_to(config: NodeConfig, rewinds: int) -> None:
-    """If the history's own count is lost, each history that was set aside shows one `rewind`."""
-    history, count = config.history_path, b"%d" % rewinds
-    path = progress_path(history).with_suffix(f".{REWINDS}")
-    if (own := read_line(path)) == count:
-        return
-    earlier = (folder / history.name for folder in files_in(history.parent, f"{ASIDE}-*"))
-    if int(own or sum(map(Path.exists, earlier))) < rewinds:
+    """If the history's own count is lost, each history that was set aside shows one `rewind`.
+
+    A backup that is unpacked over the kit leaves the count, but begins as such a history does.
+    """
+    history = config.history_path
+    own = int(read_line(path := progress_path(history).with_suffix(f".{REWINDS}")) or 0)
+    folders = files_in(history.parent, f"{ASIDE}-*")
+    earlier = [line for folder in folders if (line := _first_line(folder / history.name))]
+    if (own or len(earlier)) < rewinds or _first_line(history) in earlier:
         for aside in set_history_aside(config):
             log.warning("its history is from before `rewind`, and has been moved to %s", aside)
-    if int(own or 0) < rewinds:
+    if own < rewinds:
         make_folder(history.parent)
-        write_durably(path, with_checksum(count))
+        write_durably(path, with_checksum(b"%d" % rewinds))
+
+
+def _first_line(history: Path) -> bytes:
+    """It has the time of day, so no two histories share it."""
+    with contextlib.suppress(FileNotFoundError), history.open("rb") as lines:
+        return lines.readline()
+    return b""
 
 
 def _has_missed(state: Path, rewinds: int) -> bool:

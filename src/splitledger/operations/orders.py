@@ -302,7 +302,7 @@ async def prune(operator: Operator, number: int) -> Status:
     status = await operator.newest()
     through = status.snapshots[: number + 1]
     if all(each.complete for each in through) and through[-1].oldest_read > status.pruned:
-        return await _prune_all(operator, number)
+        return await _prune_all(operator, number, status.yet_to_consent(number))
     return await _prune_around(operator, number)
 
 
@@ -319,8 +319,15 @@ async def _prune_around(operator: Operator, number: int) -> Status:
         await asyncio.sleep(RETRY_S)
 
 
-async def _prune_all(operator: Operator, number: int) -> Status:
-    """Waits a while for the hospitals' mirrors, as the log ignores the entry until then."""
+async def _prune_all(operator: Operator, number: int, accepted: list[str]) -> Status:
+    """Waits a while for the hospitals' mirrors, as the log ignores the entry until then.
+
+    The caller has `accepted` that some have no mirror. Another may give its own up meanwhile.
+    """
+
+    def awaited(now: Status) -> list[str]:
+        unwilling = now.yet_to_consent(number) if number < len(now.snapshots) else []
+        return [*not_mirrored_by(now, number), *(it for it in unwilling if it not in accepted)]
 
     def is_pruned(now: Status) -> bool:
         return number < len(now.snapshots) and now.pruned >= now.snapshots[number].oldest_read
@@ -328,14 +335,14 @@ async def _prune_all(operator: Operator, number: int) -> Status:
     until_s = now_s() + MIRRORS_PATIENCE_S
     while True:
         after = await operator.propose(
-            Prune(number), lambda now: is_pruned(now) or bool(not_mirrored_by(now, number))
+            Prune(number), lambda now: is_pruned(now) or bool(awaited(now))
         )
         if is_pruned(after):
             return after
         if now_s() > until_s:
             raise FatalError(
                 f"Nothing was pruned, because the mirrors of these hospitals may lack snapshot "
-                f"{number}: {', '.join(not_mirrored_by(after, number))}. Have each hospital repair "
+                f"{number}: {', '.join(awaited(after))}. Have each hospital repair "
                 "its mirror and start its node, and run this command again. If a hospital stays "
                 "away, take another snapshot and give its number to `--snapshot`."
             )
