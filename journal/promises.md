@@ -595,3 +595,11 @@ The first plays of the new scenarios failed by these mistakes of ours:
 | privacy, jobs, runbook, glossary | A job does not end without a hospital that has merely stopped. `retry` cannot continue a cancelled job with a final snapshot. `admit` is for the first job only. After pruning, a rebuild needs the mirror. |
 
 In the last three rows, two pages contradicted each other, and the weaker sentence was the true one.
+
+We looked again at three sentences of the last row, and left the code as it is:
+
+- To end a job without a hospital that has stopped is to retire that hospital for good, and a hospital may stop to reboot. The others do train
+  on, and the job gives up its turn. `decline` and `retire_after_s` end it.
+- A final snapshot is what hospitals seal and later jobs start from. To train on after it would need a log with several ends, which is a new
+  feature. `cancel --help` says that it is final, and `[start]` continues from the weights.
+- A later job's hospitals are part of the plan that each site has approved. To admit another would change that plan.

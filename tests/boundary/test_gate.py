@@ -20,6 +20,7 @@ from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import Disks
 from splitledger.config.network import NetworkChoice
 from splitledger.config.node import NodeConfig
+from splitledger.config.own_settings import add_mark
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.console.terminal.jobs import in_full
@@ -430,3 +431,11 @@ def test_egress_cannot_check_a_removed_job_whose_folder_is_deleted(site: Site, m
     monkeypatch.setattr("splitledger.audit.egress.removed_runs", lambda _: {job.run})
     summary = summarise_all(site.kit.root, None)[SITE]
     assert not summary.problems and job.run in summary.unchecked[-1]
+
+
+def test_the_mark_keeps_a_node_file_readable_as_notepad_saves_it(site: Site) -> None:
+    config = replace(read_toml(path := site.kit.node_file(SITE), NodeConfig), own_mark=None)
+    path.write_text(as_toml(config).decode(), "utf-8-sig", newline="\r\n")
+    path.chmod(0o640)
+    add_mark(path, config)
+    assert read_toml(path, NodeConfig).own_mark and path.stat().st_mode & 0o777 == 0o640

@@ -150,9 +150,8 @@ def test_a_hospital_asks_the_log_what_it_lacks_and_then_rebuilds(node, processes
         make_folder((history := node.copy.config.history_path).parent)
         history.touch()
         duty = site._keeping(job)._replace(is_closed=True)
-        asks = [] if ending == "declined" else ["--asks"]
-        assert site._arguments(duty) == ["--unfinished", *asks]
-        if asks:
+        assert site._arguments(duty) == ["--unfinished", "--asks"]
+        if ending != "declined":
             processes.side_effect = Outcome("lost part", 1), Outcome("done")
             assert (await site._run_once(duty)).kind == "done"
             assert "--rebuilds" in processes.call_args.args
@@ -345,3 +344,16 @@ def test_a_process_that_ends_for_a_new_total_has_not_failed(node, processes, mon
     processes.side_effect, totals = end_for_each_new_total, [6, 5, 4]
     monkeypatch.setattr(sites, "policy_of", lambda _: Policy(max_total_label_epsilon=totals[-1]))
     assert asyncio.run(node.as_site()._run_once(duties.Duty(node.first, 0))).kind == "done"
+
+
+def test_a_hospital_that_has_declined_asks_only_how_its_last_steps_ended(node, monkeypatch):
+    monkeypatch.setattr(aftermath, "_tell_outcomes", told := mock.AsyncMock(return_value=None))
+    monkeypatch.setattr(aftermath, "_read_feed", mock.AsyncMock(side_effect=AssertionError))
+
+    @played
+    async def _():
+        await node.answers(node.copy.queue.first, "declined")
+        make_folder((history := node.copy.config.history_path).parent)
+        history.touch()
+        await aftermath.ask_the_log(node.copy.config)
+        told.assert_awaited_once()

@@ -30,7 +30,7 @@ class _Note(msgspec.Struct):
 def add_mark(path: Path, node: "NodeConfig") -> None:
     if node.own_mark is None:
         line = f'own_mark = "{secrets.token_hex(8)}"  # shows that this file is ours: tell nobody\n'
-        write_whole(path, line.encode() + path.read_bytes())
+        write_whole(path, (line + path.read_bytes().decode("utf-8-sig")).encode())
 
 
 def begin_noting(path: Path, node: "NodeConfig") -> None:

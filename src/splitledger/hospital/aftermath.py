@@ -16,6 +16,7 @@ from splitledger.config.timing import ANSWER_S, QUEUE_PATIENCE_S
 from splitledger.errors import FatalError, LostPartError
 from splitledger.hospital.boundary import Outlet
 from splitledger.hospital.egress import EgressFile
+from splitledger.hospital.gate import has_declined
 from splitledger.hospital.history import History, caught_up
 from splitledger.hospital.history_file import HistoryFile, HistoryWriter, progress_path
 from splitledger.hospital.home import differs_at
@@ -39,7 +40,8 @@ def mend_history(config: NodeConfig) -> None:
 async def ask_the_log(config: NodeConfig) -> None:
     """Completes the history. Raises `LostPartError` if the log has a part that the disk lacks."""
     read = _tell_outcomes if _has_history(config) else _read_feed
-    if lost := _lost(config, await read(config)):
+    items = await read(config)
+    if not has_declined(config) and (lost := _lost(config, items)):
         raise LostPartError(
             f"This hospital lacks its part of these snapshots: {', '.join(map(str, lost))}. It "
             "will compute them again."

@@ -382,8 +382,8 @@ class Site(Node):
 
     def _questions_about(self, job: Queued) -> list[str]:
         """Only the log knows whether an empty folder has lost anything."""
-        may_have_trained = job.saved or lay_out(self._copy, job).history_path.exists()
-        if job.is_removed or self._name in job.declined or not may_have_trained:
+        may_rebuild = job.saved and self._name not in job.declined
+        if job.is_removed or not (may_rebuild or lay_out(self._copy, job).history_path.exists()):
             return []
         return [] if job.run in self._unasked else ["--asks"]
 
