@@ -14,7 +14,7 @@ If another server lost that link, it kept taking steps, and each was refused.
 coordinator's link about 2.5 s after the first cut. But these hospitals had gaps of up to 4.3 s between the cuts too. After a cut they found healthy
 servers silent for `silence_s`, and dialled anew, presumably because their own links were crowded. With links of 2 Mbit/s, the four cuts cost 2, 3, 3 and 1 s.
 We tried giving the hospital's feed the longer patience that a step has on a thin link. The gaps were then 5, 5, 5 and 6 s, so we did not keep that.
-No test shows this, as a hospital's link has no queue in the simulator.
+In the simulator, such hospitals have gaps of 3.5 to 4.7 s without a cut, and 4.8 to 6 s with one. That case of `tests/simulation/test_thin_servers.py` is expected to fail.
 
 **Test.** `test_any_one_cut_link_costs_little` in `tests/simulation/test_cut_links.py`, and `tests/contracts/test_tunnels.py`.
 

@@ -6,6 +6,7 @@ network does at 1 Mbit/s, and all that cross the thin link in one direction shar
 
 import asyncio
 import collections
+from collections.abc import Collection
 
 import pytest
 
@@ -13,7 +14,15 @@ from splitledger.config.job import Job
 from tests.simulation.network import End
 from tests.simulation.run import STALL_COST_S
 from tests.simulation.test_crowding import longest_gap_s
-from tests.simulation.test_cut_links import require_little_cost, speed, training
+from tests.simulation.test_cut_links import (
+    PROMISED_GAP_S,
+    between,
+    cut,
+    gap_s,
+    require_little_cost,
+    speed,
+    training,
+)
 from tests.simulation.test_slow_nodes import KEPT
 from tests.simulation.test_slow_sites import STUDIES, all_but_the_first, slowed
 
@@ -59,20 +68,34 @@ def test_a_server_that_only_computes_slowly_costs_little_from_the_fifth_second()
 LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the coordinator is found late")
 
 
-@pytest.mark.parametrize("thin", ["0", "23", pytest.param("01", marks=LATE)])
-def test_thin_links_cost_little_though_heartbeats_queue_behind_payloads(monkeypatch, thin) -> None:
-    names, free_s = {f"trunk-{number}" for number in thin}, collections.defaultdict(float)
+def make_thin(monkeypatch, names: Collection[str], from_s: float, mbit_s: float = 1) -> None:
+    """Makes every frame to or from these nodes queue behind the payloads that were sent before."""
+    free_s = collections.defaultdict[tuple[int, str], float](float)
 
     def post(end: End, frame) -> None:
-        at_s, ends = world.now_s, (end.process.name, end.peer)
-        took_s = CUT_S if "hospital" in "".join(ends) else WEIGHTS_S
+        world, ends = end._world, (end.process.name, end.peer)
+        at_s, took_s = world.now_s, (CUT_S if "hospital" in "".join(ends) else WEIGHTS_S) / mbit_s
         for way in enumerate(ends):
-            if way[1] in names and world.now_s > thin_from_s:
+            if way[1] in names and world.now_s > from_s:
                 at_s = free_s[way] = max(at_s, free_s[way]) + took_s * bool(frame and frame[1])
         end._outbox.append(frame)
         world.after(at_s - world.now_s + end._delay_s(), end._deliver)
 
+    monkeypatch.setattr(End, "_post", post)
+
+
+@pytest.mark.parametrize("thin", ["0", "23", pytest.param("01", marks=LATE)])
+def test_thin_links_cost_little_though_heartbeats_queue_behind_payloads(monkeypatch, thin) -> None:
     with training("aabbcc", studies=(320_000,) * 3) as alliance:
-        world, thin_from_s = alliance.world, alliance.world.now_s + 5
-        monkeypatch.setattr(End, "_post", post)
+        make_thin(monkeypatch, [f"trunk-{number}" for number in thin], alliance.world.now_s + 5)
         require_little_cost(alliance, [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the detour adds to its usual gap")
+def test_a_cut_between_two_zones_costs_little_at_hospitals_on_thin_links(monkeypatch) -> None:
+    with training("aab", in_flight=4) as alliance:
+        make_thin(monkeypatch, [each.name for each in alliance.hospitals], 0, mbit_s=0.4)
+        speed(alliance, 10)
+        cut(alliance, between(["trunk-0"], ["trunk-2"]))
+        cut_s = alliance.world.now_s
+        assert gap_s(alliance, cut_s - 3, cut_s + 15) <= PROMISED_GAP_S
