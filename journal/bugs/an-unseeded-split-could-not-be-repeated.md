@@ -11,7 +11,8 @@ itself again with `PYTHONHASHSEED=0`, unless the user has set that. For every ot
 the `Dataset` before a new job first trains. The job is refused if their lengths, or any of eight pictures of each, differ.
 
 The next tester broke both parts. The usual `seed_everything()` sets `PYTHONHASHSEED`, which the hospitals of `run` then inherited. And the forked process
-waited for ever for the idle workers of joblib. Children now get the seed by a variable of our own, and the fork ends its workers.
+waited for ever for the idle workers of joblib. Children now get the seed by a variable of our own, and the fork ends its workers. `splitledger.train` passes on only a seed that
+the script itself was started with. The fork also has a temporary folder of its own, as it had left unpacked scans behind.
 
 **Test.** `test_a_function_that_shuffles_gives_the_same_studies_every_time` and the next two in `tests/scans/test_users_datasets.py`.
 

@@ -9,6 +9,7 @@ import signal
 import sqlite3
 import subprocess
 import sys
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -18,10 +19,10 @@ import numpy as np
 import pytest
 import torch
 from PIL import Image
-from torch.utils.data import random_split
+from torch.utils.data import ConcatDataset, Dataset, random_split
 
 from splitledger import Classes, Findings
-from splitledger.cli.calls import _plain
+from splitledger.cli.calls import _plain, evaluate
 from splitledger.config.job import Data, Job
 from splitledger.config.scans import Scans
 from splitledger.config.versions import NEWEST
@@ -84,13 +85,16 @@ def unseeded(hospital: str) -> list:
 
 def seeded_once(hospital: str) -> list:
     multiprocessing.get_context("fork").Process(target=signal.pause).start()  # an idle worker
+    tempfile.mkdtemp()
     return drawn(CHANCE)
 
 
-def test_a_function_that_differs_in_every_process_is_refused_before_it_trains(monkeypatch) -> None:
+def test_a_function_that_differs_in_every_process_is_refused_at_once(monkeypatch, tmp_path) -> None:
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
     monkeypatch.setattr(sources, "_after_import", {})
     wanted = Wanted(["mass"], Findings(), (1, 8, 8))
     require_repeatable(Scans(dataset=f"{__name__}:seeded_once"), "", wanted)
+    assert not any(tmp_path.iterdir())
     with pytest.raises(BadInputError, match="other studies each time"):
         OwnStudies(Job(studies=(8,)), "hospital-0", Scans(dataset=f"{__name__}:unseeded"), wanted)
 
@@ -118,6 +122,13 @@ def test_a_set_has_the_same_order_in_every_command() -> None:
     assert orders == orders[:1] * 3 != []
 
 
+def test_a_script_that_seeds_everything_changes_no_commands_sets(monkeypatch) -> None:
+    monkeypatch.setenv("PYTHONHASHSEED", "4242")
+    with mock.patch("subprocess.Popen", side_effect=EOFError) as start, pytest.raises(EOFError):
+        evaluate("run")
+    assert start.call_args.kwargs["env"]["PYTHONHASHSEED"] != "4242"
+
+
 class Relative:
     """Goes to its folder, and reads by relative paths."""
 
@@ -139,7 +150,7 @@ def test_a_dataset_changes_only_its_own_working_folder(tmp_path: Path, monkeypat
     assert dataset[0] == "pixels" and Path.cwd() == tmp_path.parent
 
 
-class Folders(list):
+class Folders(list, Dataset):
     """Numbers its classes by the alphabet, as torchvision's `ImageFolder` does."""
 
     def __init__(self) -> None:
@@ -148,7 +159,7 @@ class Folders(list):
 
 
 def folders(hospital: str) -> list:
-    return random_split(Folders(), [2, 2])
+    return random_split(ConcatDataset([Folders()]), [2, 2])
 
 
 def test_classes_that_a_dataset_numbers_otherwise_than_the_job_are_refused() -> None:

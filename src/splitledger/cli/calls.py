@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import psutil
 
 from splitledger.config.folder import RunFolder
 from splitledger.errors import BadInputError, FatalError
@@ -174,6 +175,8 @@ def _run(arguments: list[Any], output: int | None = None) -> None:
     said: list[str] = []  # the error, with which a command ends
     # A notebook sets this, which would have the progress bar redrawn as on a terminal.
     plain = {name: value for name, value in os.environ.items() if name != "FORCE_COLOR"}
+    # The script's `seed_everything()` must not make this command differ from one in the shell.
+    plain["PYTHONHASHSEED"] = psutil.Process().environ().get("PYTHONHASHSEED", "")
     with subprocess.Popen(command, stdout=out, stderr=errors, text=True, env=plain) as process:
         try:
             for line in process.stdout or process.stderr or ():

@@ -11,7 +11,7 @@ import functools
 import math
 import re
 import unicodedata
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -92,10 +92,10 @@ class Names:
         named = set(map(plain, self._met))
         return [finding for finding in self._findings if named and plain(finding) not in named]
 
-    def require_same_numbers(self, origin: str, own: Mapping[object, object]) -> None:
+    def require_same_numbers(self, origin: str, own: Sequence[tuple[object, object]]) -> None:
         """Refuses a `Dataset` that has its `own` numbers for the classes that the job names."""
         of_the_job = {plain(finding): number for number, finding in enumerate(self._findings)}
-        for name, number in own.items():
+        for name, number in own:
             if (wanted := of_the_job.get(plain(str(name)), number)) != number:
                 raise BadInputError(
                     f"{origin}: it numbers the class `{name}` {number}, and the job numbers it "

@@ -4,6 +4,7 @@ import contextlib
 import io
 import multiprocessing
 import os
+import tempfile
 
 import psutil
 
@@ -38,6 +39,7 @@ def _sample_in_a_fork(scans: Scans, hospital: str, wanted: Wanted) -> object:
     def answer() -> None:
         try:
             follow_parent()
+            tempfile.tempdir = scratch  # as this process cleans nothing up
             answering.send(_sample(scans, hospital, wanted.shape, wanted.packing.views))
         finally:  # an orderly exit would wait for any idle workers of the `Dataset`'s
             for worker in psutil.Process().children(recursive=True):
@@ -45,7 +47,7 @@ def _sample_in_a_fork(scans: Scans, hospital: str, wanted: Wanted) -> object:
                     worker.kill()
             os._exit(0)
 
-    with answers:
+    with answers, tempfile.TemporaryDirectory() as scratch:
         with answering:
             (child := fork.Process(target=answer)).start()
         child.join()  # the answer is small enough to wait in the pipe

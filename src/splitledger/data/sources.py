@@ -487,16 +487,8 @@ class _AtHome:
         self._threads.own = dataset
 
     @property
-    def class_numbers(self) -> Mapping[object, object]:
-        """As torchvision's `ImageFolder` tells them, also from inside a `Subset`."""
-        from torch.utils.data import Subset
-
-        whole = self._dataset
-        while isinstance(whole, Subset):
-            whole = whole.dataset
-        told = getattr(whole, "class_to_idx", None)
-        is_true = isinstance(told, Mapping) and not getattr(whole, "target_transform", None)
-        return whole.class_to_idx if is_true else {}
+    def class_numbers(self) -> list[tuple[object, object]]:
+        return [*_class_numbers(self._dataset, set())]
 
     def __len__(self) -> int:
         with _at_home(self._folder):
@@ -511,6 +503,22 @@ class _AtHome:
                     raise_if_passing(error)
                 self._threads.own = self._make()[self._side]
             return self._threads.own[index]
+
+
+def _class_numbers(dataset: Any, seen: set[int]) -> Iterator[tuple[object, object]]:
+    """As torchvision's `ImageFolder` tells them, also from inside any `Dataset` that holds one."""
+    from torch.utils.data import Dataset
+
+    seen.add(id(dataset))
+    told = getattr(dataset, "class_to_idx", None)
+    if isinstance(told, Mapping) and not getattr(dataset, "target_transform", None):
+        yield from told.items()
+    for held in getattr(dataset, "__dict__", {}).values():
+        for inner in (
+            held if isinstance(held, list | tuple) and not isinstance(held, Dataset) else [held]
+        ):
+            if isinstance(inner, Dataset) and id(inner) not in seen:
+                yield from _class_numbers(inner, seen)
 
 
 def scan_of(dataset: Any, index: int, shape: Shape) -> Floats:
