@@ -11,5 +11,5 @@ differs afterwards that the loss reaches through attributes, containers, closure
 
 **Test.** `tests/learning/test_what_users_mean.py`.
 
-**Cost.** A loss that only counts or adds up for a log is refused too, as such a `forward` is. A list that only grows is accepted,
-so a loss that goes by such a list's length, or by an iterator, is not caught.
+**Cost.** A loss that only counts or adds up for a log is refused too, as such a `forward` is. A list that grows is accepted if the
+loss gives the same with 100,000 more items in it. A count inside an iterator is not caught.

@@ -180,11 +180,20 @@ def build_counting(setting, where):
         kept["log"].append(loss.item())
         return loss
 
+    def by_a_history(logits, labels):
+        kept.setdefault("all calls", []).append(None)
+        return (logits - labels).square().mean() * (1 + (len(kept["all calls"]) > 999))
+
+    def on_itself(logits, labels):
+        on_itself.calls = getattr(on_itself, "calls", 0) + 1
+        return (logits - labels).square().mean() * (1 + (on_itself.calls > 999))
+
     losses = {"number": WarmingUp(0), "tensor": WarmingUp(torch.tensor(0)), "closure": in_a_closure}
+    losses |= {"history": by_a_history, "function": on_itself}
     return dataclasses.replace(build(setting), loss=losses.get(where, logging))
 
 
-@pytest.mark.parametrize("where", ["number", "tensor", "closure", "nowhere"])
+@pytest.mark.parametrize("where", ["number", "tensor", "closure", "history", "function", "nowhere"])
 def test_a_loss_may_not_count_its_calls(where):
     refusal = pytest.raises(BadInputError, match=r"the loss changes `.*calls")
     with contextlib.nullcontext() if where == "nowhere" else refusal:

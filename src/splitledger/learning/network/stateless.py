@@ -28,6 +28,7 @@ from splitledger.learning.tensors import tensors_of
 from splitledger.protocol.steps import digest
 
 _FAR = 1000.0
+_MANY_CALLS = 100_000
 _DEEPEST = 8  # steps from a loss to what it holds
 
 
@@ -88,15 +89,29 @@ def kept_by_forward(build: Callable[[], SplitNetwork], scans: Tensor) -> str | N
 
 
 def kept_by_loss(loss: Loss, outputs: Tensor, labels: Tensor) -> str | None:
-    """Names a number or a tensor of the loss that depends on more than its last call."""
+    """Names a number, a tensor or a list by which the loss remembers more than its last call."""
 
-    def after_a_call(own_labels: Tensor) -> dict[str, object]:
+    def call(own_labels: Tensor) -> Tensor:
         with KeyedDraws("stateless"):
-            loss(outputs.detach().requires_grad_().clone(), own_labels.clone())
-        return dict(_numbers_in(loss, "", {}))
+            return loss(outputs.detach().requires_grad_().clone(), own_labels.clone())
 
-    first, _, again = map(after_a_call, (labels, labels.roll(1, 0), labels))
-    return next((name[1:] for name in first if again.get(name, first[name]) != first[name]), None)
+    call(labels)
+    seen: dict[int, object] = {}
+    first = dict(_numbers_in(loss, "", seen))
+    lengths = [(each, len(each)) for each in seen.values() if isinstance(each, list)]
+    call(labels.roll(1, 0))
+    value, again = call(labels), dict(_numbers_in(loss, "", {}))
+    numbers = (name for name, each in first.items() if not isinstance(each, list))
+    if changed := [name for name in numbers if again.get(name, first[name]) != first[name]]:
+        return changed[0][1:]
+    # A list that grows is harmless if it is only a log, so the loss is tried with a long one.
+    for grown, length in [(each, len(each)) for each, before in lengths if len(each) > before]:
+        grown += grown[-1:] * _MANY_CALLS
+        later = call(labels)
+        del grown[length:]
+        if not _is_close(value, later):
+            return next(name[1:] for name, each in again.items() if each is grown)
+    return None
 
 
 def _numbers_in(thing: object, name: str, seen: dict[int, object]) -> Iterator[tuple[str, object]]:
@@ -105,6 +120,8 @@ def _numbers_in(thing: object, name: str, seen: dict[int, object]) -> Iterator[t
         yield name, _digest(thing) if isinstance(thing, Tensor) else repr(thing)
     elif id(thing) not in seen and name.count(".") < _DEEPEST:
         seen[id(thing)] = thing
+        if isinstance(thing, list):
+            yield name, thing
         for key, inner in _held_by(thing).items():
             yield from _numbers_in(inner, f"{name}.{key}", seen)
 
@@ -122,7 +139,11 @@ def _held_by(thing: object) -> dict[Any, object]:
         case FunctionType():
             with contextlib.suppress(ValueError):  # a cell is empty
                 found = inspect.getclosurevars(thing)
-                return {**found.nonlocals, **(found.globals if _is_users(thing) else {})}
+                return {
+                    **found.nonlocals,
+                    **(found.globals if _is_users(thing) else {}),
+                    **vars(thing),
+                }
         case nn.Module() | Task():
             own = vars(type(thing)) if _is_users(type(thing)) else {}
             return {**own, **vars(thing)}
