@@ -23,6 +23,8 @@ waiting can, so the job waits and `status` says what to do. We thought through t
 | A connection from a public address has crossed the link. | All others, if the campus has public addresses. |
 | Hospitals that fell silent at different times were not cut off together. | All others, if a hospital beside the servers restarts during the cut. |
 
+A majority that was stopped counts as silent too, if the coordinator has changed since and a server has restarted or is down.
+
 **Test.** In `tests/simulation/test_retiring.py`, `test_a_majority_that_left_before_the_job_is_retired_unless_it_fell_silent` and
 `test_a_majority_that_has_lost_power_is_retired`, whose case without zones is expected to fail. Also `tests/installation/test_roll.py`.
 
