@@ -111,7 +111,8 @@ class Operator:
 
         async def prune(operator: connection.Operator) -> None:
             await orders.snapshot(operator, 4.0)
-            await orders.prune(operator, orders.snapshot_to_prune_to(await operator.newest(), None))
+            number = orders.snapshot_to_prune_to(await operator.newest(), None)
+            await orders.prune(operator, number, needs_consent=False)
 
         self._begin(self._give(prune))
 

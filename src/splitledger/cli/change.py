@@ -239,10 +239,10 @@ def prune(
         if yes:
             # In the folder of a `run`, the one job file is each hospital's own.
             is_asked = folder.job().disks.prune_unmirrored
-            if not (is_asked and folder.is_on_one_machine):
+            if needs_consent := not (is_asked and folder.is_on_one_machine):
                 wait_s = MIRRORS_PATIENCE_S if is_asked else 0
                 await orders.require_consent_to_prune(operator, number, wait_s)
-            status = await orders.prune(operator, number)
+            status = await orders.prune(operator, number, needs_consent)
             print(f"Pruned. The oldest version of the trunk is now {status.pruned:,}.")
             if status.spared:
                 print(

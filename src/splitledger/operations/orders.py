@@ -298,11 +298,11 @@ async def require_consent_to_prune(operator: Operator, number: int, wait_s: floa
         await asyncio.sleep(RETRY_S)
 
 
-async def prune(operator: Operator, number: int) -> Status:
+async def prune(operator: Operator, number: int, needs_consent: bool = True) -> Status:
     status = await operator.newest()
     through = status.snapshots[: number + 1]
     if all(each.complete for each in through) and through[-1].oldest_read > status.pruned:
-        return await _prune_all(operator, number, status.yet_to_consent(number))
+        return await _prune_all(operator, number, needs_consent)
     return await _prune_around(operator, number)
 
 
@@ -319,15 +319,15 @@ async def _prune_around(operator: Operator, number: int) -> Status:
         await asyncio.sleep(RETRY_S)
 
 
-async def _prune_all(operator: Operator, number: int, accepted: list[str]) -> Status:
+async def _prune_all(operator: Operator, number: int, needs_consent: bool) -> Status:
     """Waits a while for the hospitals' mirrors, as the log ignores the entry until then.
 
-    The caller has `accepted` that some have no mirror. Another may give its own up meanwhile.
+    A hospital may give its mirror up meanwhile, and the log does not check its consent.
     """
 
     def awaited(now: Status) -> list[str]:
-        unwilling = now.yet_to_consent(number) if number < len(now.snapshots) else []
-        return [*not_mirrored_by(now, number), *(it for it in unwilling if it not in accepted)]
+        asks = needs_consent and number < len(now.snapshots)
+        return not_mirrored_by(now, number) + (now.yet_to_consent(number) if asks else [])
 
     def is_pruned(now: Status) -> bool:
         return number < len(now.snapshots) and now.pruned >= now.snapshots[number].oldest_read
