@@ -6,7 +6,7 @@
 mirror on the state disk, or one that did not exist, the job was approved, and one lost disk would have destroyed every copy of that model.
 
 **The fix.** `approve` and the automatic answer go by the hospital's note of the disk on which it last found its mirror. Reading that note cannot hang on a share.
-If the note does not show another disk, `approve` looks at the mirror once, and then refuses and names both ways out. A trial is exempt, as before.
+An independent test of this fix found that the note outlived an unmounted disk. So a look that fails is noted too, and `approve` always looks first. Its refusal names both ways out. A trial is exempt, as before.
 
 **Cost.** An enrolled hospital whose mirror shares the state disk must move the mirror, or set `has_backup`, before it approves such a job.
 

@@ -199,6 +199,12 @@ def test_a_site_needs_a_second_copy_to_approve_a_job_that_starts_from_its_model(
                 assert not consent.may_approve(copy, heir, policy)
             with tempfile.TemporaryDirectory(dir="/dev/shm") as apart:
                 copy.config = replace(copy.config, mirror=apart)
+                await commands.look_for_mirror(copy)
+                shutil.rmtree(apart)
+                with pytest.raises(BadInputError, match="or cannot be reached"):
+                    await commands.approve(copy, "another", None)
+                assert not consent.may_approve(copy, heir, policy)
+                await asyncio.to_thread(Path(apart).mkdir)
                 await commands.approve(copy, "another", None)
         else:
             policy = replace(policy, has_backup=True)

@@ -394,10 +394,10 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
 
 
 async def _require_second_copy(copy: Copy, job: Queued) -> None:
-    if job.is_over or not consent.lacks_a_copy_for(copy, job, policy := policy_of(copy)):
+    if job.is_over or not consent.started_from(copy, job) or copy.credentials.is_of_a_trial():
         return
     await look_for_mirror(copy)
-    if consent.lacks_a_copy_for(copy, job, policy):
+    if consent.lacks_a_copy_for(copy, job, policy_of(copy)):
         mirror = copy.config.mirror
         why = f" The mirror {mirror} is on the state folder's disk, or cannot be reached."
         raise BadInputError(

@@ -125,7 +125,7 @@ async def look_for_mirror(copy: Copy) -> None:
     """Notes on which disk the mirror is, if it answers. `serve` may not have used it yet."""
     with contextlib.suppress(OSError):
         async with asyncio.timeout(FAILING_APART_S):
-            if copy.config.mirror and not has_mirror_apart(copy):
+            if copy.config.mirror:
                 await mirror_of(copy, copy.config)[0].names()
 
 

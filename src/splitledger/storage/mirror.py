@@ -62,7 +62,12 @@ class MirrorDisk:
     def was_found_apart(self, root: Path) -> bool:
         """Whether it was on another disk at the last look. A share that hangs cannot delay this."""
         found = self._last_found()
-        return found.root == str(root) and found.is_apart
+        return found.root == str(root) and found.is_apart and not self._missed.exists()
+
+    @property
+    def _missed(self) -> Path:
+        """Says that the last look failed. The note must stay, to know the disk when it returns."""
+        return self._note.with_suffix(".missed")
 
     def _last_found(self) -> _Mount:
         line = read_line(self._note)
@@ -70,6 +75,17 @@ class MirrorDisk:
 
     def require_mounted(self, root: Path, to_read: bool = False) -> None:
         """Copies may be read even if the state folder has come to share their disk."""
+        is_found = False
+        try:
+            is_found = self._look(root, to_read)
+        finally:
+            with contextlib.suppress(OSError):
+                if is_found:
+                    self._missed.unlink(missing_ok=True)
+                elif self.was_found_apart(root):
+                    self._missed.touch()
+
+    def _look(self, root: Path, to_read: bool) -> bool:
         place = root.resolve()
         if place.is_relative_to(self._state):
             raise OSError(f"{root} leads into the state folder, and would be lost with it")
@@ -85,7 +101,7 @@ class MirrorDisk:
         before = self._last_found()
         if before == _Mount(now.root, now.point, True) != now:  # either disk may be the lost one
             if to_read:
-                return
+                return False
             raise OSError(
                 f"{root} is now on the disk of the state folder, so one of their disks is not "
                 f"mounted. If they share a disk on purpose, delete {self._note}"
@@ -98,6 +114,7 @@ class MirrorDisk:
             )
         if now != before and (before.root or now.is_apart or point != point.parent):
             write_durably(self._note, with_checksum(msgspec.json.encode(now)), is_shared=True)
+        return True
 
 
 def _point_of(place: Path) -> Path:
