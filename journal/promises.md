@@ -603,3 +603,43 @@ We looked again at three sentences of the last row, and left the code as it is:
 - A final snapshot is what hospitals seal and later jobs start from. To train on after it would need a log with several ends, which is a new
   feature. `cancel --help` says that it is final, and `[start]` continues from the weights.
 - A later job's hospitals are part of the plan that each site has approved. To admit another would change that plan.
+
+## The promises of the guides, with seed 1801
+
+A model that wrote none of the product played these scenarios, four to seven at once on six or seven cores of a busy computer.
+Most took 300 to 900 s of processor time, and `partitions` took 1,540 s. We have not timed `make promises` as a whole.
+
+| Commit | Verdict | Scenarios |
+|---|---|---|
+| 4b1d7e02 | Nothing broke. | `upgrade-0.2.0`, `upgrade-0.3.0`, `upgrade-queue-0.2.0`, `refusals`, `partitions`, `revoked-keys`, `queue`, `new-servers`, `newcomers`, `giving-way`, `prune-to-fit`, `shared`, `two-members`, `late-zones`, `no-ledger`, `recover-jobs`, `one-model`, `absences`, `flipped-bit`, `full-disks`, `replaced-member`, `old-consent`, `old-queue`, `old-queues`, `launcher`, `stale-job`, `lost-part`, `long-link` |
+| 4b1d7e02 | **L4 broke.** | `prune` |
+| 8d6b21b9, with the checker of b5b3eb93 | Nothing broke. | `guides` |
+| 74c25902 | Nothing broke. | `restore`, `scores`, `recover`, `newcomers`, `launcher`, `mistakes` |
+| 74c25902 | **L4 broke, by time.** | `prune-by-hand` |
+| 74c25902 | **L4 and P5 broke, by time.** | `faults` |
+| | No verdict | `cancels`, `upgrade-queue-0.3.0`, `no-consent` and `standby`, which we ended for want of time, and the other seven timed scenarios |
+
+**L4 in `prune` is a bug of the product.** One flipped bit in the index of a hospital's `records.sqlite` made the hospital restart
+1,885 times, until the checker gave up. A lookup of snapshot 3 found another row, so the hospital took the record from its mirror, and
+started again. With many snapshots, the check of that file is put off, and every restart put it off again.
+[The fix](bugs/a-damaged-index-restarted-a-hospital-for-ever.md) is 93edb9b5. `prune` has no verdict on it yet.
+
+**L4 in `prune-by-hand` is not explained.** Its fifth snapshot was not complete after 120 s, and the first four had taken 26 to 80 s. The last hospital
+was still sending its passes. Seven scenarios shared seven cores, and the load was about 180. We have not shown that the load is the cause.
+**`faults` ran out of time at the same load.** When the checker's 360 s ended, the job had saved 1,525 of the 1,653 steps of its remaining hospitals,
+and was still saving about five a second.
+
+### What is new
+
+`guides` is a new scenario, and `scores` goes on to use its model. With small checks elsewhere, 46 of the 86 rows A now have a check, most of them
+for a part of the row, which the list names. Each other row A names its test. The rows BR rest on the rows that they name, apart from BR4, which
+has a check, and eleven on speed and procedure, which no test holds.
+
+### What was wrong with the checker
+
+- The forgery `a_job_is_pruned_unasked` was no forgery in `prune-to-fit`, whose job asks for pruning. It now also removes that request.
+- The first `scores` looked for the format's number in a right refusal (A5). It now looks for `a later release`.
+- The first `guides` demanded that a shared 0.5275 be rounded down (A48). It now demands three digits, and an error of at most 0.0005.
+- That play also gave `retry` while the job was still running, which does nothing, and the job then failed (L4, P4, Q5). It now waits for the failure.
+
+The table of weaker promises above lacks L20, whose exception has grown from memory for one step to memory for one or two.
