@@ -173,6 +173,26 @@ def test_classes_that_a_dataset_numbers_otherwise_than_the_job_are_refused() -> 
             listed(*classes)
 
 
+class Wrapper(Dataset):
+    def __init__(self, hospital: str) -> None:
+        self.inner, self.renumbers = Folders(), hospital == "renumbers"
+
+    def __len__(self) -> int:
+        return len(self.inner)
+
+    def __getitem__(self, index: int) -> tuple:
+        scan, label = self.inner[index]
+        return scan, label ^ self.renumbers
+
+
+def test_a_wrapper_is_refused_only_if_it_keeps_those_numbers() -> None:
+    scans = Scans(dataset=f"{__name__}:Wrapper")
+    wanted = Wanted(("normal", "covid"), Classes(), (1, 8, 8))
+    assert len(sources.list_dataset(scans, "renumbers", wanted).studies) == 4
+    with pytest.raises(BadInputError, match="numbers the class"):
+        sources.list_dataset(scans, "keeps", wanted)
+
+
 @pytest.mark.parametrize("blank", [None, float("nan"), "<NA>", ""])
 def test_an_empty_cell_is_no_patient(blank: object) -> None:
     assert not sources._patient_of({"patient": blank}, None, 1)

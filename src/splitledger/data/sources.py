@@ -488,7 +488,8 @@ class _AtHome:
 
     @property
     def class_numbers(self) -> list[tuple[object, object]]:
-        return [*_class_numbers(self._dataset, set())]
+        with _at_home(self._folder):
+            return [*_class_numbers(self._dataset, set())]
 
     def __len__(self) -> int:
         with _at_home(self._folder):
@@ -517,8 +518,21 @@ def _class_numbers(dataset: Any, seen: set[int]) -> Iterator[tuple[object, objec
         for inner in (
             held if isinstance(held, list | tuple) and not isinstance(held, Dataset) else [held]
         ):
-            if isinstance(inner, Dataset) and id(inner) not in seen:
+            if isinstance(inner, Dataset) and id(inner) not in seen and _passes_on(dataset, inner):
                 yield from _class_numbers(inner, seen)
+
+
+def _passes_on(outer: Any, inner: Any) -> bool:
+    """Says whether a `Dataset` gives the labels of the one that it holds, and renumbers none."""
+    from torch.utils.data import ConcatDataset, Subset
+
+    if isinstance(outer, Subset | ConcatDataset):
+        return True
+    with contextlib.suppress(Exception):  # the inner one may have items of any other kind
+        places = pictures.evenly(min(_ITEMS_READ_TWICE, len(outer)), len(outer)).tolist()
+        pairs = ((_field(outer[n], "label"), _field(inner[n], "label")) for n in places)
+        return len(outer) == len(inner) and all(int(own) == int(its) for own, its in pairs)
+    return False
 
 
 def scan_of(dataset: Any, index: int, shape: Shape) -> Floats:
