@@ -12,3 +12,6 @@
 **Test.** `test_a_hospital_that_one_job_has_retired_can_begin_another` in `tests/installation/test_steward.py`.
 
 **Cost.** A `SiteReport` has a fourth word in wire 16. It tells the servers nothing that their log lacks.
+
+**Still open.** A test of this fix found a hospital whose process for the job stops before it connects, and so never hears that it is retired.
+`leave-out` frees that hospital. A server could report the retirement instead, which we have not tried. The test after the one above is expected to fail.

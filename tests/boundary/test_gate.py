@@ -439,3 +439,11 @@ def test_the_mark_keeps_a_node_file_readable_as_notepad_saves_it(site: Site) -> 
     path.chmod(0o640)
     add_mark(path, config)
     assert read_toml(path, NodeConfig).own_mark and path.stat().st_mode & 0o777 == 0o640
+
+
+def test_a_renewal_gives_a_file_the_mark_that_it_has_lost(site: Site, real: Kits) -> None:
+    has_started(site)
+    takes_the_operators_file(site, real, policy=WILLING)
+    add_mark(site.kit.node_file(SITE), load_kit(site.kit.root))
+    site.sets(looser := replace(WILLING, share_scores=True))
+    assert policy_of(site.copy) == looser

@@ -351,3 +351,17 @@ def test_a_server_without_the_ledger_keeps_no_finished_job_open(lonely, has_the_
         operator = mock.AsyncMock(**{"survey.return_value": survey})
         watch = steward._Watch(node.copy, operator, job.run)
         assert await watch._may_close(job, status) != has_the_ledger
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only its job's process would hear.")
+def test_so_can_one_that_was_retired_while_the_job_failed_there(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        await node.hears_that_first_has_finished()
+        left, later = await node.hears_that_a_job_has_begun(), await node.hears_of_an_offer()
+        await node.hears(SITE, Answer(later.run, "approved", bytes(16)))
+        await node.hears(SITE, SiteReport(left.run, left.attempt, 0, "failing"))
+        (status := training(SITE, ADMITTED)).retired = [SITE]
+        await watched(node, status)
+        assert node.copy.queue.ready == [later]

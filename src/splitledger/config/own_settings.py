@@ -29,7 +29,10 @@ class _Note(msgspec.Struct):
 
 def add_mark(path: Path, node: "NodeConfig") -> None:
     if node.own_mark is None:
-        line = f'own_mark = "{secrets.token_hex(8)}"  # shows that this file is ours: tell nobody\n'
+        mark = secrets.token_hex(8)
+        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+            mark = msgspec.json.decode(_note_path(path, node).read_bytes(), type=_Note).mark
+        line = f'own_mark = "{mark}"  # shows that this file is ours: tell nobody\n'
         write_whole(path, (line + path.read_bytes().decode("utf-8-sig")).encode())
 
 
