@@ -14,8 +14,9 @@ from PIL import Image
 from splitledger.config.scans import Scans
 from splitledger.data import sides
 from splitledger.data.images import read_scan, scans_in
+from splitledger.data.own_datasets import datasets
 from splitledger.data.own_studies import OwnStudies
-from splitledger.data.sources import Wanted, datasets
+from splitledger.data.sources import Wanted
 from splitledger.learning.network import user_code
 from splitledger.learning.tasks.findings import Findings
 from splitledger.results import predict

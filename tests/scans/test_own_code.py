@@ -21,7 +21,7 @@ from splitledger.config.network import NetworkChoice
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.crashes import in_child
-from splitledger.data.sources import datasets
+from splitledger.data.own_datasets import datasets
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning.network import approval, own_files
 from splitledger.learning.network.lacking_files import listing_files
@@ -309,7 +309,7 @@ def test_a_dataset_gets_its_own_helper_though_the_project_is_on_the_path(tmp_pat
 import os
 from splitledger.config.network import NetworkChoice
 from splitledger.config.scans import Scans
-from splitledger.data.sources import datasets
+from splitledger.data.own_datasets import datasets
 from splitledger.learning.network.user_code import load_function
 load_function(NetworkChoice(build="projects:make", path=os.environ["PYTHONPATH"]))
 print(datasets(Scans(dataset="sites:make", path="site"), "", "")[0][2][0])

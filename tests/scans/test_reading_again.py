@@ -8,7 +8,7 @@ from PIL import Image
 
 from splitledger.config.job import Data, Job
 from splitledger.config.scans import Scans
-from splitledger.data import sources
+from splitledger.data import own_datasets, sources
 from splitledger.data.own_studies import OwnStudies
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
@@ -41,7 +41,7 @@ class LaterRandom:
 def test_a_seed_in_the_module_counts_for_every_call(tmp_path):
     (tmp_path / "seeded_data.py").write_text(SEEDED)
     scans = Scans(dataset="seeded_data:studies", path=str(tmp_path))
-    first, second = ([*sources.datasets(scans, NAME, "")[0][2]] for _ in range(2))
+    first, second = ([*own_datasets.datasets(scans, NAME, "")[0][2]] for _ in range(2))
     assert first == second
 
 

@@ -26,7 +26,7 @@ from splitledger.cli.calls import _plain, evaluate
 from splitledger.config.job import Data, Job
 from splitledger.config.scans import Scans
 from splitledger.config.versions import NEWEST
-from splitledger.data import patients, sources
+from splitledger.data import own_datasets, patients, sources
 from splitledger.data.opening import open_studies
 from splitledger.data.own_studies import OwnStudies
 from splitledger.data.repeatable import require_repeatable
@@ -61,7 +61,7 @@ def split(hospital: str) -> list:
 
 
 def test_the_list_from_random_split_is_taken_for_a_pair() -> None:
-    found = sources.datasets(Scans(dataset=f"{__name__}:split"), "hospital-0", "")
+    found = own_datasets.datasets(Scans(dataset=f"{__name__}:split"), "hospital-0", "")
     assert [(is_held_out, len(each)) for _, is_held_out, each in found] == [(False, 8), (True, 2)]
 
 
@@ -71,7 +71,9 @@ def shuffled(hospital: str) -> tuple[list, ...]:
 
 def test_a_function_that_shuffles_gives_the_same_studies_every_time() -> None:
     scans = Scans(dataset=f"{__name__}:shuffled")
-    first, second = ([[*each[2]] for each in sources.datasets(scans, "", "")] for _ in range(2))
+    first, second = (
+        [[*each[2]] for each in own_datasets.datasets(scans, "", "")] for _ in range(2)
+    )
     assert first == second
 
 
@@ -91,7 +93,7 @@ def seeded_once(hospital: str) -> list:
 
 def test_a_function_that_differs_in_every_process_is_refused_at_once(monkeypatch, tmp_path) -> None:
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
-    monkeypatch.setattr(sources, "_after_import", {})
+    monkeypatch.setattr(own_datasets, "_after_import", {})
     wanted = Wanted(["mass"], Findings(), (1, 8, 8))
     require_repeatable(Scans(dataset=f"{__name__}:seeded_once"), "", wanted)
     assert not any(tmp_path.iterdir())
@@ -144,9 +146,11 @@ class Relative:
 
 def test_a_dataset_changes_only_its_own_working_folder(tmp_path: Path, monkeypatch) -> None:
     monkeypatch.chdir(tmp_path.parent)
-    monkeypatch.setattr(sources, "_working_folder", [], raising=False)
+    monkeypatch.setattr(own_datasets, "_working_folder", [])
     (tmp_path / "scan").write_text("pixels")
-    [(_, _, dataset)] = sources.datasets(Scans(dataset=f"{__name__}:Relative"), str(tmp_path), "")
+    [(_, _, dataset)] = own_datasets.datasets(
+        Scans(dataset=f"{__name__}:Relative"), str(tmp_path), ""
+    )
     assert dataset[0] == "pixels" and Path.cwd() == tmp_path.parent
 
 

@@ -9,7 +9,7 @@ import tempfile
 import psutil
 
 from splitledger.config.scans import Scans
-from splitledger.data import sources
+from splitledger.data import own_datasets, sources
 from splitledger.data.decoders import follow_parent
 from splitledger.data.pictures import evenly
 from splitledger.data.wanted import Wanted
@@ -20,7 +20,7 @@ _ITEMS_COMPARED = 8
 
 def require_repeatable(scans: Scans, hospital: str, wanted: Wanted) -> None:
     """Makes it in two other processes, as its module may draw while it is imported."""
-    if sources.has_made_a_dataset():  # whose threads and open files may not bear a fork
+    if own_datasets.has_made_a_dataset():  # whose threads and open files may not bear a fork
         return
     first = _sample_in_a_fork(scans, hospital, wanted)
     if first and _sample_in_a_fork(scans, hospital, wanted) not in (first, None):
@@ -59,7 +59,7 @@ def _sample_in_a_fork(scans: Scans, hospital: str, wanted: Wanted) -> object:
 def _sample(scans: Scans, hospital: str, shape: tuple[int, ...], views: int) -> list[object]:
     found: list[object] = []
     with contextlib.redirect_stdout(io.StringIO()):  # the listing prints it all again
-        for _, _, dataset in sources.datasets(scans, hospital, ""):
+        for _, _, dataset in own_datasets.datasets(scans, hospital, ""):
             found.append(count := len(dataset))
             for index in map(int, evenly(min(_ITEMS_COMPARED, count), count) if count else ()):
                 found.append(sources.digest_first_view(dataset[index], shape, views))

@@ -4,17 +4,11 @@ A mask is as large as a scan, so it is decoded and cached with its scan, as one 
 view of a study is decoded and cached by itself, and they are packed only when a batch is read.
 """
 
-import contextlib
 import functools
 import logging
-import os
-import random
-import threading
-import weakref
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from types import ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -25,12 +19,12 @@ from splitledger.data.decoders import Decode, decoded, raise_if_passing, why
 from splitledger.data.doubts import Doubts
 from splitledger.data.hidden_ct import Levels
 from splitledger.data.names import Names
+from splitledger.data.own_datasets import datasets, field_of
 from splitledger.data.scan_folder import Found, ScanFolder
 from splitledger.data.sheets import Row
 from splitledger.data.tables import Table
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
-from splitledger.learning.network.user_code import imported, own_modules
 from splitledger.learning.packing import Packing
 from splitledger.learning.studies import Floats, Shape
 from splitledger.learning.tasks.classes import Classes
@@ -51,11 +45,6 @@ _WHOSE_STUDY = (
     "patient, name that column in `scans.patient_column`, or give each study an ID of its own, "
     "such as its accession number."
 )
-# Several steps may read at once if the cache is gone, and a `Dataset` may share a file's position.
-_reading_an_item = threading.RLock()
-_after_import = weakref.WeakKeyDictionary[ModuleType, Callable[[], None]]()
-_working_folder: list[Path] = []  # of the `Dataset`'s code, if that has changed it
-_BySide = dict[bool | None, Any]  # each `Dataset`, by whether it is held out
 
 
 class Study(NamedTuple):
@@ -312,7 +301,7 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
                 labels, is_by_place = _labels_of(item, wanted, names, doubts)
                 study, *further = _views_in(name, dataset, index, item, wanted)
                 patient = _patient_of(item, scans.patient_column, wanted.arithmetic_of_labels)
-                given = (np.asarray(_field(item, key)).item() for key in wanted.by)
+                given = (np.asarray(field_of(item, key)).item() for key in wanted.by)
                 cells = tuple("" if each is None else str(each) for each in given)
                 study = study._replace(labels=labels, is_by_place=is_by_place, subgroups=cells)
                 study = study._replace(
@@ -335,14 +324,14 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
 
 
 def digest_first_view(item: Any, shape: Shape, views: int) -> bytes:
-    if views > 1 and isinstance(given := _field(item, "image"), list | tuple):
+    if views > 1 and isinstance(given := field_of(item, "image"), list | tuple):
         item = {"image": given[0]}
     return digest_picture(_with_four_axes(item, "image", shape))
 
 
 def _views_in(name: str, dataset: Any, index: int, item: Any, wanted: Wanted) -> list[Study]:
     """Returns an item's views, without labels. It has several if its image is a list."""
-    if wanted.packing.views == 1 or not isinstance(given := _field(item, "image"), list | tuple):
+    if wanted.packing.views == 1 or not isinstance(given := field_of(item, "image"), list | tuple):
         return [_view_in(name, dataset, index, item, wanted)]
     if not 1 <= len(given) <= wanted.packing.views:
         raise BadInputError(f"it has {len(given)} views. Give 1 to {wanted.packing.views}.")
@@ -377,162 +366,15 @@ class _OneView:
     place: int
 
     def __getitem__(self, index: int) -> dict[str, Any]:
-        return {"image": _field(self.dataset[index], "image")[self.place]}
+        return {"image": field_of(self.dataset[index], "image")[self.place]}
 
 
 def _variables(item: Any, wanted: Wanted, doubts: Doubts) -> tuple[float, ...]:
-    given = {name: np.asarray(_field(item, name)).item() for name in wanted.packing.variables}
+    given = {name: np.asarray(field_of(item, name)).item() for name in wanted.packing.variables}
     try:
         return variables.values_of(wanted.packing, given, wanted.arithmetic, doubts=doubts)
     except ValueError as error:
         raise BadInputError(str(error)) from None
-
-
-def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool | None, Any]]:
-    """Each comes after what its items are called, and whether they are held out."""
-    try:
-        make = functools.partial(_made, scans, hospital)
-        found = [
-            ("held-out item" if side else "item", side, _AtHome(dataset, scans.path, make, side))
-            for side, dataset in make().items()
-        ]
-        for _, _, dataset in found:
-            len(dataset)  # one without a length fails here, where the fix is said
-        return found
-    except Exception as error:
-        raise_if_passing(error)
-        raise BadInputError(
-            f"{origin}: {why(error)}. Install the module, or name its folder in `scans.path`. The "
-            "function must take the hospital's name, and return a `Dataset` with a length, or two: "
-            "one to train on and one to hold out."
-        ) from error
-
-
-def has_made_a_dataset() -> bool:
-    return bool(_after_import)
-
-
-def _made(scans: Scans, hospital: str) -> _BySide:
-    module, _, function = str(scans.dataset).partition(":")
-    with _at_home(scans.path), _seeded():
-        # A module may seed or draw as it is imported, which only a process's first call sees.
-        code = imported(module, scans.path)
-        _after_import.setdefault(code, _generators_now())()
-        made = getattr(code, function)(hospital)
-    if isinstance(made, tuple) or _is_a_list_of_two(made):
-        training, held_out = made
-        return {False: training, True: held_out}
-    return {None: made}
-
-
-@contextlib.contextmanager
-def _at_home(folder: str | None) -> Iterator[None]:
-    """Runs a `Dataset`'s code, whose `chdir` must not move the paths that a command was given."""
-    with _reading_an_item, own_modules(folder):
-        ours = Path.cwd()
-        for its_own in _working_folder:
-            os.chdir(its_own)
-        try:
-            yield
-        finally:
-            _working_folder[:] = {Path.cwd()} - {ours}
-            if _working_folder:
-                os.chdir(ours)
-
-
-@contextlib.contextmanager
-def _seeded() -> Iterator[None]:
-    """Or a function that shuffles its studies would divide them anew in every process."""
-    import torch
-
-    restore = _generators_now()
-    torch.default_generator.manual_seed(0)
-    random.seed(0)
-    np.random.seed(0)
-    try:
-        yield
-    finally:
-        restore()
-
-
-def _generators_now() -> Callable[[], None]:
-    """Returns a function that puts the default generators back as they are now."""
-    import torch
-
-    pythons, numpys, torchs = random.getstate(), np.random.get_state(), torch.get_rng_state()
-
-    def restore() -> None:
-        random.setstate(pythons)
-        np.random.set_state(numpys)
-        torch.set_rng_state(torchs)
-
-    return restore
-
-
-def _is_a_list_of_two(made: Any) -> bool:
-    """As `random_split` returns. Any other list is a list of items."""
-    from torch.utils.data import Dataset
-
-    return isinstance(made, list) and len(made) == 2 and isinstance(made[0], Dataset)
-
-
-class _AtHome:
-    """A `Dataset`, which may import a module of its folder only as it reads an item."""
-
-    def __init__(
-        self, dataset: Any, folder: str | None, make: Callable[[], _BySide], side: bool | None
-    ) -> None:
-        self._dataset, self._folder, self._make, self._side = dataset, folder, make, side
-        self._threads = threading.local()
-        self._threads.own = dataset
-
-    @property
-    def class_numbers(self) -> list[tuple[object, object]]:
-        with _at_home(self._folder):
-            return [*_class_numbers(self._dataset, set())]
-
-    def __len__(self) -> int:
-        with _at_home(self._folder):
-            return len(self._dataset)
-
-    def __getitem__(self, index: int) -> Any:
-        with _at_home(self._folder):
-            if not hasattr(self._threads, "own"):
-                try:
-                    return self._dataset[index]
-                except Exception as error:  # only its own thread may use an SQLite connection
-                    raise_if_passing(error)
-                self._threads.own = self._make()[self._side]
-            return self._threads.own[index]
-
-
-def _class_numbers(dataset: Any, seen: set[int]) -> Iterator[tuple[object, object]]:
-    """As torchvision's `ImageFolder` tells them, also from inside any `Dataset` that holds one."""
-    from torch.utils.data import Dataset
-
-    seen.add(id(dataset))
-    told = getattr(dataset, "class_to_idx", None)
-    if isinstance(told, Mapping) and not getattr(dataset, "target_transform", None):
-        yield from told.items()
-    for held in getattr(dataset, "__dict__", {}).values():
-        for inner in (
-            held if isinstance(held, list | tuple) and not isinstance(held, Dataset) else [held]
-        ):
-            if isinstance(inner, Dataset) and id(inner) not in seen and _passes_on(dataset, inner):
-                yield from _class_numbers(inner, seen)
-
-
-def _passes_on(outer: Any, inner: Any) -> bool:
-    """Says whether a `Dataset` gives the labels of the one that it holds, and renumbers none."""
-    from torch.utils.data import ConcatDataset, Subset
-
-    if isinstance(outer, Subset | ConcatDataset):
-        return True
-    with contextlib.suppress(Exception):  # the inner one may have items of any other kind
-        places = pictures.evenly(min(_ITEMS_READ_TWICE, len(outer)), len(outer)).tolist()
-        pairs = ((_field(outer[n], "label"), _field(inner[n], "label")) for n in places)
-        return len(outer) == len(inner) and all(int(own) == int(its) for own, its in pairs)
-    return False
 
 
 def scan_of(dataset: Any, index: int, shape: Shape) -> Floats:
@@ -574,7 +416,7 @@ def _with_four_axes(item: Any, field: str, shape: Shape) -> Floats:
     is_stacked = getattr(item, "ndim", 0) > 2 and len(item) == 2
     if is_stacked and (item.ndim > len(shape) or shape[0] != 2):  # a scan and its mask
         item = tuple(item)
-    given = np.asarray(_field(item, field), np.float32)
+    given = np.asarray(field_of(item, field), np.float32)
     values = given[None] if given.ndim == len(shape) - 1 else given
     if values.ndim != len(shape) or len(values) not in (1, shape[0]):
         channels = "1 channel" if shape[0] == 1 else f"1 or {shape[0]} channels"
@@ -589,7 +431,7 @@ def _labels_of(item: Any, wanted: Wanted, names: Names, doubts: Doubts) -> tuple
         return _IN_THE_CACHE, False
     if isinstance(item, Mapping) and all(finding in item for finding in wanted.findings):
         given, is_by_place = [float(item[finding]) for finding in wanted.findings], False
-    elif isinstance(label := _field(item, "label"), str):
+    elif isinstance(label := field_of(item, "label"), str):
         given, is_by_place = names.labels(label).tolist(), False
     else:
         given, is_by_place = label, True
@@ -601,23 +443,9 @@ def _labels_of(item: Any, wanted: Wanted, names: Names, doubts: Doubts) -> tuple
 
 
 def _patient_of(item: Any, key: str | None, arithmetic: int) -> str:
-    given = _field(item, key) if key else isinstance(item, Mapping) and item.get("patient")
+    given = field_of(item, key) if key else isinstance(item, Mapping) and item.get("patient")
     value = "" if given is None or given is False else np.asarray(given).item()
     # pandas reads a column of numbers as floats if one of its cells is empty.
     name = str(int(value) if isinstance(value, float) and value.is_integer() else value)
     is_nobody = name.strip().lower() == "<na>" or patients.is_nobody(name.strip(), arithmetic)
     return "" if is_nobody else name
-
-
-def _field(item: Any, name: str) -> Any:
-    """An item is a dictionary, as in MONAI, or a scan and its label, or a new scan alone."""
-    if getattr(item, "ndim", 0) > 1:  # whose first channel must not be taken for the scan
-        if name != "image":
-            raise BadInputError("it is a scan alone. Return a pair of the scan and its label.")
-        return item
-    if not isinstance(item, Mapping) and name in ("image", "label"):
-        return item[("image", "label").index(name)]
-    if not isinstance(item, Mapping) or name not in item:
-        has = ", ".join(map(str, item)) if isinstance(item, Mapping) else "no keys"
-        raise BadInputError(f"it has {has}. Return a dictionary with the key `{name}`.")
-    return item[name]

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from splitledger.config.scans import Scans, scans_named
 from splitledger.config.versions import NEWEST
-from splitledger.data import images, sources
+from splitledger.data import images, own_datasets, sources
 from splitledger.data.decoders import Decode, decoded
 from splitledger.data.sheets import Sheet
 from splitledger.data.wanted import Wanted
@@ -122,7 +122,7 @@ def in_dataset(function: str, model: Model) -> NewScans:
         return _listed(functools.partial(sources.list_dataset, scans, hospital), model)
     return {
         f"{kind} {index}": sources.Item(dataset, index, shape)
-        for kind, _, dataset in sources.datasets(scans, hospital, function)
+        for kind, _, dataset in own_datasets.datasets(scans, hospital, function)
         for index in range(len(dataset))
     }
 

@@ -1,0 +1,188 @@
+"""Makes a hospital's own `Dataset` alike in every process, and runs its code."""
+
+import contextlib
+import functools
+import os
+import random
+import threading
+import weakref
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+from types import ModuleType
+from typing import Any
+
+import numpy as np
+
+from splitledger.config.scans import Scans
+from splitledger.data import pictures
+from splitledger.data.decoders import raise_if_passing, why
+from splitledger.errors import BadInputError
+from splitledger.learning.network.user_code import imported, own_modules
+
+_LABELS_COMPARED = 8
+# Several steps may read at once if the cache is gone, and a `Dataset` may share a file's position.
+_reading_an_item = threading.RLock()
+_after_import = weakref.WeakKeyDictionary[ModuleType, Callable[[], None]]()
+_working_folder: list[Path] = []  # of the `Dataset`'s code, if that has changed it
+_BySide = dict[bool | None, Any]  # each `Dataset`, by whether it is held out
+
+
+def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool | None, Any]]:
+    """Each comes after what its items are called, and whether they are held out."""
+    try:
+        make = functools.partial(_made, scans, hospital)
+        found = [
+            ("held-out item" if side else "item", side, _AtHome(dataset, scans.path, make, side))
+            for side, dataset in make().items()
+        ]
+        for _, _, dataset in found:
+            len(dataset)  # one without a length fails here, where the fix is said
+        return found
+    except Exception as error:
+        raise_if_passing(error)
+        raise BadInputError(
+            f"{origin}: {why(error)}. Install the module, or name its folder in `scans.path`. The "
+            "function must take the hospital's name, and return a `Dataset` with a length, or two: "
+            "one to train on and one to hold out."
+        ) from error
+
+
+def has_made_a_dataset() -> bool:
+    return bool(_after_import)
+
+
+def _made(scans: Scans, hospital: str) -> _BySide:
+    module, _, function = str(scans.dataset).partition(":")
+    with _at_home(scans.path), _seeded():
+        # A module may seed or draw as it is imported, which only a process's first call sees.
+        code = imported(module, scans.path)
+        _after_import.setdefault(code, _generators_now())()
+        made = getattr(code, function)(hospital)
+    if isinstance(made, tuple) or _is_a_list_of_two(made):
+        training, held_out = made
+        return {False: training, True: held_out}
+    return {None: made}
+
+
+@contextlib.contextmanager
+def _at_home(folder: str | None) -> Iterator[None]:
+    """Runs a `Dataset`'s code, whose `chdir` must not move the paths that a command was given."""
+    with _reading_an_item, own_modules(folder):
+        ours = Path.cwd()
+        for its_own in _working_folder:
+            os.chdir(its_own)
+        try:
+            yield
+        finally:
+            _working_folder[:] = {Path.cwd()} - {ours}
+            if _working_folder:
+                os.chdir(ours)
+
+
+@contextlib.contextmanager
+def _seeded() -> Iterator[None]:
+    """Or a function that shuffles its studies would divide them anew in every process."""
+    import torch
+
+    restore = _generators_now()
+    torch.default_generator.manual_seed(0)
+    random.seed(0)
+    np.random.seed(0)
+    try:
+        yield
+    finally:
+        restore()
+
+
+def _generators_now() -> Callable[[], None]:
+    """Returns a function that puts the default generators back as they are now."""
+    import torch
+
+    pythons, numpys, torchs = random.getstate(), np.random.get_state(), torch.get_rng_state()
+
+    def restore() -> None:
+        random.setstate(pythons)
+        np.random.set_state(numpys)
+        torch.set_rng_state(torchs)
+
+    return restore
+
+
+def _is_a_list_of_two(made: Any) -> bool:
+    """As `random_split` returns. Any other list is a list of items."""
+    from torch.utils.data import Dataset
+
+    return isinstance(made, list) and len(made) == 2 and isinstance(made[0], Dataset)
+
+
+class _AtHome:
+    """A `Dataset`, which may import a module of its folder only as it reads an item."""
+
+    def __init__(
+        self, dataset: Any, folder: str | None, make: Callable[[], _BySide], side: bool | None
+    ) -> None:
+        self._dataset, self._folder, self._make, self._side = dataset, folder, make, side
+        self._threads = threading.local()
+        self._threads.own = dataset
+
+    @property
+    def class_numbers(self) -> list[tuple[object, object]]:
+        with _at_home(self._folder):
+            return [*_class_numbers(self._dataset, set())]
+
+    def __len__(self) -> int:
+        with _at_home(self._folder):
+            return len(self._dataset)
+
+    def __getitem__(self, index: int) -> Any:
+        with _at_home(self._folder):
+            if not hasattr(self._threads, "own"):
+                try:
+                    return self._dataset[index]
+                except Exception as error:  # only its own thread may use an SQLite connection
+                    raise_if_passing(error)
+                self._threads.own = self._make()[self._side]
+            return self._threads.own[index]
+
+
+def _class_numbers(dataset: Any, seen: set[int]) -> Iterator[tuple[object, object]]:
+    """As torchvision's `ImageFolder` tells them, also from inside any `Dataset` that holds one."""
+    from torch.utils.data import Dataset
+
+    seen.add(id(dataset))
+    told = getattr(dataset, "class_to_idx", None)
+    if isinstance(told, Mapping) and not getattr(dataset, "target_transform", None):
+        yield from told.items()
+    for held in getattr(dataset, "__dict__", {}).values():
+        for inner in (
+            held if isinstance(held, list | tuple) and not isinstance(held, Dataset) else [held]
+        ):
+            if isinstance(inner, Dataset) and id(inner) not in seen and _passes_on(dataset, inner):
+                yield from _class_numbers(inner, seen)
+
+
+def _passes_on(outer: Any, inner: Any) -> bool:
+    """Says whether a `Dataset` gives the labels of the one that it holds, and renumbers none."""
+    from torch.utils.data import ConcatDataset, Subset
+
+    if isinstance(outer, Subset | ConcatDataset):
+        return True
+    with contextlib.suppress(Exception):  # the inner one may have items of any other kind
+        places = pictures.evenly(min(_LABELS_COMPARED, len(outer)), len(outer)).tolist()
+        pairs = ((field_of(outer[n], "label"), field_of(inner[n], "label")) for n in places)
+        return len(outer) == len(inner) and all(int(own) == int(its) for own, its in pairs)
+    return False
+
+
+def field_of(item: Any, name: str) -> Any:
+    """An item is a dictionary, as in MONAI, or a scan and its label, or a new scan alone."""
+    if getattr(item, "ndim", 0) > 1:  # whose first channel must not be taken for the scan
+        if name != "image":
+            raise BadInputError("it is a scan alone. Return a pair of the scan and its label.")
+        return item
+    if not isinstance(item, Mapping) and name in ("image", "label"):
+        return item[("image", "label").index(name)]
+    if not isinstance(item, Mapping) or name not in item:
+        has = ", ".join(map(str, item)) if isinstance(item, Mapping) else "no keys"
+        raise BadInputError(f"it has {has}. Return a dictionary with the key `{name}`.")
+    return item[name]
