@@ -614,15 +614,16 @@ Most took 300 to 900 s of processor time, and `partitions` took 1,540 s. We have
 | 4b1d7e02 | Nothing broke. | `upgrade-0.2.0`, `upgrade-0.3.0`, `upgrade-queue-0.2.0`, `refusals`, `partitions`, `revoked-keys`, `queue`, `new-servers`, `newcomers`, `giving-way`, `prune-to-fit`, `shared`, `two-members`, `late-zones`, `no-ledger`, `recover-jobs`, `one-model`, `absences`, `flipped-bit`, `full-disks`, `replaced-member`, `old-consent`, `old-queue`, `old-queues`, `launcher`, `stale-job`, `lost-part`, `long-link` |
 | 4b1d7e02 | **L4 broke.** | `prune` |
 | 8d6b21b9, with the checker of b5b3eb93 | Nothing broke. | `guides` |
-| 74c25902 | Nothing broke. | `restore`, `scores`, `recover`, `newcomers`, `launcher`, `mistakes` |
+| 74c25902 | Nothing broke. | `restore`, `scores`, `recover`, `newcomers`, `launcher`, `mistakes`, `cancels`, `upgrade-queue-0.3.0` |
 | 74c25902 | **L4 broke, by time.** | `prune-by-hand` |
 | 74c25902 | **L4 and P5 broke, by time.** | `faults` |
-| | No verdict | `cancels`, `upgrade-queue-0.3.0`, `no-consent` and `standby`, which we ended for want of time, and the other seven timed scenarios |
+| 88ce838f | Nothing broke. | `prune`, after its fix |
+| | No verdict | `no-consent` and `standby`, which we ended for want of time, and the other seven timed scenarios |
 
 **L4 in `prune` is a bug of the product.** One flipped bit in the index of a hospital's `records.sqlite` made the hospital restart
 1,885 times, until the checker gave up. A lookup of snapshot 3 found another row, so the hospital took the record from its mirror, and
 started again. With many snapshots, the check of that file is put off, and every restart put it off again.
-[The fix](bugs/a-damaged-index-restarted-a-hospital-for-ever.md) is 93edb9b5. `prune` has no verdict on it yet.
+[The fix](bugs/a-damaged-index-restarted-a-hospital-for-ever.md) is 93edb9b5. The seed does not fix which bytes are damaged, so the later `prune` does not prove that fix.
 
 **L4 in `prune-by-hand` is not explained.** Its fifth snapshot was not complete after 120 s, and the first four had taken 26 to 80 s. The last hospital
 was still sending its passes. Seven scenarios shared seven cores, and the load was about 180. We have not shown that the load is the cause.
