@@ -119,7 +119,7 @@ The journal, the docs and the tests of release 0.3.0 already knew or suspected t
 | Three checks were changed after they failed | The changes stay. Seeds 500014071 and 1000000776 pass. The drill `queue-1` has not been played again. |
 | The drill of upgrades leaves out a hospital's own restart | Meant, as a hospital that is down is not healthy. [The time until it is stopped counts.](../upgrades.md) |
 | The seeds missed two planted bugs | Each has its own test, in `test_scribe.py` and `test_window.py`. The simulator still has no hand-over in Raft and no real mounts. |
-| The promises on thefts and convolutions, and the other changes to checks | Not yet looked at again |
+| The promises on thefts | A falsely finished job goes on by itself again. The operator must still undo a thief's other notices. |
 | The check that one model's bottom gets no gradient leaves out handshakes | Sound. Only the count of a link's bytes has that allowance. `test_an_operator_exports_the_whole_model_without_any_hospital` demands that every saved step has exactly 0 bytes of gradient. |
 | The test of stopping early lets the last epoch be the best | Sound. Training goes on while epochs are scored, as the guide says, so the last epoch can win. The test still demands that the patience was spent before the stop, and `tests/protocol/test_epochs.py` checks the rule exactly. |
 | The weights equal plain PyTorch's only with splitledger's convolutions | That is true of the last bits. `tests/learning/test_as_plain_pytorch.py` now compares with a process that never imports splitledger, to within 0.2% of each weight's movement. No processor but AMD's was at hand, which is [a stated limit](../../docs/reference/known-issues.md). |
