@@ -585,7 +585,7 @@ The first plays of the new scenarios failed by these mistakes of ours:
 |---|---|
 | C13, C14 | The servers prune a new job by themselves only with `history_mib`. Pruning unasked had broken BR13. |
 | Q14 | A server under `start` also trains a later job that a server under `serve` has begun. |
-| L7 | If no zones are named, a majority that vanishes without closing its connections [is not retired](bugs/a-silent-majority-was-not-retired.md). |
+| L7 | A majority that vanishes without closing its connections [is not retired](bugs/a-silent-majority-was-not-retired.md). |
 | L1, L18 | With `keep_best`, hospitals may slow down for one that has not started, in the job's first 10 s. |
 | R3 | A hospital cannot `replay` a job that it has declined, as that would send its activations. |
 | A16 | Shared memory between weights, random numbers in a backward pass, a traced `register_hook` and Batch Renormalisation in the trunk are refused. |

@@ -37,7 +37,7 @@ The journal, the docs and the tests of release 0.3.0 already knew or suspected t
 | One machine counts as two | [Cannot happen with unedited kits](tried-and-not-found.md) |
 | Lost records are blamed on the studies | [Fixed](lost-records-were-blamed-on-the-studies.md) |
 | A removed job is blamed on the servers | [Fixed](a-removed-job-was-blamed-on-the-servers.md) |
-| Three small false reports | [Fixed](a-server-judged-a-job-without-its-log.md) for `jobs`. The other two were not looked at. |
+| Three small false reports | [Fixed](a-server-judged-a-job-without-its-log.md) for `jobs`. The console's advice now names a rebuild too. The unreachable member that says `voting` was not tried again. |
 
 ## Privacy and hostile parties
 

@@ -168,6 +168,11 @@ def test_ct_without_negative_values_needs_a_window(tmp_path, tissue, outside):
     assert site_of_volumes(tmp_path, [tissue, 300, 600, 1800, 2500], outside).training  # as in MRI
 
 
+def test_a_site_without_studies_is_told_so(tmp_path):
+    with pytest.raises(BadInputError, match="no study to train on"):
+        site_of_volumes(tmp_path, [], 0)
+
+
 def site_of_ct(home, convert, brightest=(1200, 1300, 3071, 1250, 1400)):
     """Each has air, lung, fat, muscle and some bone, in shares of its own."""
     for number, top in enumerate(brightest):

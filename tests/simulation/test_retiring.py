@@ -110,8 +110,9 @@ def test_a_majority_that_left_before_the_job_is_retired_unless_it_fell_silent(mo
         assert len(alliance.oracle.replay.retired) == (0 if how == "fell_silent_s" else 2)
 
 
-def test_servers_that_restart_behind_a_cut_uplink_retire_nobody(monkeypatch) -> None:
-    with running(640, 3_200_000, 3_200_000) as alliance:
+@pytest.mark.parametrize("zones", ["", "aab"])  # as a cloud's zones may share one gateway
+def test_servers_that_restart_behind_a_cut_uplink_retire_nobody(monkeypatch, zones) -> None:
+    with running(640, 3_200_000, 3_200_000, zones=zones) as alliance:
         run_for(alliance, 3)
         monkeypatch.setattr(Attendance, "roll", Roll(departures=Departures(0)))
         with cut(alliance, alliance.hospitals[1:], alliance.servers):
@@ -119,12 +120,9 @@ def test_servers_that_restart_behind_a_cut_uplink_retire_nobody(monkeypatch) -> 
             assert not alliance.oracle.replay.retired
 
 
-LIKE_A_CUT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a cut.")
-
-
-@pytest.mark.parametrize("zones", ["aab", pytest.param("", marks=LIKE_A_CUT)])
-def test_a_majority_that_has_lost_power_is_retired(zones: str) -> None:
-    with running(640, 3_200_000, 3_200_000, zones=zones) as alliance:
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a cut.")
+def test_a_majority_that_has_lost_power_is_retired() -> None:
+    with running(640, 3_200_000, 3_200_000) as alliance:
         for absent in alliance.hospitals[1:]:
             absent.is_gone = True
             absent.go_down(power=True)

@@ -277,7 +277,7 @@ class OwnStudies:
     def _check_for_ct(self, listed: list[Study]) -> None:
         tried = [listed[place] for place in evenly(min(_TRIED_FOR_CT, len(listed)), len(listed))]
         levels = {study.name: study.unknown_levels() for study in tried}
-        for channel in range(max(map(len, levels.values()))):
+        for channel in range(max(map(len, levels.values()), default=0)):
             found = {name: each[channel] for name, each in levels.items() if each[channel:]}
             if 2 * len(found) > len(levels) and hidden_ct.would_be_spoilt([*found.values()]):
                 raise contrast.needs_window(

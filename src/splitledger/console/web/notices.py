@@ -11,7 +11,7 @@ _FIXES = {
     "absent": "Ask the site whether its process is running, and what it waits for.",
     "stalled": "Ask the site what its `waiting` file says.",
     "refused": "Have the site run `splitledger preflight KIT`. `lease-expired` means that a link "
-    "or a server is too slow.",
+    "or a server is too slow, or that the site is rebuilding its weights.",
 }
 
 

@@ -7,8 +7,8 @@ only absent hospitals could advance the run, or if most hospitals are absent.
 Retiring is final, so absence retires a hospital only if the job sets `retire_after_s`. Only time in
 which a hospital that has trained all its steps is kept waiting counts, and no time in which a
 server's roll has the absent hospital as running. If most hospitals fall silent, the servers' own
-link may be cut, unless servers in two named zones still hear each other. Time then counts only
-against those whose programs were seen to end, and those that have never come.
+link may be cut, even if they stand in several zones. Time then counts only against those
+whose programs were seen to end, and those that have never come.
 
 The counts go out with each heartbeat, so that they outlast an election. A server may have missed
 later heartbeats, and so a hospital's return. So a coordinator goes by the least count of all.
@@ -39,7 +39,6 @@ class Attendance:
         self._present: set[str] = set()  # on any server's roll, likewise
         self._has_stopped: dict[str, bool] = {}  # as the last roll with each hospital had it
         self._departures: dict[str, Departures] = {}  # by server
-        self._reporters: set[str] = set()  # the servers heard since the coordinator last looked
         self._here_s: dict[str, float] = {}  # when each hospital was last seen by this one
         self._recomputing: list[Channel] = []
 
@@ -81,7 +80,6 @@ class Attendance:
 
     def hear(self, server: str, report: Report) -> None:
         known, present, stopped = self._state.accounts.keys(), report.present, report.stopped
-        self._reporters.add(server)
         self._seen.update(report.hospitals)
         self._has_stopped |= {name: name not in present for name in known & {*present, *stopped}}
         self._present |= known & present
@@ -114,7 +112,7 @@ class Attendance:
                 took_s, seen, self._seen = now_s() - before_s, self._seen, set()
                 could_see = took_s <= 2 * LOOK_S + HERE_S and is_watching()
                 running, self._present = seen | self._present, set()
-                blamed, self._reporters = self._surely_absent(running), set()
+                blamed = self._surely_absent(running)
                 counts = could_see and not self._state.paused and blamed is not None
                 watched_s = watched_s + took_s if counts else 0.0
                 absent = [name for name in self._state.awaited_hospitals() if name not in seen]
@@ -160,9 +158,6 @@ class Attendance:
         # Release 0.2.0 set the key without being asked, and promised to retire no majority.
         if state.rules == FIRST.rules:
             return None
-        machines = state.roster.machines  # which may all share one uplink, if no zones are named
-        if machines.zones.of and machines.count_zones(self._reporters) > 1:
-            return absent
         return [*filter(self._is_off, absent)] or None
 
     def _is_off(self, hospital: str) -> bool:
