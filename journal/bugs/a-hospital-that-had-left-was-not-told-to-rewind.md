@@ -7,6 +7,5 @@
 **The cause.** It compared its history with the log only if a step was open. And it left the comparison to the server, which cannot tell a retired hospital where the log ends.
 
 **The fix.** The hospital reads its whole feed, and looks for the last fact that its history has heard of. If no server has that fact for 20 s, the hospital gives the usual advice to `rewind`.
-A hospital that has declined the job still asks nothing.
 
 **The test.** `test_a_hospital_that_has_left_is_told_to_rewind_after_a_restore`.

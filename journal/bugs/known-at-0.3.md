@@ -97,7 +97,7 @@ The journal, the docs and the tests of release 0.3.0 already knew or suspected t
 | A server exceeds its memory | [Open in part](a-full-disk-costs-memory.md) |
 | A restart grows with the snapshots | [Fixed](a-restart-grows-with-the-snapshots.md) |
 | A retired hospital cannot `replay` | [Fixed](a-retired-hospital-was-not-helped.md). So is [the bound on a feed](server-exhausted-verify.md). |
-| Some slow nodes are not named | [Fixed](some-slow-servers-were-not-named.md), though such a server still costs speed for some seconds |
+| Some slow nodes are not named | [Fixed in part](some-slow-servers-were-not-named.md), and such a server still costs speed for some seconds |
 | An election without a fault under ViT | Never traced, and [three later runs](../large-trunks.md) had none. The run with [the gap of 33 s](../busy-cores.md) had no election and no refused step. We ran nothing more. |
 | Two members lose a request as they change IDs | Reproduced, and [fixed](etcd-dropped-a-change-of-members.md) |
 | No clear error beyond the fault model | [Fixed](a-run-waited-for-a-lost-log.md) for the servers. The members' case is a [stated limit](../../docs/explanation/ledger.md). |

@@ -12,4 +12,4 @@ waits for them for ever.
 
 **Test.** `tests/learning/test_what_users_mean.py`.
 
-**Cost.** None. A job's threads are set by `numerics.threads_a_pass`.
+**Cost.** A stored job whose `Dataset` asked for more threads may get other last bits when it is computed again. Its `replay` hung in 0.3.0, and we did not try one. A job's threads are set by `numerics.threads_a_pass`.

@@ -4,7 +4,7 @@
 
 | What happened | The cause | The fix |
 |---|---|---|
-| A cell with `Pacemaker` and `Report pending` was trained as free of every finding. | The remark counted only if the cell named nothing else. | In a new job, what such a cell does not name is unknown. |
+| A cell with `Pacemaker` and `Report pending` was trained as free of every finding. | The remark counted only if the cell named nothing else. | In a new job, what such a cell does not name is unknown. A plain `not read` beside one of the job's findings is still taken for a second reader's. |
 | With `findings = ["normal", "covid"]`, an `ImageFolder` swapped the two classes. | It numbers its classes by the alphabet. | A new job refuses a `Dataset` whose `class_to_idx` contradicts the job. We do not renumber, as a subclass may have done so already. |
 | `predict --out scores.csv` wrote into the `Dataset`'s folder, and left the old file. | The `Dataset`'s function called `os.chdir`. | That code keeps a working folder of its own, which holds only while it runs. |
 

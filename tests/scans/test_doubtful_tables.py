@@ -229,11 +229,13 @@ def test_a_row_that_nobody_has_read_does_not_pass_for_a_final_one(home, status, 
     assert_labels(read(home, table, only={"status": only}), [[1, 0], [0, 1]])
 
 
-@pytest.mark.parametrize("remark", ["Report pending", "not read"])
-def test_a_study_that_is_unread_lacks_no_finding_whatever_else_its_cell_names(home, remark):
+@pytest.mark.parametrize(("remark", "effusion"), [("Report pending", NAN), ("not read", 0)])
+def test_a_study_that_is_unread_lacks_no_finding_whatever_else_its_cell_names(
+    home, remark, effusion
+):
     table = f"file,findings\n0,Pacemaker|{remark}\n1,{remark}|Mass\n2,Effusion"
     studies = read(home, table, other_findings=("Pacemaker",), unread=("Report pending",))
-    assert_labels(studies, [[NAN, NAN], [NAN, 1], [1, 0]])
+    assert_labels(studies, [[NAN, NAN], [effusion, 1], [1, 0]])
 
 
 def test_a_label_that_may_be_a_drafts_is_unknown_and_not_absent(home):

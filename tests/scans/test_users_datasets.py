@@ -180,9 +180,10 @@ def test_classes_that_a_dataset_numbers_otherwise_than_the_job_are_refused() -> 
 class Wrapper(Dataset):
     def __init__(self, hospital: str) -> None:
         self.inner, self.renumbers = Folders(), hospital == "renumbers"
+        self.count = 3 if hospital == "splits" else 4
 
     def __len__(self) -> int:
-        return len(self.inner)
+        return self.count
 
     def __getitem__(self, index: int) -> tuple:
         scan, label = self.inner[index]
@@ -193,8 +194,9 @@ def test_a_wrapper_is_refused_only_if_it_keeps_those_numbers() -> None:
     scans = Scans(dataset=f"{__name__}:Wrapper")
     wanted = Wanted(("normal", "covid"), Classes(), (1, 8, 8))
     assert len(sources.list_dataset(scans, "renumbers", wanted).studies) == 4
-    with pytest.raises(BadInputError, match="numbers the class"):
-        sources.list_dataset(scans, "keeps", wanted)
+    for how in "keeps", "splits":
+        with pytest.raises(BadInputError, match="numbers the class"):
+            sources.list_dataset(scans, how, wanted)
 
 
 @pytest.mark.parametrize("blank", [None, float("nan"), "<NA>", ""])

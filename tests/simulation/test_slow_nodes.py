@@ -165,8 +165,20 @@ def named_in_status(scene: Scene) -> dict[str, str]:
     return named
 
 
-@pytest.mark.parametrize(("thin", "verdict"), [("trunk-3", {"trunk-3": "edge"}), ("trunk", {})])
-def test_a_server_whose_link_is_thin_only_towards_the_hospitals_is_named(scene, thin, verdict):
+NO_OTHER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="They use no other server.")
+
+
+@pytest.mark.parametrize(
+    ("thin", "verdict", "free"),
+    [
+        ("trunk-3", {"trunk-3": "edge"}, True),
+        ("trunk", {}, True),
+        pytest.param("trunk-3", {"trunk-3": "edge"}, False, marks=NO_OTHER),
+    ],
+)
+def test_a_server_whose_link_is_thin_only_towards_the_hospitals_is_named(
+    scene, thin, verdict, free
+):
     """If the ways to all servers are thin, the hospitals' own links are at fault."""
     receive_payload, named = End.receive_payload, named_in_status(scene)
 
@@ -179,7 +191,8 @@ def test_a_server_whose_link_is_thin_only_towards_the_hospitals_is_named(scene, 
     choose = Servers.choose
     scene.prefer(scene.servers[3])
     scene.run_until(STRUCK_S + 1)
-    scene.patch.setattr(Servers, "choose", choose)
+    if free:
+        scene.patch.setattr(Servers, "choose", choose)
     scene.run_until(MENDED_S)
     assert named == verdict
 

@@ -75,13 +75,21 @@ class Names:
             return [MEANINGS["unknown" if unread else self._scans.blank]] * len(self._findings)
         self._met |= names
         named = set(map(plain, names))
-        strange, otherwise = self._strange(names), math.nan if unread else 0.0
+        strange = self._strange(names)
+        otherwise = math.nan if unread and not self._is_read_anyway(names, unread) else 0.0
         # In a protected job, whether one finding is named must decide nothing about another.
         is_in_doubt = strange and (strange == names or self._is_protected)
         if self._arithmetic >= 3 and is_in_doubt and not self._are_classes:
             self._not_understood |= strange
             otherwise = math.nan
         return [1.0 if plain(finding) in named else otherwise for finding in self._findings]
+
+    def _is_read_anyway(self, names: set[str], unread: set[str]) -> bool:
+        """One reader's `not read` may stand beside another reader's findings."""
+        own_words = set(map(cells.folded, self._scans.unread))
+        if self._is_protected or own_words.intersection(map(cells.folded, unread)):
+            return False
+        return any(says_no_finding(n) or plain(n) in map(plain, self._findings) for n in names)
 
     def _strange(self, names: set[str]) -> set[str]:
         return {n for n in names if plain(n) not in self._known and not says_no_finding(n)}

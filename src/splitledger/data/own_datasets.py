@@ -19,7 +19,7 @@ from splitledger.data.decoders import raise_if_passing, why
 from splitledger.errors import BadInputError
 from splitledger.learning.network.user_code import imported, own_modules
 
-_LABELS_COMPARED = 8
+_LABELS_COMPARED = 32
 # Several steps may read at once if the cache is gone, and a `Dataset` may share a file's position.
 _reading_an_item = threading.RLock()
 _after_import = weakref.WeakKeyDictionary[ModuleType, Callable[[], None]]()
@@ -157,20 +157,25 @@ def _class_numbers(dataset: Any, seen: set[int]) -> Iterator[tuple[object, objec
         for inner in (
             held if isinstance(held, list | tuple) and not isinstance(held, Dataset) else [held]
         ):
-            if isinstance(inner, Dataset) and id(inner) not in seen and _passes_on(dataset, inner):
+            if (
+                isinstance(inner, Dataset)
+                and id(inner) not in seen
+                and not _renumbers(dataset, inner)
+            ):
                 yield from _class_numbers(inner, seen)
 
 
-def _passes_on(outer: Any, inner: Any) -> bool:
-    """Says whether a `Dataset` gives the labels of the one that it holds, and renumbers none."""
+def _renumbers(outer: Any, inner: Any) -> bool:
+    """Says whether a `Dataset` is seen to give the classes of the one inside it other numbers."""
     from torch.utils.data import ConcatDataset, Subset
 
     if isinstance(outer, Subset | ConcatDataset):
-        return True
+        return False
     with contextlib.suppress(Exception):  # the inner one may have items of any other kind
         places = pictures.evenly(min(_LABELS_COMPARED, len(outer)), len(outer)).tolist()
-        pairs = ((field_of(outer[n], "label"), field_of(inner[n], "label")) for n in places)
-        return len(outer) == len(inner) and all(int(own) == int(its) for own, its in pairs)
+        pairs = {tuple(int(field_of(e[n], "label")) for e in (inner, outer)) for n in places}
+        is_in_step = len(outer) == len(inner) and len({its for its, _ in pairs}) == len(pairs)
+        return is_in_step and any(its != own for its, own in pairs)
     return False
 
 
