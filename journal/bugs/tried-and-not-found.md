@@ -43,3 +43,4 @@ Each of these came from reading the code. Those that turned out to be real have 
 | With `keep_best`, an absent hospital slows the others for the job's first 10 s. | That is so, and [it is meant](../epochs-together.md): otherwise a start that is some seconds late costs a short job all its early epochs. We ran nothing. |
 | `[start]` accepts a change from `Findings` to `Classes`. | We read the code, and ran nothing. In both tasks a higher logit means more of the finding with that name, and the names and their order must be the same. So the weights are a sound start, and every score and export is of the new task. A change to or from `Regression` is refused. |
 | A pretrained model gives wrong answers, because it gets scans from -2 to 2. | We read the code, and ran nothing. Training, scoring, `predict` and `read_scans` all use that scale, and `about.json` states it. A model that expects another scale may start from worse features, but its scores are true of it. |
+| Damage to etcd's database may add up across the members, as nothing checks that file. | We read the code, and ran nothing. Every value has a checksum that its reader checks, no member sends its database to another, and each bootstrap builds it anew from Raft's log. |

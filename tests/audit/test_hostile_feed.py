@@ -2,7 +2,9 @@
 
 import asyncio
 import itertools
+import os
 from collections.abc import Callable
+from pathlib import Path
 from unittest import mock
 
 import pytest
@@ -40,6 +42,7 @@ def read_from(**tellers: Teller) -> tuple[Log, Findings]:
 
     feed = object.__new__(Feed)
     feed._job, feed.config = Job(studies=(64,)), mock.Mock(run="run")
+    feed.config.history_path = Path(os.devnull)
     feed.config.name, feed.boundary = SITE, mock.Mock(follow=follow)
     feed.network = mock.Mock(servers=tellers, trust=mock.Mock(obstacle=None))
     with asyncio.Runner() as runner:
