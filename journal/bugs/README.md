@@ -88,7 +88,7 @@ Testers left these leads, mostly from reading the code. Each needs a reproductio
 | Where | What may happen |
 |---|---|
 | Mirrors | A withdrawal that lands after its hospital has finished holds `prune` back until that hospital is started again. |
-| Restores | A hospital that declined a job after the backup is never told to rewind, and its `verify` fails. With an old state disk, a hospital keeps that disk's checkpoint as its start, and not the one that its mirror then gives back, so a restore of a failed, pruned job may find no usable start. |
+| Restores | A hospital that declined a job after the backup is never told to rewind, and its `verify` fails. |
 | Slow and cut links | Detours were not measured under the main job's load. |
 | Overload | The limits of L9, L18 and Q16 break at loads of over 150, and have not been timed again on a quiet machine. |
 | Users' code | An `augment` object that counts its calls begins at its first count in every batch. A constant that a module draws as it is imported gets misleading advice. A trunk that ends with a sigmoid, before a head without layers, has the gradient of its probabilities centred. |

@@ -4,7 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from splitledger.hospital.state import HospitalState
-from splitledger.hospital.store import RESUMES, REWOUND, STARTS
+from splitledger.hospital.store import RESUMES, REWOUND, STARTING_POINTS, STARTS
 from splitledger.protocol.entries import Pause, Resume, encode
 from tests.simulation.machines import Machine
 from tests.simulation.test_mirror_losses import BY_HAND, BY_ITSELF, SITE, order, restart, training
@@ -62,3 +62,19 @@ def test_a_start_survives_the_loss_of_the_state_disk() -> None:
         restart(hospital, is_wiped=True)
         run_for(alliance, 3)
         assert kept in starts_of(hospital)
+
+
+def test_the_checkpoint_that_replaces_that_of_an_old_disk_is_kept_as_a_start() -> None:
+    with training(BY_ITSELF) as (alliance, hospital):
+        old = [dict(shelf.visible) for shelf in hospital.disk.shelves]
+        run_for(alliance, 5)
+        hospital.go_down(power=False)
+        run_for(alliance, 1)
+        waived = alliance.oracle.replay.sites[SITE].waived
+        hospital.disk.restore(old)
+        hospital.come_up()
+        run_for(alliance, 3)
+        records = hospital.disk.records.visible.items()
+        kept = [stored for (table, _), stored in records if table in STARTING_POINTS]
+        steps = [msgspec.msgpack.decode(each, type=HospitalState).applied for each in kept]
+        assert min(steps) < waived <= max(steps)

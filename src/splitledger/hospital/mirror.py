@@ -35,6 +35,7 @@ from splitledger.hospital.copies import PaperCopies, SealedFiles
 from splitledger.hospital.copies import Seals as Seals
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.paper_records import RECORD, PaperRecords, rewinds_among
+from splitledger.hospital.starts import restored_start
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import WAIVERS, Store
 from splitledger.protocol.entries import Waive, encode
@@ -311,6 +312,8 @@ class Mirror:
             state.forget_scores()  # they were on the state disk too
             # The lost disk may have had a note of waivers, and a finished hospital needs that.
             rows += [("checkpoint", 0, encode(state)), (WAIVERS, 0, b"yes")]
+            if own:  # which is old, and may have been kept as its start
+                rows += restored_start(state, self._records)
         return rows
 
     async def _copy(self, files: SealedFiles, names: list[str], own: bytes | None) -> None:

@@ -24,7 +24,7 @@ from splitledger.hospital.mirror import of_the_model
 from splitledger.hospital.papers import PaperFiles
 from splitledger.hospital.rewinds import ASIDE
 from splitledger.hospital.state import HospitalState
-from splitledger.hospital.store import RESUMES, REWINDS, REWOUND, STARTS
+from splitledger.hospital.store import REWINDS, REWOUND, STARTING_POINTS
 from splitledger.protocol.ports import DamagedError, Row
 from splitledger.storage.files import (
     exclusive,
@@ -89,7 +89,7 @@ def _starts_in(state: Path) -> list[Row]:
     starts = set[bytes]()
     for folder in _with_earlier(state):
         with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(folder)) as records:
-            for table in STARTS, RESUMES, REWOUND:  # the folders of the last may have been lost
+            for table in STARTING_POINTS:  # the folders of an earlier `rewind` may have been lost
                 starts.update(row[2] for row in records.rows(table))
     heard = {stored: msgspec.msgpack.decode(stored, type=HospitalState).heard for stored in starts}
     return [(REWOUND, *each) for each in enumerate(sorted(starts, key=lambda it: -heard[it]))]

@@ -14,10 +14,10 @@ from splitledger.config.job import Job
 from splitledger.errors import StartAgainError
 from splitledger.hospital.home import ForkedError, HomeServer
 from splitledger.hospital.state import HospitalState
-from splitledger.hospital.store import RESUMES, REWOUND, STARTS, Store
+from splitledger.hospital.store import RESTORED, RESUMES, REWOUND, STARTS, Store
 from splitledger.protocol.disk_needs import prunes_to_fit
 from splitledger.protocol.entries import encode
-from splitledger.protocol.ports import Records
+from splitledger.protocol.ports import Records, Row
 
 FEWEST_KEPT = 4
 _KEPT_BYTES = 128 << 20  # of smaller checkpoints, as many as fit are kept
@@ -35,6 +35,15 @@ async def keep_start(state: HospitalState, records: Records) -> None:
         stored = encode(state)
         oldest = oldest_kept(state.incarnation, stored)
         await records.write([(STARTS, state.incarnation, stored)], drop_below=(STARTS, oldest))
+
+
+def restored_start(state: HospitalState, records: Records) -> list[Row]:
+    """Returns the record that keeps a checkpoint from the mirror, if `keep_start` would not.
+
+    Both are kept. The earlier may be of an old disk, and the later of a time that a restore loses.
+    """
+    is_passed_over = (STARTS, state.incarnation) in records.listed()
+    return [(RESTORED, state.heard, encode(state))] if is_passed_over else []
 
 
 def oldest_kept(incarnation: int, stored: bytes) -> int:

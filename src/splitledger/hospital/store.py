@@ -25,11 +25,13 @@ from splitledger.protocol.steps import StepId, first_chain_hash, private_digest
 
 CHECKPOINT_FACTS = 32
 STARTS, RESUMES, REWOUND = "starts", "resumes", "rewound"  # see `starts.py`
+RESTORED = "restored"  # likewise
+STARTING_POINTS = STARTS, RESUMES, RESTORED, REWOUND
 REWINDS = "rewinds"  # see `rewinds.py`
 WAIVERS = "waivers"  # says whether the log may have a waiver of this hospital in force
 DOUBTED = "doubted"  # by snapshot: the older parts that were found damaged
 CHECKED_AT_START = 8  # snapshots. The older ones are checked beside training.
-TABLES = ("checkpoint", "gradients", "snapshots", "scores", STARTS, RESUMES, REWOUND, REWINDS)
+TABLES = ("checkpoint", "gradients", "snapshots", "scores", *STARTING_POINTS, REWINDS)
 
 
 class OtherStudiesError(FatalError):
