@@ -14,6 +14,8 @@ takes its consent back between the check and the entry is no worse off than one 
 also considered going by the versions that a hospital still needs, as automatic pruning does. A hospital always keeps
 the version that its last step read, so a paused run with full disks could then have been impossible to prune.
 
+The claim about the time between the check and the entry was too hopeful, and [the log now checks too](a-join-overtook-an-order-to-prune.md).
+
 **Test.** `test_the_operators_job_file_cannot_consent_to_pruning_for_a_hospital` in `tests/audit/test_unchecked.py`, and
 `test_unmirrored_history_is_pruned_only_with_consent_also_once_finished` in `tests/faults/test_mirrors.py`.
 

@@ -18,4 +18,4 @@ records for damaged (`test_no_round_is_spared_that_may_not_have_closed`). The ne
 If that entry lands late, it holds pruning back until the hospital waives again. The hospital now gives its mirror a moment first.
 
 An independent reading of this fix found that a hospital could give its mirror up while `prune` waited for it. The command now looks again before each proposal
-(`test_prune_stops_for_a_hospital_that_gives_its_mirror_up_meanwhile`). The log itself does not check consent, so a `Join` can still overtake a proposal that is on its way.
+(`test_prune_stops_for_a_hospital_that_gives_its_mirror_up_meanwhile`). That only narrowed the window, so [the log now checks consent itself](a-join-overtook-an-order-to-prune.md).

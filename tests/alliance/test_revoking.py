@@ -31,7 +31,17 @@ from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import lay_out
 from splitledger.operations.operator import Operator
-from splitledger.protocol.entries import Drain, Order, Pause, Prune, Retire, Stop, StopWaiting
+from splitledger.protocol.entries import (
+    Drain,
+    Order,
+    Pause,
+    Prune,
+    PruneAround,
+    PruneWithConsent,
+    Retire,
+    Stop,
+    StopWaiting,
+)
 from splitledger.protocol.messages import Done, Message, Propose, Revoked, Store
 from splitledger.protocol.notices import Enrolled, Plan, Serving, signed
 from splitledger.protocol.ports import Channel, LinkError
@@ -150,7 +160,17 @@ def test_a_lone_server_takes_orders_once_it_has_had_the_members_lists(tmp_path: 
 
 
 @pytest.mark.parametrize(
-    "order", [Pause(0), Prune(0), Stop(), StopWaiting(), Retire("hospital-0"), Drain("trunk-1", 0)]
+    "order",
+    [
+        Pause(0),
+        Prune(0),
+        PruneWithConsent(0),
+        PruneAround(0),
+        Stop(),
+        StopWaiting(),
+        Retire("hospital-0"),
+        Drain("trunk-1", 0),
+    ],
 )
 def test_servers_that_missed_a_revocation_do_nothing_for_the_thief(
     tmp_path: Path, order: Order

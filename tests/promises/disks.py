@@ -148,7 +148,7 @@ def _plain(entry, run):
             return [{"kind": "Waive", "about": hospital, "steps": steps if incarnation else 0}]
         case ["PruneAround", version]:
             return [{"kind": "Prune", "snapshot": None, "version": version}] if version else []
-        case ["Prune", snapshot, version]:
+        case ["Prune" | "PruneWithConsent", snapshot, version]:
             return [{"kind": "Prune", "snapshot": snapshot, "version": version}]
         case ["Score", hospital, epochs, digits, *_]:
             return [{"kind": "Score", "about": hospital, "epochs": epochs, "digits": digits}]

@@ -11,6 +11,7 @@ from splitledger.protocol.entries import (
     Part,
     Prune,
     PruneAround,
+    PruneWithConsent,
     Refused,
     Retire,
     Waive,
@@ -110,6 +111,18 @@ def test_a_hospital_that_starts_again_must_vouch_for_its_mirror_again(state, way
     land(state, Waive(A, 3, 1, 2), Join(A, 3, DIGEST, (), has_mirror=True), Prune(0))
     assert not state.pruned
     land(state, way_out, Prune(0))
+    assert state.pruned == 3
+
+
+@pytest.mark.parametrize("mirrored", [1, None], ids=["mirror", "consent"])
+@pytest.mark.parametrize("way_out", [Retire(A), Waive(A, 0, None, 3), Waive(A, 3, 1, 3)])
+def test_a_join_takes_back_what_an_order_to_prune_rested_on(state, mirrored, way_out) -> None:
+    """B has saved no step, and so has nothing to lose."""
+    land(state, Join(A, 2, DIGEST, (), has_mirror=bool(mirrored)))
+    complete_snapshot(state, 0)
+    land(state, Waive(A, 3, mirrored, 2), Join(A, 3, DIGEST, ()), PruneWithConsent(0))
+    assert not state.pruned
+    land(state, way_out, PruneWithConsent(0))
     assert state.pruned == 3
 
 

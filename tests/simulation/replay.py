@@ -29,6 +29,7 @@ from splitledger.protocol.entries import (
     Preside,
     Prune,
     PruneAround,
+    PruneWithConsent,
     Refuse,
     Resume,
     Retire,
@@ -213,7 +214,7 @@ class Replay:
             case Prune(snapshot=None):
                 self._prune_what_is_waived(entry.version)
             case Prune():
-                self._prune(entry.snapshot)
+                self._prune(entry.snapshot, asks=isinstance(entry, PruneWithConsent))
         self.fewest_hosts = min(self.fewest_hosts, self.hosts_of(self.servers_at("serving")))
         self.fewest_zones = min(self.fewest_zones, self.zones_of(self.servers_at("serving")))
         if not (self.is_closing or self.is_stopped) and self._is_out_of_patience():
@@ -352,8 +353,12 @@ class Replay:
                 self._world.seen["server drained"] += 1
                 self._retire(entry.server, "drained")
 
-    def _prune(self, snapshot: int) -> None:
+    def _prune(self, snapshot: int, asks: bool) -> None:
         marker = self.markers[snapshot]
+        for name in marker.states.keys() - self.retired if asks else ():
+            site = self.sites[name]
+            if len(site.states) > 1 and site.mirrored is None and not site.does_without:
+                return
         counts = (self.sites[name].mirrored for name in marker.states.keys() - self.retired)
         is_mirrored = all(count is None or count > snapshot for count in counts)
         if is_mirrored and all(map(self.is_complete, self.markers[: snapshot + 1])):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Iterator
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -360,5 +361,26 @@ def test_prune_stops_for_a_hospital_that_gives_its_mirror_up_meanwhile(monkeypat
         monkeypatch.setattr("tests.simulation.machines.FakeMirror", lambda *_: None)
         restart(hospital)
         run_for(alliance, 5)
+        replay = alliance.oracle.replay
+        assert replay.sites[SITE].mirrored is None and not replay.pruned
+
+
+def test_a_join_without_a_mirror_that_overtakes_the_order_stops_the_pruning(monkeypatch) -> None:
+    async def prune(connection) -> None:
+        connection.propose = delayed
+        with contextlib.suppress(TimeoutError):
+            await orders.prune(connection, 0)
+
+    delayed = mock.AsyncMock(side_effect=TimeoutError)
+    with training(BY_HAND) as (alliance, hospital):
+        order(alliance, Pause(0))
+        order(alliance, Mark(0), for_s=3)
+        (operator := Operator(alliance)).is_calm = True
+        operator._begin(operator._give(prune))
+        run_for(alliance, 1)
+        monkeypatch.setattr("tests.simulation.machines.FakeMirror", lambda *_: None)
+        restart(hospital)
+        run_for(alliance, 3)
+        order(alliance, delayed.await_args.args[0])
         replay = alliance.oracle.replay
         assert replay.sites[SITE].mirrored is None and not replay.pruned

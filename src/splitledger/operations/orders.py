@@ -21,7 +21,17 @@ from splitledger.config.timing import MIRRORS_PATIENCE_S, ORDER_PATIENCE_S, RETR
 from splitledger.config.zones import Zones
 from splitledger.errors import BadInputError, ClosedError, FatalError
 from splitledger.operations.operator import JOB_HAS_FINISHED, JOB_IS_CLOSED, Operator
-from splitledger.protocol.entries import Add, Admit, Drain, Pause, Prune, PruneAround, Resume, Stop
+from splitledger.protocol.entries import (
+    Add,
+    Admit,
+    Drain,
+    Pause,
+    Prune,
+    PruneAround,
+    PruneWithConsent,
+    Resume,
+    Stop,
+)
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Status
 from splitledger.protocol.retries import doubt_about_survey
@@ -322,7 +332,7 @@ async def _prune_around(operator: Operator, number: int) -> Status:
 async def _prune_all(operator: Operator, number: int, needs_consent: bool) -> Status:
     """Waits a while for the hospitals' mirrors, as the log ignores the entry until then.
 
-    A hospital may give its mirror up meanwhile, and the log does not check its consent.
+    A hospital may give its mirror up meanwhile, and the log then needs its consent.
     """
 
     def awaited(now: Status) -> list[str]:
@@ -332,11 +342,10 @@ async def _prune_all(operator: Operator, number: int, needs_consent: bool) -> St
     def is_pruned(now: Status) -> bool:
         return number < len(now.snapshots) and now.pruned >= now.snapshots[number].oldest_read
 
+    entry = PruneWithConsent(number) if needs_consent else Prune(number)
     until_s = now_s() + MIRRORS_PATIENCE_S
     while True:
-        after = await operator.propose(
-            Prune(number), lambda now: is_pruned(now) or bool(awaited(now))
-        )
+        after = await operator.propose(entry, lambda now: is_pruned(now) or bool(awaited(now)))
         if is_pruned(after):
             return after
         if now_s() > until_s:

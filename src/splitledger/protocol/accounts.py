@@ -80,6 +80,11 @@ class Account(msgspec.Struct):
     def studies(self) -> int:
         return self.counted or self.planned
 
+    @property
+    def has_yet_to_consent(self) -> bool:
+        """Only the servers' history protects its steps from a lost disk, and it relies on that."""
+        return self.batches.saved > 0 and self.mirrored is None and not self.does_without
+
     def move_on(self) -> None:
         """Decides its oldest undecided step: nothing can count for its ID again."""
         self.prepared.pop(self.sequence, None)

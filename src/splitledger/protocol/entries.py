@@ -422,6 +422,13 @@ class Prune(Tagged, frozen=True):
     version: Number = 0
 
 
+class PruneWithConsent(Prune, frozen=True):
+    """An operator's `Prune` that counts only if each hospital without a mirror has consented.
+
+    A plain `Prune` of a snapshot is for the folder of a `run`, whose job file can consent for all.
+    """
+
+
 class PruneAround(Tagged, frozen=True):
     """As the coordinator's `Prune`, but it spares the old versions that any hospital may need.
 
@@ -433,7 +440,18 @@ class PruneAround(Tagged, frozen=True):
 
 # What only an operator may propose.
 Order = (
-    Mark | Retire | Admit | Add | Drain | Pause | Resume | Stop | StopWaiting | Prune | PruneAround
+    Mark
+    | Retire
+    | Admit
+    | Add
+    | Drain
+    | Pause
+    | Resume
+    | Stop
+    | StopWaiting
+    | Prune
+    | PruneWithConsent
+    | PruneAround
 )
 # What a hospital may propose, of itself.
 Proposal = Join | Refuse | Part | SettledPart | DescribedPart | Score | NoScore | Evaluation | Waive

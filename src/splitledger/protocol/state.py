@@ -60,6 +60,7 @@ from splitledger.protocol.entries import (
     Preside,
     Prune,
     PruneAround,
+    PruneWithConsent,
     Rearranged,
     Refuse,
     Refused,
@@ -561,11 +562,14 @@ class State(msgspec.Struct, dict=True):
             is_complete = len(through) > prune.snapshot and all(each.complete for each in through)
             mirrored = self.mirrored_by_hospital()
             is_safe = is_complete and not through[-1].not_mirrored_by(prune.snapshot, mirrored)
+            if is_safe and isinstance(prune, PruneWithConsent):
+                accounts = filter(None, map(self._active, through[-1].parts))
+                is_safe = not any(each.has_yet_to_consent for each in accounts)
             oldest = through[-1].oldest_read if is_safe else 0
         if oldest <= self.pruned:
             return []
         self.pruned, self.spared = oldest, []
-        return [Rearranged(prune)]
+        return [Rearranged(Prune(prune.snapshot, prune.version))]
 
     # The run, and who is in it.
 

@@ -34,7 +34,7 @@ from splitledger.config.timing import (
 )
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
-from splitledger.protocol.entries import Drain, Prune, Retire, Stop, StopWaiting
+from splitledger.protocol.entries import Drain, Prune, PruneAround, Retire, Stop, StopWaiting
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import (
     AskRevoked,
@@ -421,7 +421,7 @@ class TlsNetwork:
 
 
 def _cannot_be_undone(order: Message) -> bool:
-    final = Prune | Stop | StopWaiting | Retire | Drain
+    final = Prune | PruneAround | Stop | StopWaiting | Retire | Drain
     return isinstance(order, Propose) and isinstance(order.entry, final)
 
 
