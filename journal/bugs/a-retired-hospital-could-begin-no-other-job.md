@@ -6,12 +6,14 @@
 
 **Cause.** Only the job's log had the retirement, and the queue keeps two jobs apart if they share a hospital.
 
-**Fix.** The hospital's `serve` reports that it is retired, and the queue then counts it as free. That covers `retire` and
-`retire_after_s`.
+**Fix.** The servers tell the queue which hospitals a job's log has retired. The queue then counts those as free, and their `serve` stops training that job.
+That covers `retire` and `retire_after_s`. The notice that has read furthest stands, so a recovery that undoes a retirement also undoes it in the queue. The queue forgets
+the notice of a certificate that is revoked.
 
-**Test.** `test_a_hospital_that_one_job_has_retired_can_begin_another` in `tests/installation/test_steward.py`.
+**What was tried first.** The hospital's own `serve` reported its retirement. A test of that fix found a hospital whose process for the job stops before it connects,
+and so never hears that it is retired. That report is gone.
 
-**Cost.** A `SiteReport` has a fourth word in wire 16. It tells the servers nothing that their log lacks.
+**Tests.** `test_a_hospital_that_one_job_has_retired_can_begin_another` in `tests/installation/test_steward.py`, and
+`test_a_server_frees_a_retired_hospital_until_a_recovery_undoes_that` in `tests/installation/test_giving_way.py`.
 
-**Still open.** A test of this fix found a hospital whose process for the job stops before it connects, and so never hears that it is retired.
-`leave-out` frees that hospital. A server could report the retirement instead, which we have not tried. The test after the one above is expected to fail.
+**Cost.** One more kind of notice in wire 16, `Retirements`.

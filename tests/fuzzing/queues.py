@@ -157,6 +157,7 @@ def _examples(run: str, count: int) -> Iterator[tuple[str, Statement]]:
     yield "trunk", said.RevokeOnly(run, b"junk", b"junk")
     yield "trunk", said.Finished(run, count, number, said.Close(run, count, "", (_SITE,), True))
     yield "trunk", said.Grown(run, 1000)
+    yield "trunk", said.Retirements(run, (0, 1), (_SITE,))
     yield "trunk", said.Open(run, count, count)
     yield "trunk", said.ServerReport(run, 1, count, "broken")
     yield "trunk", said.Kept(run, count, number)

@@ -24,7 +24,7 @@ _OVER = "finished", "failed"
 _SAYINGS = re.compile(
     r"\[(AskRevoked \[N N N\]|AskQueue N D (True|False) (True|False)|FetchCode J"
     r"|SiteNotice \["
-    r"(Answer J (approved|declined) D|SiteReport J N N (running|failing|done|retired)"
+    r"(Answer J (approved|declined) D|SiteReport J N N (running|failing|done)"
     r"|Serving J N D \[(D ?)*\] (True|False) D N)\] C P)\]"
 )
 

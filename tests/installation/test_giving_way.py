@@ -104,6 +104,25 @@ def test_a_job_makes_way_for_an_earlier_one_that_was_slow_to_say_what_it_needs(
     assert queue.ready and not steward_of(queue, monkeypatch)._next_job()  # at any other server
 
 
+def test_a_server_frees_a_retired_hospital_until_a_recovery_undoes_that(monkeypatch) -> None:
+    def ready_after(generation: int, position: int, retired: list[str]) -> list[str]:
+        status = training("a", "b", most_jobs=2, position=position, finished=False)
+        status.generation, status.retired = mock.Mock(number=generation), retired
+        status.roster = mock.Mock(places={})
+        looks = mock.AsyncMock(side_effect=[None])
+        with mock.patch("asyncio.sleep", looks), pytest.raises(StopAsyncIteration):
+            asyncio.run(own._keep_telling(mock.Mock(run=queue.open[0].run, now=status)))
+        say(queue, *(("trunk-0", call.args[0]) for call in own._scribe.say.await_args_list))
+        return [job.name for job in queue.ready]
+
+    own = steward_of(queue := lined_up(one="ab", other="b"), monkeypatch)
+    own._scribe.say = mock.AsyncMock()
+    assert ready_after(0, 8, []) == []
+    assert ready_after(0, 9, ["b", "trunk-1"]) == ["other"]
+    assert ready_after(0, 8, []) == ["other"]  # a server that lags
+    assert ready_after(1, 8, []) == []
+
+
 def test_a_job_whose_share_of_memory_is_too_small_waits_until_it_is_alone(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:

@@ -8,7 +8,6 @@ import pytest
 from splitledger.config.folder import OPERATOR
 from splitledger.console.terminal import jobs as shown
 from splitledger.installation import rulings, steward
-from splitledger.installation.duties import Duty
 from splitledger.protocol.entries import Order, Retire, Stop, StopWaiting
 from splitledger.protocol.notices import (
     Answer,
@@ -20,6 +19,7 @@ from splitledger.protocol.notices import (
     Offer,
     Open,
     Plan,
+    Retirements,
     ServerReport,
     SiteReport,
 )
@@ -322,17 +322,19 @@ def test_a_finished_job_does_not_fail_when_its_servers_then_keep_stopping(lonely
         assert bool(ended.failure) == may_change_best != ended.has_final_snapshot
 
 
-def test_a_hospital_that_one_job_has_retired_can_begin_another(lonely: Lonelies) -> None:
+@pytest.mark.parametrize("says", ["running", "failing"])
+def test_a_hospital_that_one_job_has_retired_can_begin_another(lonely: Lonelies, says) -> None:
+    """Its process for the job never hears of the retirement."""
+
     @played
     async def _() -> None:
         site = (node := lonely(SITE)).as_site()
         await node.hears_that_first_has_finished()
         left, later = [await node.answers(await node.hears_of_an_offer(), "approved") for _ in "ab"]
         await node.hears_it_open(left.run)
-        await site._report_retirements()
+        await node.hears(SITE, SiteReport(left.run, left.attempt, 0, says))
         assert not node.copy.queue.ready
-        await site._finish(Duty(left.run, left.attempt), is_retired=True)
-        await site._report_retirements()
+        await node.hears("trunk-0", Retirements(left.run, (0, 9), (SITE,)))
         assert [job.run for job in node.copy.queue.ready] == [later.run]
         await node.hears("trunk-0", Open(later.run, later.attempt, 1))
         assert [duty.run for duty in site._duties()] == [later.run]
@@ -351,17 +353,3 @@ def test_a_server_without_the_ledger_keeps_no_finished_job_open(lonely, has_the_
         operator = mock.AsyncMock(**{"survey.return_value": survey})
         watch = steward._Watch(node.copy, operator, job.run)
         assert await watch._may_close(job, status) != has_the_ledger
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only its job's process would hear.")
-def test_so_can_one_that_was_retired_while_the_job_failed_there(lonely: Lonelies) -> None:
-    @played
-    async def _() -> None:
-        node = lonely("trunk-0")
-        await node.hears_that_first_has_finished()
-        left, later = await node.hears_that_a_job_has_begun(), await node.hears_of_an_offer()
-        await node.hears(SITE, Answer(later.run, "approved", bytes(16)))
-        await node.hears(SITE, SiteReport(left.run, left.attempt, 0, "failing"))
-        (status := training(SITE, ADMITTED)).retired = [SITE]
-        await watched(node, status)
-        assert node.copy.queue.ready == [later]

@@ -27,6 +27,7 @@ from splitledger.protocol.notices import (
     Open,
     Plan,
     Removed,
+    Retirements,
     ServerReport,
     SiteReport,
     Statement,
@@ -194,6 +195,7 @@ def test_a_revocation_takes_back_what_would_do_lasting_harm() -> None:
         ("trunk-2", ZonesNamed(FIRST, Zones(named_s=1 << 40, of={"trunk-0": "x"}))),
         ("trunk-2", ServerReport(A.run, 1, 1 << 62, "broken")),
         ("trunk-2", Grown(A.run, 1000)),
+        ("trunk-2", Retirements(A.run, (1 << 62, 0), ("mercy",))),
         ("mercy", SiteReport(A.run, 1, 1 << 62, "done")),
         ("operator-two", Offer(moved.run, 3, moved)),
         *(("operator-two", LeftOut(A.run, site)) for site in SITES),
@@ -202,6 +204,7 @@ def test_a_revocation_takes_back_what_would_do_lasting_harm() -> None:
     job = queue.by_run[A.run]
     assert (queue.zones, queue.planned, job.sites, job.servers) == (NO_ZONES, {}, {}, {})
     assert (job.hospitals, len(job.roster)) == ([*SITES], 3)
+    assert (job.retired, job.retired_as_of) == (frozenset(), (0, 0))
 
 
 def test_no_thief_can_use_up_the_attempts_or_the_turns() -> None:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from splitledger.protocol.entries import Order, Retire, Stop
 from splitledger.protocol.messages import Status
-from splitledger.protocol.notices import MOST_WORDS, Close
+from splitledger.protocol.notices import MOST_WORDS, Close, Retirements
 from splitledger.protocol.queue import CANCELLED, NO_SITE, Queued
 from splitledger.protocol.snapshots import SKIPPED
 
@@ -49,6 +49,15 @@ def orders_for(job: Queued, status: Status, gone: set[str]) -> list[Order]:
     if job.is_cancelled and status.steps_left and (status.paused or not status.stopped):
         orders.append(Stop(is_cancellation=True))
     return orders
+
+
+def retirements_to_tell(job: Queued, status: Status) -> Retirements | None:
+    """The queue needs no word of a site that stays away, or of the first job, which runs alone."""
+    as_of = status.generation.number, status.position
+    sites = tuple(site for site in job.job.hospitals if site in status.retired)
+    is_news = not all(map(job.stays_away, job.retired ^ {*sites}))
+    is_due = is_news and not job.is_first and as_of > job.retired_as_of
+    return Retirements(job.run, as_of, sites) if is_due else None
 
 
 def fault_of_the_servers(job: Queued, gone: set[str], is_deserted: bool) -> str:

@@ -127,7 +127,7 @@ class Site(Node):
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         talking = self._contacts.keep_comparing, self._twins.announce, self._hand_in_answers
         upkeep = self._note_addresses, self._check_mirrors, self._seal_models, self._renew_waivers
-        answering = self._answer, self._report_retirements
+        answering = self._answer, self._tell_of_retirements
         return [*super()._chores(), *talking, *answering, *upkeep, self._exit_once_all_is_kept]
 
     def _ends_with(self, duty: Duty) -> bool:
@@ -206,7 +206,8 @@ class Site(Node):
 
     def _trains(self, job: Queued) -> bool:
         is_due = job.is_open and (job.is_first or not self.is_for_one_job)
-        return is_due and self._takes_part_in(job) and not job.site_is(self._name, "done")
+        has_ended = job.site_is(self._name, "done") or self._name in job.retired
+        return is_due and self._takes_part_in(job) and not has_ended
 
     def _keeping(self, job: Queued) -> Duty:
         """A job without a model is looked at again whenever its log may have grown."""
@@ -346,7 +347,7 @@ class Site(Node):
         """Says whether it has withdrawn, or has been left out or retired."""
         is_unnamed = self._name not in job.hospitals and bool(job.ended)
         is_retired = is_unnamed or Duty(job.run, job.attempt) in self._given_up
-        return is_retired or job.stays_away(self._name)
+        return is_retired or self._name in job.retired or job.stays_away(self._name)
 
     def _has_models_in(self, job: Queued) -> bool:
         has_just_finished = job.is_first and self._end is not None and not self._end.status
@@ -392,16 +393,13 @@ class Site(Node):
         if not duty.is_closed and (error or self._job(duty).site_is(self._name, "failing")):
             await self._say(duty, "failing" if error else "running")
 
-    async def _report_retirements(self) -> None:
-        """Only the job's log has them, and the queue would keep the site from its next job."""
+    async def _tell_of_retirements(self) -> None:
+        """Its process for the job may be stopped before that has heard."""
         for job in self._copy.queue.open:
-            is_due = (duty := Duty(job.run, job.attempt)) in self._given_up and not job.is_first
-            if is_due and not await self._say(duty, "retired"):
-                await asyncio.sleep(10 * LOOK_S)
+            if self._name in job.retired:
+                self._tell(f"retirement from {job.run}", f"has been retired from job {job.name}")
 
-    async def _say(
-        self, duty: Duty, says: Literal["running", "failing", "done", "retired"]
-    ) -> bool:
+    async def _say(self, duty: Duty, says: Literal["running", "failing", "done"]) -> bool:
         """Returns whether the queue has heard it, or need not."""
         job = self._job(duty)
         if job.is_over or job.site_is(self._name, says):

@@ -146,6 +146,8 @@ class Steward:
                 return Close(run, job.turn, saved=status.saved, gives_way=True, runs_alone=True)
             if count > len(job.roster) and not _to_add(copy, job, status):
                 await self._scribe.say(Grown(run, count))
+            if retirements := rulings.retirements_to_tell(job, status):
+                await self._scribe.say(retirements)
             if news := self._news_of_its_end(job, status):
                 await self._scribe.say(news)
 

@@ -42,6 +42,7 @@ from splitledger.protocol.notices import (
     Open,
     Plan,
     Removed,
+    Retirements,
     Revoke,
     RevokeOnly,
     ServerReport,
@@ -243,6 +244,8 @@ class Alliance:
             site = statement.site if isinstance(statement, LeftOut) else signer.name
             # A node's file may be older than a hospital's admission to the first job.
             return is_hospital(site) if job.is_first else site in job.job.hospitals
+        if isinstance(statement, Retirements):
+            return not job.is_first and {*statement.sites} <= {*job.job.hospitals}
         is_general = isinstance(statement, Dismissed | Serving | Enrolled | ZonesNamed | Revoke)
         return job.is_first or not is_general
 
@@ -289,6 +292,8 @@ class Alliance:
                 return not self._serials_in(statement) <= self.revoked
             case Grown(servers=count):
                 return count > job.grown_to
+            case Retirements(as_of=as_of, sites=sites):
+                return job.is_open and as_of > job.retired_as_of and {*sites} != job.retired
             case Open():
                 return statement.turn == job.turn + 1 and any(job is each for each in self.ready)
             case Close():
@@ -351,6 +356,9 @@ class Alliance:
             case Revoke():
                 self._revoke(serials := self._serials_in(statement) - self.revoked)
                 self._doubt_left_out(serials, at_once=not isinstance(statement, RevokeOnly))
+            case Retirements():
+                job.retired, job.retired_as_of = frozenset(statement.sites), statement.as_of
+                job.retired_by = signer.serial
             case Grown():
                 job.grown_to = max(job.grown_to, statement.servers)
             case Open():
@@ -398,6 +406,9 @@ class Alliance:
     def _revoke(self, serials: set[int]) -> None:
         """Also forgets what their holders say again by themselves, in case a thief has said it."""
         self.revoked |= serials
+        for job in self.jobs:
+            if job.retired_by in serials:
+                job.retired, job.retired_as_of = frozenset(), (0, 0)
         for name in (self._names[serial] for serial in serials & self._names.keys()):
             self.zones = NO_ZONES if name == self._zoned_by else self.zones
             for job in self.jobs:

@@ -146,7 +146,7 @@ class SiteReport(Tagged, frozen=True):
     run: RunId
     attempt: Count
     turn: Count
-    says: Literal["running", "failing", "done", "retired"]
+    says: Literal["running", "failing", "done"]
 
 
 class Serving(Tagged, frozen=True):
@@ -198,6 +198,17 @@ class Grown(Tagged, frozen=True):
 
     run: RunId
     servers: Annotated[int, msgspec.Meta(ge=0, le=1000)]  # that were ever in it
+
+
+class Retirements(Tagged, frozen=True):
+    """All the sites that a job's log has retired, which are free for other jobs.
+
+    The one that has read furthest stands, since a recovery of the ledger can undo a retirement.
+    """
+
+    run: RunId
+    as_of: tuple[Count, Count]  # the log's generation and position
+    sites: tuple[str, ...]
 
 
 class Open(Tagged, frozen=True):
@@ -282,6 +293,7 @@ Statement = (
     | Revoke
     | RevokeOnly
     | Grown
+    | Retirements
     | Open
     | ServerReport
     | Close
@@ -299,6 +311,7 @@ _MAY_SAY: dict[str, tuple[type[Statement], ...]] = {
         Revoke,
         RevokeOnly,
         Grown,
+        Retirements,
         Open,
         ServerReport,
         Close,

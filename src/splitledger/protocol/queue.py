@@ -48,6 +48,9 @@ class Queued:
     finished: Finished | None = None  # and left open
     finished_by: int = 0  # the serial number of the certificate that signed that
     grown_to: int = 0  # servers, if some have been added
+    retired: frozenset[str] = frozenset()  # the sites, as a server has read in the job's log
+    retired_as_of: tuple[int, int] = (0, 0)  # see `Retirements`
+    retired_by: int = 0  # the serial number of the certificate that signed that
     sites: dict[str, SiteReport] = field(default_factory=dict)
     servers: dict[str, ServerReport] = field(default_factory=dict)
     ended: Close | None = None
@@ -135,7 +138,7 @@ class Queued:
         return share_a_site or self.needs_the_servers or other.needs_the_servers
 
     def _occupies(self, site: str) -> bool:
-        return self.takes_part(site) and not self.site_is(site, "retired")
+        return self.takes_part(site) and site not in self.retired
 
     @property
     def has_no_site(self) -> bool:
