@@ -16,4 +16,4 @@ studies.
 **Cost.** None for the built-in tasks, whose labels alone decide what can be measured.
 
 **A fault of the fix.** An independent test found that the first fix also made 0 of a perfect score of infinity, and of a metric whose best value is 0.
-Zero now stands in only if the made-up predictions score above it, and otherwise the epoch has no score. A perfect infinity is left out of the mean, as it was before.
+Zero now stands in only if the made-up predictions score above it, and otherwise the epoch has no score. A perfect infinity has [a fix of its own](a-perfect-metric-was-left-out.md).

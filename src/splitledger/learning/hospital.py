@@ -23,7 +23,7 @@ from splitledger.learning.network.zeros import last_arithmetic, without_minus_ze
 from splitledger.learning.optimisers import Rule
 from splitledger.learning.protection import Protection
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
-from splitledger.learning.tasks.missed import missed
+from splitledger.learning.tasks.missed import missed, perfect
 from splitledger.learning.tensors import Tensors, decode, encode, from_wire, require_finite, to_wire
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.models import (
@@ -234,7 +234,9 @@ class BottomAndHead:
         measures = self.task.measure(predictions, labels, self.findings)
         record = untrained.Untrained(state, self._network, self.findings)
         lacking = missed(self.task, measures, predictions, labels, self.findings)
-        measures = {n: replace(e, value=0.0) if lacking.get(n) else e for n, e in measures.items()}
+        values = {name: 0.0 for name, takes_zero in lacking.items() if takes_zero}
+        values |= perfect(self.task, measures, predictions, labels, self.findings)
+        measures = measures | {n: replace(measures[n], value=each) for n, each in values.items()}
         is_partial = not all(lacking[name] for name in lacking.keys() - record.findings)
         shown = record.measured(measures)
         return Scores(loss, self.task.metric, shown, self.task.higher_is_better, is_partial)

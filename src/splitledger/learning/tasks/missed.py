@@ -2,6 +2,7 @@
 
 A user's F1 may be 0 / 0 while the model calls no study positive. If such a finding were left out of
 the mean, as one without positive studies is, then missing a finding would improve the mean.
+Likewise a ratio may be infinite for a perfect model, and leaving that out would worsen the mean.
 """
 
 import math
@@ -12,6 +13,8 @@ import numpy as np
 from splitledger.learning.studies import Floats
 from splitledger.learning.tasks.task import Task, if_measurable
 from splitledger.protocol.models import Measure
+
+_BEYOND_ANY = 1e30  # finite, as neither the log nor JSON can hold infinity
 
 
 def missed(
@@ -25,7 +28,7 @@ def missed(
 
     It says of each whether 0 can stand in, which needs a metric that good models have above 0.
     """
-    best = math.inf if task.higher_is_better else -math.inf
+    best = _best_of(task)
     undefined = {
         n: e.value for n, e in measures.items() if n not in _defined(measures) and e.value != best
     }
@@ -49,6 +52,41 @@ def missed(
     tried = [*map(_defined, trials)]
     values = {name: [each[name] for each in tried if name in each] for name in undefined}
     return {name: takes_zero(name, own) for name, own in values.items() if own}
+
+
+def perfect(
+    task: Task,
+    measures: Mapping[str, Measure],
+    predictions: Floats,
+    labels: Floats,
+    findings: Sequence[str],
+) -> dict[str, float]:
+    """Returns a finite value for each finding whose metric is infinitely good.
+
+    It is that of a model with half a mistake of each kind. That beats any whole mistake, yet leaves
+    the other findings some say in the four digits of a shared mean.
+    """
+    best, better = _best_of(task), max if task.higher_is_better else min
+
+    def stand_in(name: str) -> float:
+        values = []
+        if name in findings and predictions.shape == labels.shape == (len(labels), len(findings)):
+            twice = np.concatenate([labels, labels])
+            right = np.nan_to_num(twice).astype(predictions.dtype)
+            known = np.ma.masked_invalid(twice[:, findings.index(name)])
+            ends, swapped = [known.argmin(), known.argmax()], right.copy()
+            swapped[ends] = right[ends[::-1]]
+            nearly = right + (0.5 - right) * 1e-6  # for a metric that has no threshold
+            for each in swapped, nearly:
+                tried = _defined(if_measurable(task.measure, each, twice.copy(), findings))
+                values += [tried[name]] if name in tried else []
+        return better(values, default=math.copysign(_BEYOND_ANY, best))
+
+    return {name: stand_in(name) for name, each in measures.items() if each.value == best}
+
+
+def _best_of(task: Task) -> float:
+    return math.inf if task.higher_is_better else -math.inf
 
 
 def _defined(measures: Mapping[str, Measure]) -> dict[str, float]:
