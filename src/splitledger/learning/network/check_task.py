@@ -1,9 +1,12 @@
 """Tries a user's task, augmentation and schedule, which would otherwise fail late in a run."""
 
+import dataclasses
 import gc
+import itertools
 import math
 import random
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -14,8 +17,9 @@ from splitledger.config.job import Job
 from splitledger.config.versions import SECOND
 from splitledger.learning import draws
 from splitledger.learning.augmentation import augmented, state_of
-from splitledger.learning.network.building import BuiltNetwork, blamed, fault
+from splitledger.learning.network.building import BuiltNetwork, as_defined, blamed, fault
 from splitledger.learning.network.definition import Augment, Schedule
+from splitledger.learning.network.stateless import numbers_of
 from splitledger.learning.studies import Batch
 from splitledger.learning.tasks.regression import Regression
 from splitledger.learning.tensors import pull_back
@@ -23,6 +27,7 @@ from splitledger.protocol.models import Measure
 from splitledger.protocol.steps import digest
 
 _AUGMENTED_STUDIES = 32  # so that a transform with a small probability takes its turn
+_WATCHED_CALLS = 12  # so many random draws come in order once in 240 million times
 _SCHEDULE_POINTS = 1000
 _MADE_UP_STUDIES = 16
 
@@ -60,6 +65,8 @@ def check_task(job: Job, network: BuiltNetwork, logits: Tensor) -> None:
         _check_answers(network, logits.detach(), findings, job.privacy.label_epsilon)
     if network.augment is not None:
         _check_augment(network, network.augment)
+        if network.arithmetic > SECOND.arithmetic:  # a stored job must still resume
+            _check_augment_counts_nothing(network)
     if network.schedule is not None:
         _check_schedule(network, network.schedule)
 
@@ -206,6 +213,40 @@ def _check_augment(network: BuiltNetwork, augment: Augment) -> None:
             "`torch.default_generator` itself. Use `torch.get_rng_state` and "
             "`torch.set_rng_state`, or `torch.manual_seed`.",
         )
+
+
+@dataclasses.dataclass
+class _Watched:
+    """Shows the copy of `augment` that a batch gets, after each study."""
+
+    augment: Augment
+    show: Callable[[Augment], None]
+
+    def __call__(self, study: dict[str, Any]) -> Any:
+        result = self.augment(study)
+        self.show(self.augment)
+        return result
+
+
+def _check_augment_counts_nothing(network: BuiltNetwork) -> None:
+    """A transform may keep what it drew last, so only a number that moves one way is a count."""
+    is_plain, seen = network.packing.is_plain, list[dict[str, float]]()
+    augment = network.augment if is_plain else as_defined(network.choice, network.setting).augment
+    assert augment is not None
+    shape = _WATCHED_CALLS, *network.packing.view_shape(network.input_shape)
+    scans, labels = torch.tensor(draws.uniform(shape, "scans")), _labels(network, _WATCHED_CALLS)
+    with blamed(network.choice, "`augment` fails", "Let it take any scan."):
+        augmented(_Watched(augment, lambda own: seen.append(numbers_of(own))), scans, labels)
+    for name in seen[0]:
+        values = [each.get(name, math.nan) for each in seen]
+        steps = [after - before for before, after in itertools.pairwise(values)]
+        if all(each > 0 for each in steps) or all(each < 0 for each in steps):
+            raise fault(
+                network.choice,
+                f"`augment` changes `{name}` from call to call, which would not be saved with a "
+                "step. Let it count nothing. To change it after a warm-up, train a second job "
+                "with `[start]`.",
+            )
 
 
 def _check_schedule(network: BuiltNetwork, schedule: Schedule) -> None:

@@ -114,6 +114,16 @@ def kept_by_loss(loss: Loss, outputs: Tensor, labels: Tensor) -> str | None:
     return None
 
 
+def numbers_of(thing: object) -> dict[str, float]:
+    """Returns by name the plain numbers that it holds."""
+    numbers = {}
+    for name, each in _numbers_in(thing, "", {}):
+        if isinstance(each, str):
+            with contextlib.suppress(ValueError):  # a flag, or a member of an enumeration
+                numbers[name[1:]] = float(each)
+    return numbers
+
+
 def _numbers_in(thing: object, name: str, seen: dict[int, object]) -> Iterator[tuple[str, object]]:
     """Yields what it can reach through attributes, containers, closures and globals."""
     if isinstance(thing, int | float | Tensor):
