@@ -345,10 +345,10 @@ def _key(network: BuiltNetwork, received: torch.Tensor) -> bytes:
 def _mean_pull(network: BuiltNetwork, features: torch.Tensor, pulled: torch.Tensor) -> torch.Tensor:
     """Returns what all studies ask of the features alike.
 
-    The one model's features may be probabilities. A study that is surely wrong pulls on those
-    without bound, so the mean is taken of the pulls on the logits.
+    Features that are the model's outputs may be probabilities. A study that is surely wrong pulls
+    on those without bound, so the mean is taken of the pulls on the logits.
     """
-    is_output = network.choice.one_model and network.arithmetic > SECOND.arithmetic
+    is_output = network.arithmetic > SECOND.arithmetic and network.features_are_outputs
     if not is_output or (given := network.ending.in_training).kind == "logits":
         return pulled.mean(0)
     with torch.enable_grad():

@@ -198,6 +198,10 @@ class BuiltNetwork:
             problem = "`network.one_model` freezes the bottom, and no other weight is trained."
             raise fault(choice, f"{problem} Unfreeze a layer of the trunk or the head.")
         self.logit_shape = tuple(logits.shape[1:])
+        is_passed_on = not self.head.initial and logits.flatten().equal(features.flatten())
+        self.features_are_outputs = choice.one_model or (
+            is_passed_on and logits.shape[1] == features.shape[1]
+        )
         self.trained_head = head = self.in_rounds[-1] if choice.one_model else self.head
         made_up = None if choice.build == STAND_IN else self._made_up_for
         self.ending: Ending = Ending(
