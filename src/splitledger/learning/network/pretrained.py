@@ -23,7 +23,7 @@ _WRAPPERS = ("state_dict", "model_state_dict", "model")  # keys under which a ch
 
 
 def load_weights(model: nn.Module, needed: list[nn.Module], path: Path) -> None:
-    given, own = _read(path), model.state_dict(keep_vars=True)
+    given, own = _named_as_in(model, path), model.state_dict(keep_vars=True)
     fitting = {name: given[name] for name in own if name in given}
     fitting = {name: each for name, each in fitting.items() if each.shape == own[name].shape}
     required = {id(each) for part in needed for each in (*part.parameters(), *part.buffers())}
@@ -42,19 +42,25 @@ def load_weights(model: nn.Module, needed: list[nn.Module], path: Path) -> None:
 
 
 def require_every_layer(model: nn.Module, needed: list[nn.Module], path: Path) -> None:
-    """Refuses a file with further layers inside a module that has only `needed` weights."""
+    """Refuses a file with further layers inside a module that has only `needed` weights.
+
+    A backbone, which holds all of them, may do without a part such as its `pooler` or its `fc`,
+    but not without a numbered layer.
+    """
     required = {id(each) for part in needed for each in part.parameters()}
     modules = dict(model.named_modules(remove_duplicate=False))
-    for name in _read(path):
+    for name in _named_as_in(model, path):
         around = layer = name.rpartition(".")[0]
         while around not in modules:
             layer, around = around, around.rpartition(".")[0]
         weights = {id(each) for each in modules[around].parameters()}
-        if layer not in modules and weights and weights <= required:
+        is_spare = weights == required and not layer[-1:].isdigit()
+        if layer not in modules and weights and weights <= required and not is_spare:
             raise BadInputError(
                 f"{path}, which `network.weights` names, does not fit the model: it has `{name}`, "
-                f"but the model has no layer `{layer}`. Give a `state_dict` of this model, or "
-                "delete the layers that you mean to drop from the file."
+                f"but the model has no layer `{layer}`. Give a `state_dict` of this model. To "
+                "drop layers on purpose, put `nn.Identity()` in their place, or delete them from "
+                "the file."
             )
 
 
@@ -74,6 +80,13 @@ def loaded_matrices(weights: Tensors, with_another_seed: Tensors) -> frozenset[s
         and weight.dist(other) < weight.norm() / 2
         and ((weight > weight.min()) & (weight < weight.max())).any()
     )
+
+
+def _named_as_in(model: nn.Module, path: Path) -> dict[str, Tensor]:
+    """The file may be of a wrapper around the model, as the export of a job with views is."""
+    given, own = _read(path), model.state_dict().keys()
+    inner = {n.removeprefix("model."): each for n, each in given.items() if n.startswith("model.")}
+    return max(given, inner, key=lambda each: len(own & each.keys()))
 
 
 def _read(path: Path) -> dict[str, Tensor]:
