@@ -23,10 +23,11 @@ from splitledger.learning.network.building import BuiltNetwork
 from splitledger.learning.network.check import check_network
 from splitledger.learning.network.check_as_run import checks_as_run
 from splitledger.learning.network.one_model import FIXED
-from splitledger.learning.network.pretrained import load_weights
+from splitledger.learning.network.pretrained import load_weights, require_every_layer
 from splitledger.learning.network.user_code import imported
 from splitledger.learning.tensors import decode, encode
 from splitledger.learning.trunk import Trunk
+from splitledger.protocol.entries import Score
 from splitledger.results import export
 from tests.learning.one_site import OneSite, job_of
 
@@ -58,6 +59,10 @@ BEFORE = {
     "nonzero": lambda x: x * 0 if (x > 1.99).nonzero()[:, 0].shape[0] else x,
     "unique": lambda x: x * 0 if (x > 1.99).unique().size(0) > 1 else x,
     "loop": lambda x: x + sum(1 for _ in (x > 1.99).argwhere()),
+    "flat": lambda x: x * 0 if x[x[..., 0] > -9].flatten().numel() < 9 else x,
+    "sliced": lambda x: x * 0 if len(x[x > -9][::2]) < 9 else x,
+    "joined": lambda x: x * 0 if len(torch.cat([x[x > 9], torch.ones(5)])) > 5 else x,
+    "regrouped": lambda x: (y := x[x > -9].view(len(x), -1)).view(len(y), 1, 8, 8),
     "no count": lambda x: (y := x - x[x > -9].mean()).view(len(y), *y.shape[1:]),
 }
 RETURNS = {
@@ -104,7 +109,9 @@ def after_a_step(**options):
     return own
 
 
-@pytest.mark.parametrize("before", ["where", "mask", "nonzero", "unique", "loop"])
+@pytest.mark.parametrize(
+    "before", ["where", "mask", "nonzero", "unique", "loop", "flat", "sliced", "joined"]
+)
 def test_a_traced_forward_may_not_count_the_values_that_meet_a_condition(before):
     with pytest.raises(BadInputError, match="size that depends on"):
         check_network(job_with(before=before))
@@ -112,6 +119,7 @@ def test_a_traced_forward_may_not_count_the_values_that_meet_a_condition(before)
 
 def test_it_may_use_those_values_and_a_stored_job_may_count_them():
     check_network(job_with(before="no count", returns="named first"))
+    check_network(job_with(before="regrouped"))
     check_network(job_with(before="where").with_versions(SECOND))
 
 
@@ -145,6 +153,35 @@ def test_zero_stands_in_only_where_it_is_a_bad_score(
     monkeypatch.setattr(ByF1, "measure", measure)
     scores = scores_of(own)
     assert scores.measures["b"].value != 0 and scores.is_partial == is_partial
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_an_infinitely_good_metric_beats_every_finite_one(monkeypatch, sign):
+    def measure(_, predictions, labels, findings):
+        said, true = predictions[:, :2] > 0.5, labels[:, :2] == 1
+        with np.errstate(all="ignore"):
+            ratios = sign * (said & true).sum(0) / (said & ~true).sum(0)
+        return {name: Measure(float(e), {}) for name, e in zip(findings, ratios, strict=False)}
+
+    def shared(*false_alarms):
+        said = np.nan_to_num(LABELS)
+        for column, count in enumerate(false_alarms):
+            said[np.flatnonzero(said[:, column] == 0)[:count], column] = 1
+        monkeypatch.setattr(own.site, "held_out", lambda _: (said, own.labels, 0.0))
+        return sign * Score.of("hospital-0", 1, own.site.score(own.state, []).mean or 0).value
+
+    own = after_a_step(higher_is_better=sign > 0)
+    monkeypatch.setattr(ByF1, "measure", measure)
+    assert shared(1, 9) < shared(0, 9) < shared(0, 8) < shared(0, 0)
+
+
+def test_the_export_of_a_job_with_views_can_start_another(tmp_path):
+    job = job_of(build, network={"cut_after": ("0", "1"), "views": 2})
+    own = OneSite(job, SCANS.repeat(3, 1), LABELS)
+    file = export.as_weights(own.model(own.state), own.trunk_part)
+    (path := tmp_path / "model.safetensors").write_bytes(file)
+    load_weights(model := build(None).model, [model[0], model[1]], path)
+    assert model[1][1].weight.equal(safetensors.torch.load(file)["model.1.1.weight"])
 
 
 def test_a_bare_state_dict_gives_no_number_for_an_untrained_finding(tmp_path):
@@ -200,6 +237,39 @@ def test_a_loss_may_not_count_its_calls(where):
         check_network(job_of(build_counting, {"where": where}, {"cut_after": ("0", "1")}))
 
 
+class EverStronger:
+    calls = 0
+
+    def __call__(self, study):
+        self.calls += 1
+        return study | {"image": study["image"] + torch.rand(()) * (self.calls > 999)}
+
+
+def build_augmenting(setting):
+    return dataclasses.replace(build(setting), augment=EverStronger())
+
+
+@pytest.mark.parametrize("views", [1, 2])
+def test_an_augment_may_not_count_its_calls(views):
+    with pytest.raises(BadInputError, match="`augment` changes `calls`"):
+        check_network(job_of(build_augmenting, network={"cut_after": ("0", "1"), "views": views}))
+
+
+def build_with_a_bare_head(setting, sigmoid_in):
+    bottom, *layers = build(setting).model
+    parts = {"trunk": nn.Sequential(*layers), "head": nn.Sequential(nn.Flatten())}
+    parts[sigmoid_in].append(nn.Sigmoid())
+    return SplitNetwork(bottom=bottom, **parts, input_shape=(1, 8, 8))
+
+
+def test_a_last_sigmoid_gives_the_trunk_one_gradient_on_either_side_of_the_cut():
+    def gradient(part):
+        job = job_of(build_with_a_bare_head, {"sigmoid_in": part}, studies=(128,) * 8)
+        return decode(OneSite(job, SCANS, LABELS).step()[1])
+
+    torch.testing.assert_close(gradient("trunk"), gradient("head"), atol=1e-4, rtol=0.02)
+
+
 def test_a_users_module_cannot_change_the_number_of_threads(tmp_path):
     (tmp_path / "greedy.py").write_text("import torch\ntorch.set_num_threads(7)")
     before = torch.get_num_threads()
@@ -247,3 +317,12 @@ def test_the_weights_of_a_deeper_trunk_are_not_loaded_in_part(tmp_path, extra):
     with refusal if extra == "1.2.weight" else contextlib.nullcontext():
         for check in checks_as_run(BuiltNetwork(choice, 0, 3, NEWEST.arithmetic), 2):
             check()
+
+
+@pytest.mark.parametrize("extra", ["0.pooler.dense", "0.layer4", "0.1.gate"])
+def test_a_backbone_may_do_without_the_pooler_of_its_checkpoint(tmp_path, extra):
+    bottom, trunk, head = build(None).model
+    model, path = nn.Sequential(nn.Sequential(bottom, trunk), head), tmp_path / "start.pt"
+    torch.save(model.state_dict() | {f"{extra}.weight": torch.ones(8, 8)}, path)
+    with contextlib.nullcontext() if "pooler" in extra else pytest.raises(BadInputError):
+        require_every_layer(model, [bottom, trunk], path)
