@@ -104,6 +104,31 @@ def test_the_figures_are_those_of_the_written_predictions(home: Path, tmp_path: 
     assert women["auroc"] == pytest.approx(roc_auc_score(truth[is_woman], scores[is_woman]))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An export names no study.")
+def test_an_export_is_not_measured_on_the_studies_that_trained_it(home: Path) -> None:
+    scans, model = Scans(folder=str(home / "scans")), ExportedModel(home / "model.pt2")
+    try:
+        tested = external.evaluate(model, scans, [], {}, [0.9], lambda _: None)
+    except BadInputError as refusal:
+        if "trained" not in str(refusal):
+            raise
+    else:
+        assert len(tested.labels) < STUDIES
+
+
+def test_a_tiny_protected_site_predicts_no_finding_that_it_has_never_labelled(
+    home: Path, tmp_path: Path
+) -> None:
+    shutil.copytree(home / "scans", scans := tmp_path / "scans")
+    rows = (f"{n}.png,p{n // 2},{n % 2}," for n in range(STUDIES))
+    (scans / "labels.csv").write_text("\n".join(["file,patient,effusion,mass", *rows]))
+    job = write_job(tmp_path, f"{JOB}[privacy]\nlabel_epsilon = 0.1\n")
+    splitledger("run", job, "--dir", run := tmp_path / "run")
+    said = splitledger("predict", run, scans)
+    assert "has trained mass" in said.stderr
+    assert all((table := table_of(said.stdout))["effusion"]) and not any(table["mass"])
+
+
 def test_a_hospital_is_described_without_the_job_s_code(home: Path) -> None:
     (job := home / "other.toml").write_text(f'{JOB}[network]\nbuild = "unread:build"\npath = "."')
     (home / "unread.py").write_text("raise SystemExit(9)")

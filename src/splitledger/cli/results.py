@@ -439,7 +439,7 @@ async def _model_at(place: Path, number: int | None, name: str | None) -> AsyncI
         return
     folder, config = RunFolder(place), places.hospital_in(place, name)
     async with open_model(folder, config, number, places.has_stopped(folder)) as model:
-        yield model
+        yield model.for_own_eyes()
 
 
 def _labelled(scans: str | None, labels: Path | None) -> Scans:

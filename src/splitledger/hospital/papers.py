@@ -26,10 +26,10 @@ from splitledger.storage.files import files_in, read_from_disk, read_line, with_
 log = logging.getLogger(__name__)
 
 RECORDS = sides.inherited_path(Path()).name, sides.own_path(Path()).name
-SCORES, _CENSUS, _START_DIGEST = "scores.jsonl", "studies-census", "start-digest"
+SCORES, CENSUS, _START_DIGEST = "scores.jsonl", "studies-census", "start-digest"
 SHARED_EVALUATION = "shared-evaluation"  # begins the names of those that `serve` keeps, to repeat
 # The starting weights are refused without their record, so they come last.
-OF_THE_STUDIES = _CENSUS, *RECORDS, _START_DIGEST, STARTING_WEIGHTS
+OF_THE_STUDIES = CENSUS, *RECORDS, _START_DIGEST, STARTING_WEIGHTS
 OF_THE_MODEL = SCORES, f"{SHARED_EVALUATION}-*[0-9]"
 _EMPTY = sides.Sides().encoded()
 

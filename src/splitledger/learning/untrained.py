@@ -29,7 +29,7 @@ from splitledger.config.scans import Scans
 from splitledger.learning.adding import KEPT
 from splitledger.learning.network.building import BuiltNetwork
 from splitledger.learning.packing import Packing
-from splitledger.learning.studies import Floats, Shape
+from splitledger.learning.studies import Census, Floats, Shape
 from splitledger.learning.tasks.task import Task
 from splitledger.learning.tensors import Tensors, decode_unaligned, encode
 from splitledger.protocol.models import Inputs, Measure
@@ -77,6 +77,15 @@ def as_taught(outputs: Tensor, network: BuiltNetwork) -> Tensors:
     """Returns the record of the findings, given the one model's flag for each of its outputs."""
     is_one_each = len(outputs) == network.findings
     return {_FINDINGS: outputs if is_one_each else outputs.amax().repeat(network.findings)}
+
+
+def without_unlabelled(state: bytes, census: Census) -> bytes:
+    """Clears the flag of each finding that had no true label. The result may never leave."""
+    tensors = decode_unaligned(state)
+    is_labelled = torch.tensor(census.missing) < census.studies
+    if _FINDINGS not in tensors or tensors[_FINDINGS].shape != is_labelled.shape:
+        return state
+    return encode(tensors | {_FINDINGS: tensors[_FINDINGS] * is_labelled})
 
 
 def inputs_of(state: bytes, scans: Scans | None) -> Inputs:

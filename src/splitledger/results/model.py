@@ -5,12 +5,14 @@ operator's file and the hospital's checkpoint say what the log had.
 """
 
 import contextlib
+import dataclasses
 import functools
 import logging
 from collections.abc import AsyncIterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 from splitledger.audit import disks
@@ -23,6 +25,7 @@ from splitledger.config.scans import Window
 from splitledger.data import sides
 from splitledger.data.opening import findings_of
 from splitledger.errors import BadInputError, FatalError
+from splitledger.hospital.papers import CENSUS
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import own_statistics, settling
@@ -30,13 +33,14 @@ from splitledger.learning.network.approval import require_approved
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.constants import has_drawn_constants
 from splitledger.learning.network.parts import Part
+from splitledger.learning.studies import Census
 from splitledger.learning.terms import own_terms
-from splitledger.learning.untrained import Untrained
+from splitledger.learning.untrained import Untrained, without_unlabelled
 from splitledger.protocol.entries import TRUNK, Begin
 from splitledger.protocol.steps import digest, private_digest
 from splitledger.results.about import Reading
 from splitledger.results.trunks import Chosen, FromTheDisks, NoServerError, OverTheWire, choose
-from splitledger.storage.files import part_path, settlement_path
+from splitledger.storage.files import part_path, read_line, settlement_path
 
 _log = logging.getLogger(__name__)
 
@@ -74,6 +78,18 @@ class TrainedModel(OwnModel):
 
     def _window(self) -> Window:
         return _window_of_training(self.config)
+
+    def for_own_eyes(self) -> "TrainedModel":
+        """Returns the model without the findings that only the noise of `label_epsilon` trained.
+
+        That rests on the true labels, so it is not for an export or a shared score.
+        """
+        if self.job.start or self.job.network.one_model:  # other labels may have trained them
+            return self
+        if not (counted := read_line(Path(self.config.credentials) / CENSUS)):
+            return self
+        census = msgspec.json.decode(counted, type=Census)
+        return dataclasses.replace(self, own_part=without_unlabelled(self.own_part, census))
 
     def trunk_part(self, path: Path | None) -> bytes:
         """From a file that an operator has sent, or else from the disks. It has its statistics."""
