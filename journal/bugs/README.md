@@ -91,7 +91,6 @@ Testers left these leads, mostly from reading the code. Each needs a reproductio
 | Restores | A hospital that declined a job after the backup is never told to rewind, and its `verify` fails. |
 | Slow and cut links | Detours were not measured under the main job's load. |
 | Overload | The limits of L9, L18 and Q16 break at loads of over 150, and have not been timed again on a quiet machine. |
-| Users' code | An `augment` object that counts its calls begins at its first count in every batch. A constant that a module draws as it is imported gets misleading advice. A trunk that ends with a sigmoid, before a head without layers, has the gradient of its probabilities centred. |
 | Retiring | A server that hangs up on an expired certificate takes that hospital for stopped, so a majority whose certificates expire together may be retired. So may a majority behind an uplink that keeps failing and returning. |
 | Pruning | Waivers that 0.3.0 gave for a mirror on the state disk still count while that hospital stays away. `prune --yes`, given twice, goes on to a pending snapshot. |
 | Members | They call retired servers first. After many replacements, a new job may refuse `stop` for over 30 s. |

@@ -116,7 +116,7 @@ def test_the_files_that_a_network_reads_go_with_it_and_are_named(tmp_path: Path)
 
 def test_pytorch_is_not_blamed_when_its_version_is_the_same() -> None:
     terms = Begin("job", "torch-2.9/avx2/aa", code="theirs")
-    with pytest.raises(FatalError, match="such as weights"):
+    with pytest.raises(FatalError, match=r"such as weights.*as it is imported"):
         terms.require(replace(terms, numerics="torch-2.9/avx2/bb"))
     with pytest.raises(FatalError, match="Install the same version of PyTorch"):
         terms.require(replace(terms, numerics="torch-2.8/avx2/bb"))

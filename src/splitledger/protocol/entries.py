@@ -115,7 +115,8 @@ class Begin(Tagged, frozen=True):
             return fix
         return (
             f"{fix} Also compare what the network reads or imports from outside its own folder, "
-            "such as weights."
+            "such as weights. If its module draws random numbers as it is imported, draw them in "
+            "the build function instead."
         )
 
 
