@@ -67,11 +67,11 @@ def take_an_earlier_part(evidence: Evidence) -> None:
     files["snapshots/1.safetensors"] = files["snapshots/0.safetensors"]
 
 
-def write_an_end(evidence: Evidence, is_closed: bool = True, more: tuple = (0, 0, 0)) -> None:
+def write_an_end(evidence: Evidence, is_closed: bool = True, more: tuple = (0, 0, 0, 0)) -> None:
     """The true one, with `more` added to its numbers."""
     evidence.lives_of("trunk-1")[-1].lines[0]["is_closed"] = is_closed
-    true = 0, len(evidence.logs["trunk-1"]), len(Reading(evidence).saved)
-    line = b"%d %d %d" % tuple(map(sum, zip(true, more, strict=True)))
+    true = 0, len(evidence.logs["trunk-1"]), len(Reading(evidence).saved), 0
+    line = b"%d %d %d %d" % tuple(map(sum, zip(true, more, strict=True)))
     path = evidence.files["trunk-1"]["records.sqlite"].parents[2] / "forged-end"
     path.write_bytes(b"%b\n%b\n" % (line, digest(line).encode()))
     evidence.files["trunk-1"]["end"] = path
@@ -269,9 +269,10 @@ FORGERIES = [
     ("trunk_disks", lambda e: e.files["trunk-1"].update(spool=Path("spool"))),
     ("trunk_disks", lambda e: e.files["trunk-1"].update(end=Path(__file__))),
     ("trunk_disks", lambda e: write_an_end(e, is_closed=False)),
-    ("trunk_disks", lambda e: write_an_end(e, more=(1, 0, 0))),
-    ("trunk_disks", lambda e: write_an_end(e, more=(0, -1, 0))),
-    ("trunk_disks", lambda e: write_an_end(e, more=(0, 0, 1))),
+    ("trunk_disks", lambda e: write_an_end(e, more=(1, 0, 0, 0))),
+    ("trunk_disks", lambda e: write_an_end(e, more=(0, -1, 0, 0))),
+    ("trunk_disks", lambda e: write_an_end(e, more=(0, 0, 1, 0))),
+    ("trunk_disks", lambda e: write_an_end(e, more=(0, 0, 0, 1))),
     ("trunk_disks", spoil_the_ends_checksum),
     ("no_tracebacks", lambda e: e.said.update({"trunk-1": "Traceback (most recent call last)"})),
     ("on_time", lambda e: e.fired[0].update(saved=e.job.total_steps)),

@@ -56,6 +56,7 @@ class Report(NamedTuple):
     delays: list | None
     present: list[str]
     stopped: list[str]
+    departures: list | None
 
     @property
     def durable(self) -> int:
