@@ -95,3 +95,4 @@ Testers left these leads, mostly from reading the code. Each needs a reproductio
 | Pruning | Waivers that 0.3.0 gave for a mirror on the state disk still count while that hospital stays away. `prune --yes`, given twice, goes on to a pending snapshot. |
 | Members | They call retired servers first. After many replacements, a new job may refuse `stop` for over 30 s. |
 | Tables | `--by` takes the codes `3.1` and `3.10` for one number. A row with no status is left out if its file has both a `final` and a `pending` row. |
+| Consent | `approve` may count a newly named mirror that is still empty. `own_mark` does not cover `proxy`. |
