@@ -10,6 +10,6 @@ found that the console said nothing when the earlier of two running jobs failed.
 **The fix.** At each look, some server must have the entry that the console read last. If none has, and most servers are ready, the console reads the log again.
 A failure is told of until a job begins that could not have run beside the failed one.
 
-**The tests.** `tests/console/test_following.py`.
+**The tests.** `tests/console/test_restores_and_failures.py`.
 
 **Cost.** Each look asks one more question. The times from before a restore are lost.
