@@ -35,6 +35,14 @@ async def test_only_a_cluster_that_commits_nothing_is_given_up(_) -> None:
     assert "not committed for 8 s" in await member_whose_commits_take(30)._outlast_any_stall()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A start is allowed only 30 syncs.")
+@alone
+async def test_a_member_keeps_an_etcd_that_takes_a_minute_to_start_on_its_slow_disk(_) -> None:
+    member = member_whose_commits_take(65)
+    vars(member).update(_has_voted=False, _others_wait=True, _pace=Pace(1))
+    assert await member._outlast_any_stall() is None
+
+
 @pytest.mark.parametrize(
     ("syncs_s", "election_ms"),
     [
