@@ -6,9 +6,10 @@
 
 **Cause.** Each batch gets a fresh copy of the transform, so that it can be replayed.
 
-**Fix.** A new job is refused if a plain number in the transform rises, or falls, with each of twelve calls. A transform may still keep what it
-drew last, as MONAI's do. A count in a tensor, or in the length of a list, is not noticed.
+**Fix.** A new job is refused if a number in the transform, or the sum of a tensor or an array, rises or falls with each of twelve calls.
+A transform may still keep what it drew last, as MONAI's do. A container that grows is made as long as late in a run, and the job is
+refused if that changes a picture. The check of a loss finds what it holds in the same way.
 
-**Test.** `test_an_augment_may_not_count_its_calls` in `tests/learning/test_what_users_mean.py`.
+**Test.** `test_a_count_of_calls_is_found_however_it_is_kept` in `tests/learning/test_what_users_mean.py`.
 
 **Cost.** A count that changes no picture is refused too.

@@ -1,7 +1,9 @@
 """Code that works in a plain training loop gives the same results here, or is refused."""
 
+import collections
 import contextlib
 import dataclasses
+import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -237,22 +239,48 @@ def test_a_loss_may_not_count_its_calls(where):
         check_network(job_of(build_counting, {"where": where}, {"cut_after": ("0", "1")}))
 
 
+# How each kind of count begins, goes up by one, and is read.
+TALLIES = {
+    "number": (int, lambda calls: calls + 1, int),
+    "tensor": (lambda: torch.zeros(1), lambda calls: calls.add_(1), int),
+    "array": (lambda: np.zeros(2, int), lambda calls: calls + 1, np.max),
+    "NumPy's number": (np.int64, lambda calls: calls + 1, int),
+    "iterator": (itertools.count, lambda calls: calls, next),
+    "list": (list, lambda calls: calls.append(None) or calls, len),
+    "deque": (collections.deque, lambda calls: calls.append(None) or calls, len),
+    "set": (set, lambda calls: calls.add(len(calls)) or calls, len),
+    "dict": (dict, lambda calls: calls.update({len(calls): None}) or calls, len),
+    "only a log": (list, lambda calls: calls.append(None) or calls, lambda calls: 0),
+}
+
+
 class EverStronger:
-    calls = 0
+    def __init__(self, tally):
+        begin, self.add, self.read = TALLIES[tally]
+        self.calls = begin()
 
-    def __call__(self, study):
-        self.calls += 1
-        return study | {"image": study["image"] + torch.rand(()) * (self.calls > 999)}
+    def strength(self):
+        self.calls = self.add(self.calls)
+        return 1 + (self.read(self.calls) > 999)
+
+    def augment(self, study):
+        return study | {"image": study["image"] + torch.rand(()) * self.strength()}
+
+    def loss(self, logits, labels):
+        return (logits - labels).square().mean() * self.strength()
 
 
-def build_augmenting(setting):
-    return dataclasses.replace(build(setting), augment=EverStronger())
+def build_ever_stronger(setting, role, tally):
+    return dataclasses.replace(build(setting), **{role: getattr(EverStronger(tally), role)})
 
 
-@pytest.mark.parametrize("views", [1, 2])
-def test_an_augment_may_not_count_its_calls(views):
-    with pytest.raises(BadInputError, match="`augment` changes `calls`"):
-        check_network(job_of(build_augmenting, network={"cut_after": ("0", "1"), "views": views}))
+@pytest.mark.parametrize("tally", TALLIES)
+@pytest.mark.parametrize(("role", "views"), [("augment", 1), ("augment", 2), ("loss", 1)])
+def test_a_count_of_calls_is_found_however_it_is_kept(role, views, tally):
+    network = {"cut_after": ("0", "1"), "views": views}
+    refusal = pytest.raises(BadInputError, match=f"{role}`? changes `self.calls`")
+    with contextlib.nullcontext() if tally == "only a log" else refusal:
+        check_network(job_of(build_ever_stronger, {"role": role, "tally": tally}, network))
 
 
 def build_with_a_bare_head(setting, sigmoid_in):

@@ -37,9 +37,10 @@ from splitledger.learning.network.check_task import check_outputs, check_task
 from splitledger.learning.network.definition import SplitNetwork
 from splitledger.learning.network.own_files import files_read, how_to_list
 from splitledger.learning.network.parts import Part
+from splitledger.learning.network.remembering import kept_by_loss
 from splitledger.learning.network.shared_draws import require_no_shared_draw
 from splitledger.learning.network.sizes import require_same_calls
-from splitledger.learning.network.stateless import kept_by_forward, kept_by_loss
+from splitledger.learning.network.stateless import kept_by_forward
 from splitledger.learning.studies import Floats
 from splitledger.learning.tensors import Tensors, decode, encode
 from splitledger.protocol.entries import TRUNK

@@ -1,12 +1,9 @@
 """Tries a user's task, augmentation and schedule, which would otherwise fail late in a run."""
 
-import dataclasses
 import gc
-import itertools
 import math
 import random
-from collections.abc import Callable, Sequence
-from typing import Any
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
@@ -19,7 +16,7 @@ from splitledger.learning import draws
 from splitledger.learning.augmentation import augmented, state_of
 from splitledger.learning.network.building import BuiltNetwork, as_defined, blamed, fault
 from splitledger.learning.network.definition import Augment, Schedule
-from splitledger.learning.network.stateless import numbers_of
+from splitledger.learning.network.remembering import kept_by_augment
 from splitledger.learning.studies import Batch
 from splitledger.learning.tasks.regression import Regression
 from splitledger.learning.tensors import pull_back
@@ -215,38 +212,21 @@ def _check_augment(network: BuiltNetwork, augment: Augment) -> None:
         )
 
 
-@dataclasses.dataclass
-class _Watched:
-    """Shows the copy of `augment` that a batch gets, after each study."""
-
-    augment: Augment
-    show: Callable[[Augment], None]
-
-    def __call__(self, study: dict[str, Any]) -> Any:
-        result = self.augment(study)
-        self.show(self.augment)
-        return result
-
-
 def _check_augment_counts_nothing(network: BuiltNetwork) -> None:
-    """A transform may keep what it drew last, so only a number that moves one way is a count."""
-    is_plain, seen = network.packing.is_plain, list[dict[str, float]]()
+    is_plain = network.packing.is_plain
     augment = network.augment if is_plain else as_defined(network.choice, network.setting).augment
     assert augment is not None
     shape = _WATCHED_CALLS, *network.packing.view_shape(network.input_shape)
     scans, labels = torch.tensor(draws.uniform(shape, "scans")), _labels(network, _WATCHED_CALLS)
     with blamed(network.choice, "`augment` fails", "Let it take any scan."):
-        augmented(_Watched(augment, lambda own: seen.append(numbers_of(own))), scans, labels)
-    for name in seen[0]:
-        values = [each.get(name, math.nan) for each in seen]
-        steps = [after - before for before, after in itertools.pairwise(values)]
-        if all(each > 0 for each in steps) or all(each < 0 for each in steps):
-            raise fault(
-                network.choice,
-                f"`augment` changes `{name}` from call to call, which would not be saved with a "
-                "step. Let it count nothing. To change it after a warm-up, train a second job "
-                "with `[start]`.",
-            )
+        kept = kept_by_augment(augment, scans, labels)
+    if kept:
+        raise fault(
+            network.choice,
+            f"`augment` changes `{kept}` from call to call, which would not be saved with a "
+            "step. Let it count nothing. To change it after a warm-up, train a second job "
+            "with `[start]`.",
+        )
 
 
 def _check_schedule(network: BuiltNetwork, schedule: Schedule) -> None:
