@@ -4,7 +4,7 @@ UPDATE_OPENSSL := $(BIN)/python -m splitledger.operations.openssl
 CLEAN := build/clean
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 # A test on a real cluster is about ten processes, so a worker wants a few cores to itself.
-WORKERS ?= $(shell n=$$(nproc); echo $$(( n < 4 ? 2 : n > 32 ? 11 : (n + 2) / 3 )))
+WORKERS ?= $(shell n=$$(nproc); echo $$(( n < 4 ? 2 : n > 31 ? 12 : (n + 2) / 3 )))
 # etcd is the ledger. Spin checks the specification, with a C compiler. Tests dial through tinyproxy,
 # and make the console a certificate with openssl. TLS is compiled against OpenSSL 3. Nodes are quicker
 # with tcmalloc, where Debian has that to give.

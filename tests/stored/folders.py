@@ -52,6 +52,12 @@ def unpack(name: str, home: Path, release: str = "0.2.0") -> dict[str, Any]:
     return json.loads((STORED / release / f"{name}.json").read_text())
 
 
+def asked(name: str, words: str) -> list[str]:
+    """An interrupted run has no result, so its snapshot must be named."""
+    is_named = name == "interrupted" and words.startswith(("evaluate", "predict", "export"))
+    return [*words.split(), *["--snapshot", "0"] * is_named]
+
+
 def assert_includes(now: Any, then: Any, place: str = "the answer") -> None:
     """Asserts that every value is still there, to the last bit. A table may have gained keys."""
     if _HAD_A_WRONG_INTERVAL.fullmatch(place) and then.get("low") is not None:

@@ -1,6 +1,6 @@
 """Has a release write the stored folders, and records what that release says about them.
 
-    python -m tests.stored.make 0.3.0 [NAME ...]
+    python -m tests.stored.make 0.4.0 [NAME ...]
 
 Run it once for each release. Never make a folder again to mend a test: users cannot either.
 
@@ -21,7 +21,7 @@ from tests.clusters import wait_until
 from tests.repository import ROOT
 from tests.stored import projects
 from tests.stored.alliances import SERVERS, Alliance, serving
-from tests.stored.folders import QUESTIONS, SITES, Asker
+from tests.stored.folders import QUESTIONS, SITES, Asker, asked
 from tests.stored.releases import COMMITS, install, program_in
 
 _FOR_A_CENTURY = """
@@ -93,13 +93,13 @@ def one_model(asker: Asker) -> list[str]:
 
 
 def probabilities(asker: Asker) -> list[str]:
-    """Its head ends with Softmax. 0.3.0 settled that wrongly, so its results are not recorded."""
+    """Its head ends with Softmax. 0.3.0 settled that wrongly, so its folder records no results."""
     (asker.home / "code" / "tiny.py").write_text(projects.NETWORK_OF_PROBABILITIES)
     projects.write_classes(asker.home)
     job = projects.job("epochs = 30", projects.SCANS, findings='"clear", "effusion"')
     (asker.home / "job.toml").write_text(job)
     asker.run("run", "job.toml", "--dir", "run")
-    return [f"{question} run" for question in ("log", "verify", "replay")]
+    return _about_a_run(SITES[0])
 
 
 def kits(asker: Asker) -> list[str]:
@@ -180,7 +180,7 @@ def make(name: str, program: list[str], scratch: Path, out: Path) -> None:
         asker = Asker(copy, program)
         if name == "kits":
             nodes.enter_context(serving(asker)).until("unfinished", "finished")
-        answers = {words: asker.answer(*words.split()) for words in questions}
+        answers = {words: asker.answer(*asked(name, words)) for words in questions}
     lines = (f"{json.dumps(words)}: {json.dumps(answer)}" for words, answer in answers.items())
     (out / f"{name}.json").write_text("{\n" + ",\n".join(lines) + "\n}\n")
 

@@ -10,6 +10,7 @@ from tests.stored.folders import (
     SITES,
     STORED,
     Asker,
+    asked,
     assert_includes,
     each_release,
     learned,
@@ -24,10 +25,7 @@ RUNS = [
 @pytest.mark.parametrize(("release", "name"), RUNS)
 def test_every_command_answers_as_the_release_did(tmp_path: Path, release: str, name: str) -> None:
     for words, then in unpack(name, tmp_path, release).items():
-        # An interrupted run has no result, so its snapshot must now be named.
-        is_named = name == "interrupted" and words.startswith(("evaluate", "predict", "export"))
-        asked = [*words.split(), *["--snapshot", "0"] * is_named]
-        assert_includes(Asker(tmp_path).answer(*asked), then, words)
+        assert_includes(Asker(tmp_path).answer(*asked(name, words)), then, words)
 
 
 @pytest.mark.parametrize("job_file", ["job.toml", "run/job.toml"])
