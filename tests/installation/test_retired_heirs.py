@@ -1,6 +1,7 @@
 """A hospital that has left a job keeps its sealed model, from which a later job starts."""
 
 import asyncio
+import contextlib
 import dataclasses
 import shutil
 import tempfile
@@ -17,6 +18,7 @@ from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.installation import commands, consent
+from splitledger.installation.commands import approve
 from splitledger.installation.folders import folder_of, mirror_of
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Saved, encode
@@ -25,6 +27,7 @@ from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.storage.files import make_folder, part_path, settlement_path
+from splitledger.storage.mirror import MirrorFolder
 from splitledger.trunk.passes.serving import Passes
 from tests.clusters import splitledger, wait_until
 from tests.installation.lonely import (
@@ -216,6 +219,40 @@ def test_a_site_needs_a_second_copy_to_approve_a_job_that_starts_from_its_model(
         assert (await commands.approve(copy, "another", None)).is_approved_by(SITE)
         if has == "a backup":  # which is all that is left, although `serve` has never run
             loses_the_first_job(node)
+            await assert_starts(node, copy.job(heir.run))
+
+
+@pytest.mark.parametrize("is_automatic", [False, True])
+def test_a_new_mirror_has_the_model_before_an_approval_counts(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, is_automatic: bool
+) -> None:
+    """The hospital has just named it, and its `serve` has yet to write anything there."""
+    monkeypatch.setattr(commands, "_catch_up", mock.AsyncMock())
+    monkeypatch.setattr(commands, "say", mock.AsyncMock())
+    monkeypatch.setattr(Credentials, "is_of_a_trial", lambda _: False)
+    policy = Policy(answer_automatically=True, allow_unprotected_labels=True)
+    for module in "commands", "site":
+        monkeypatch.setattr(f"splitledger.installation.{module}.policy_of", lambda _: policy)
+
+    @played
+    async def _() -> None:
+        approved = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=True)
+        heir, copy = await node.hears_of(replace(approved.plan, name="another")), node.copy
+        sealed = trains(node)
+
+        async def approves() -> bool:
+            with contextlib.suppress(BadInputError):
+                await (site_of(node)._answer() if is_automatic else approve(copy, "another", None))
+            return copy.job(heir.run).is_approved_by(SITE)
+
+        with tempfile.TemporaryDirectory(dir="/dev/shm") as apart:
+            copy.config = replace(copy.config, mirror=apart)
+            await commands.look_for_mirror(copy)
+            with mock.patch.object(MirrorFolder, "write", side_effect=OSError("it is full")):
+                assert not await approves()
+            assert await approves()
+            loses_the_first_job(node)
+            sealed.unlink()
             await assert_starts(node, copy.job(heir.run))
 
 

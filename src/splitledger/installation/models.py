@@ -24,7 +24,7 @@ from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials, write_private
 from splitledger.installation.consent import started_from
 from splitledger.installation.copy import Copy
-from splitledger.installation.folders import has_mirror_apart, lay_out, mirror_of
+from splitledger.installation.folders import has_mirror_apart, lay_out, mirror_of, policy_of
 from splitledger.protocol.notices import Inheritance
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.queue import Queued
@@ -210,18 +210,29 @@ class Models:
 
 
 async def seal_start(copy: Copy, job: Queued) -> bool:
-    """Returns whether a backup of the credentials would now have all that the job starts from.
+    """Seals the model that a job starts from, and gives it to a mirror, which may be new and empty.
 
-    A hospital that has a mirror on another disk relies on no such backup, and nor does a trial.
+    Returns False if the hospital relies on a backup of its credentials, which would lack the model.
+    With a mirror, a model that is lost is copied there once it has been rebuilt.
     """
     start, earlier = job.plan.start, started_from(copy, job)
     is_a_trial = copy.credentials.is_of_a_trial()  # in which one disk stands for all
-    has_mirror = copy.config.mirror if is_a_trial else has_mirror_apart(copy)
-    if not (start and earlier) or job.is_over or has_mirror:
+    if not (start and earlier) or job.is_over or (is_a_trial and copy.config.mirror):
         return True
-    digest = start.parts[copy.config.name]
-    model = await Models(copy, with_mirror=False)._model(earlier, start.snapshot, digest)
-    return bool(model) or is_a_trial
+    wanted = earlier, start.snapshot, start.parts[copy.config.name]
+    if has_mirror_apart(copy):
+        try:
+            if model := await Models(copy, with_mirror=True)._model(*wanted):
+                await _Shelf(copy, earlier, with_mirror=True).keep(f"model-{start.snapshot}", model)
+            return True
+        except OSError as error:
+            if not policy_of(copy).has_backup:
+                raise BadInputError(
+                    f"Job {job.name} is not approved, because the model that it starts from cannot "
+                    f"be copied to the mirror {copy.config.mirror}: "
+                    f"{str(error) or 'it does not answer'}. Repair the mirror, and approve the job."
+                ) from None
+    return bool(await Models(copy, with_mirror=False)._model(*wanted)) or is_a_trial
 
 
 def _parts_in(state: Path) -> list[tuple[int, bytes]]:
