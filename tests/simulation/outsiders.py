@@ -111,7 +111,9 @@ class Operator:
 
         async def prune(operator: connection.Operator) -> None:
             await orders.snapshot(operator, 4.0)
-            number = orders.snapshot_to_prune_to(await operator.newest(), None)
+            number = orders.snapshot_to_prune_to(status := await operator.newest(), None)
+            if status.snapshots[number].oldest_read <= status.pruned:
+                number = orders.last_stored_snapshot(status)
             await orders.prune(operator, number, needs_consent=False)
 
         self._begin(self._give(prune))

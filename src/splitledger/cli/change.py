@@ -211,8 +211,8 @@ def prune(
         int | None,
         typer.Option(
             min=0,
-            help="Prune up to this snapshot. By default, the last complete snapshot, or a later "
-            "one that waits for hospitals if that would free nothing.",
+            help="Prune up to this snapshot. By default, the last complete snapshot. If none "
+            "is complete, the last one that waits only for hospitals.",
         ),
     ] = None,
     yes: Annotated[
@@ -232,6 +232,10 @@ def prune(
     async def say_and_prune(operator: Operator) -> Status:
         status = await operator.newest()
         number = orders.snapshot_to_prune_to(status, snapshot)
+        last = orders.last_stored_snapshot(status)
+        frees_more = last > number and status.snapshots[last].oldest_read > status.pruned
+        if snapshot is None and frees_more:
+            print(f"A later snapshot is pending. To prune that far, add: --snapshot {last}")
         if status.snapshots[number].oldest_read <= status.pruned and not status.spared:
             print(f"There is nothing to prune before snapshot {number}.")
             return status

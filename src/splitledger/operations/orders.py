@@ -267,25 +267,29 @@ async def until_drained(operator: Operator, server: str, wait_s: float | None) -
         )
 
 
-def snapshot_to_prune_to(status: Status, number: int | None) -> int:
-    """Checks `number`. By default it is the last that is complete, with all before it.
-
-    If that one would free nothing, it is the last of which the servers have stored the trunk.
-    """
-    stored = [*itertools.takewhile(lambda each: each.trunk_blob, status.snapshots)]
-    complete = [*itertools.takewhile(lambda each: each.complete, stored)]
-    if not stored:
+def last_stored_snapshot(status: Status) -> int:
+    """Returns the last snapshot of which the servers have stored the trunk, with all before it."""
+    if not (stored := [*itertools.takewhile(lambda each: each.trunk_blob, status.snapshots)]):
         raise BadInputError(
             "Pruning needs a complete snapshot, or one that waits only for hospitals. Take one "
             "with `splitledger snapshot DIR`."
         )
+    return len(stored) - 1
+
+
+def snapshot_to_prune_to(status: Status, number: int | None) -> int:
+    """Checks `number`. By default it is the last that is complete, with all before it, if any is.
+
+    What has been pruned has no say in that, so the same command prunes no further a second time.
+    """
+    last = last_stored_snapshot(status)
     if number is None:
-        is_of_use = complete and complete[-1].oldest_read > status.pruned
-        return len(complete if is_of_use else stored) - 1
-    if number >= len(stored):
+        complete = [*itertools.takewhile(lambda each: each.complete, status.snapshots)]
+        return len(complete) - 1 if complete else last
+    if number > last:
         raise BadInputError(
             f"Cannot prune to snapshot {number}: the servers must have stored that snapshot and "
-            f"all earlier snapshots. Give `--snapshot` {len(stored) - 1} or less."
+            f"all earlier snapshots. Give `--snapshot` {last} or less."
         )
     return number
 
