@@ -29,7 +29,7 @@ from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import encode
 from splitledger.protocol.models import Scores
 from splitledger.protocol.steps import private_digest
-from splitledger.storage.files import PartFiles, make_folder, with_checksum
+from splitledger.storage.files import PartFiles, make_folder, settlement_path, with_checksum
 from splitledger.storage.mirror import MirrorFolder
 
 SITE, SECRET, JOB = "hospital-0", bytes(range(32)), Job(studies=(64,))
@@ -188,6 +188,15 @@ def test_the_starts_outlast_a_rewind_and_then_a_lost_disk(config):
         asyncio.run(rewind(config, None))
         assert asyncio.run(rows_of(config, REWOUND)) == [(REWOUND, 0, checkpoint(3))]
         shutil.rmtree(config.state)
+
+
+def test_rewind_keeps_the_settlements_up_to_its_snapshot(config):
+    """A snapshot's checkpoint lacks its own, and a hospital that has declined cannot settle."""
+    paths = [settlement_path(Path(config.state), snapshot) for snapshot in (0, 1)]
+    for path in paths:
+        path.write_bytes(b"settlement")
+    asyncio.run(rewind(replace(config, mirror=None), 0))
+    assert [path.exists() and path.read_bytes() for path in paths] == [b"settlement", False]
 
 
 def test_a_mirror_that_is_full_does_not_keep_a_hospital_from_rewinding(config):

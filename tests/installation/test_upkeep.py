@@ -211,6 +211,27 @@ def test_a_hospital_that_has_left_is_told_to_rewind_after_a_restore(node, monkey
                 await keep_unfinished(config, asks=True)
 
 
+@pytest.mark.parametrize("is_running", [False, True])
+def test_a_hospital_that_has_declined_asks_the_log_again_after_a_restore(lonely, is_running):
+    """It has no mirror. Its folder is as it was, and the job's attempt and end are the same."""
+
+    @played
+    async def _():
+        job = await (node := lonely(SITE)).answers(node.copy.queue.first, "declined")
+        make_folder((history := node.copy.config.history_path).parent)
+        history.touch()
+        site = node.as_site()
+        await site._note_whole(duty := site._keeping(job))
+        site._forget_a_lost_time()
+        assert not site._to_refill()
+        if is_running:
+            site._read_to = node.copy.count, b"of the lost time"
+            site._forget_a_lost_time()
+        else:  # a command such as `jobs` may have heard of the restore before `serve` starts
+            await (site := node.as_site())._check(duty)
+        assert site._to_refill() == [job] and "--asks" in site._arguments(duty)
+
+
 def test_damage_that_comes_while_an_evaluation_waits_is_not_noted_as_whole(node, monkeypatch):
     async def evaluate(*_, **__):
         part.write_bytes(b"pert")

@@ -15,7 +15,7 @@ from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.rebuilding import Recomputer
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.operations import orders
-from splitledger.protocol.entries import Mark, Pause, Prune, Retire, Stop, encode
+from splitledger.protocol.entries import Mark, Pause, Prune, Retire, Stop, Waive, encode
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.outsiders import Operator
 from tests.simulation.test_recoveries import run_for
@@ -275,6 +275,31 @@ def test_no_late_entry_speaks_for_a_finished_hospitals_new_mirror(
             alliance.log.land(entry)
         order(alliance, Prune(0))
         assert bool(alliance.oracle.replay.pruned) != bool(hospital.mirror.failing)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_withdrawal_that_lands_after_the_hospital_has_finished_does_nothing(monkeypatch) -> None:
+    """A server holds it back, and the hospital is started again before it has an answer."""
+    held, propose = list[bytes](), Boundary.propose
+
+    async def holding(boundary: Boundary, server: str, entry) -> None:
+        if isinstance(entry, Waive) and entry.is_withdrawal:
+            held.append(encode(entry))
+            await asyncio.Event().wait()
+        await propose(boundary, server, entry)
+
+    monkeypatch.setattr(Boundary, "propose", holding)
+    with training(BY_HAND) as (alliance, hospital):
+        order(alliance, Mark(0))
+        order(alliance, Pause(0), 5)
+        hospital.mirror.failing = 1
+        run_for(alliance, 10)
+        hospital.mirror.failing = 0
+        restart(hospital)
+        order(alliance, Stop(), 5)
+        alliance.log.land(held[0])
+        order(alliance, Prune(1))
+        assert hospital.has_finished and alliance.oracle.replay.pruned
 
 
 def test_an_operator_cannot_prune_under_a_hospital_that_rebuilds(monkeypatch) -> None:

@@ -32,6 +32,7 @@ from splitledger.storage.files import (
     make_folder,
     move_aside,
     part_path,
+    settlement_path,
     write_durably,
 )
 from splitledger.storage.ownership import written_in
@@ -47,7 +48,7 @@ async def rewind(config: NodeConfig, snapshot: int | None) -> list[Path]:
     with exclusive(state):
         async with records_of(config, Waits()) as records:  # closing them empties their journal
             counts = [key for table, key in records.listed() if table == REWINDS]
-        rows, parts = _kept_as_of(state, snapshot) if snapshot is not None else ([], {})
+        rows, files = _kept_as_of(state, snapshot) if snapshot is not None else ([], {})
         rows += _starts_in(state)
         # The mirror goes first, or it would give the later checkpoint back.
         folders = await _set_mirror_aside(config)
@@ -55,9 +56,9 @@ async def rewind(config: NodeConfig, snapshot: int | None) -> list[Path]:
         folders.append(move_aside(written_in(state), state, ASIDE))
         rewinds.note(config, max([rewinds.noted(config), *counts]) + 1)
         async with records_of(config, Waits()) as records:
-            for number, part in parts.items():
-                make_folder((path := part_path(state, number)).parent)
-                write_durably(path, part)
+            for path, content in files.items():
+                make_folder(path.parent)
+                write_durably(path, content)
             await records.write(rows)
     if config.mirror:
         with contextlib.suppress(FatalError):  # if the mirror is full, the hospital keeps trying
@@ -95,15 +96,19 @@ def _starts_in(state: Path) -> list[Row]:
     return [(REWOUND, *each) for each in enumerate(sorted(starts, key=lambda it: -heard[it]))]
 
 
-def _kept_as_of(state: Path, snapshot: int) -> tuple[list[Row], dict[int, bytes]]:
-    """Returns the checkpoints and parts of that snapshot and of the earlier ones."""
+def _kept_as_of(state: Path, snapshot: int) -> tuple[list[Row], dict[Path, bytes]]:
+    """Returns the checkpoints, parts and settlements of that snapshot and of the earlier ones."""
     for folder in _with_earlier(state):
         with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(folder)) as records:
             if records.read("snapshots", snapshot):
                 rows = [row for row in records.rows("snapshots") if row[1] <= snapshot]
                 rows.append(("checkpoint", 0, rows[-1][2]))
-                paths = {number: part_path(folder, number) for number in range(snapshot + 1)}
-                return rows, {n: path.read_bytes() for n, path in paths.items() if path.exists()}
+                return rows, {
+                    path_of(state, number): path_of(folder, number).read_bytes()
+                    for path_of in (part_path, settlement_path)
+                    for number in range(snapshot + 1)
+                    if path_of(folder, number).exists()
+                }
     raise BadInputError(
         f"{state} has no checkpoint of snapshot {snapshot}, so nothing was changed. Give "
         "`--snapshot` an earlier snapshot, or leave it out to rebuild from the job's first step."

@@ -190,6 +190,8 @@ class Node:
         if copy.queue.chains[count : count + 1] != [chain]:
             for known in self._given_up, self._failed_s, self._contacts.saved:
                 known.clear()
+            for duty in (each for each in self._scrubbed_s if each.is_unfinished):
+                self._lacking.setdefault(duty.run, REFILL_TURN_S)  # its history may be of that time
         self._read_to = copy.count, copy.chain
 
     async def _delete_removed(self, jobs: list[Queued]) -> None:

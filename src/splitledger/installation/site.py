@@ -435,8 +435,13 @@ class Site(Node):
         return True
 
     async def _check(self, duty: Duty) -> None:
-        """Only an unfinished job's own process can tell whether its mirror is behind."""
-        if duty.is_unfinished and self._copy.config.mirror:
+        """Only an unfinished job's own process can tell whether its mirror is behind.
+
+        The same goes for whether the log of a job that runs on still agrees with its history.
+        """
+        job = self._job(duty)
+        may_differ = not job.is_over and lay_out(self._copy, job).history_path.exists()
+        if duty.is_unfinished and (self._copy.config.mirror or may_differ):
             self._lacking.setdefault(duty.run, REFILL_TURN_S)
         await super()._check(duty)
 
