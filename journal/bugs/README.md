@@ -87,12 +87,9 @@ Testers left these leads, mostly from reading the code. Each needs a reproductio
 
 | Where | What may happen |
 |---|---|
-| Mirrors | A withdrawal that lands after its hospital has finished holds `prune` back until that hospital is started again. |
-| Restores | A hospital that declined a job after the backup is never told to rewind, and its `verify` fails. |
 | Slow and cut links | Detours were not measured under the main job's load. |
 | Overload | The limits of L9, L18 and Q16 break at loads of over 150, and have not been timed again on a quiet machine. |
 | Retiring | A server that hangs up on an expired certificate takes that hospital for stopped, so a majority whose certificates expire together may be retired. So may a majority behind an uplink that keeps failing and returning. |
-| Pruning | Waivers that 0.3.0 gave for a mirror on the state disk still count while that hospital stays away. |
 | Members | They call retired servers first. After many replacements, a new job may refuse `stop` for over 30 s. |
 | Tables | `--by` takes the codes `3.1` and `3.10` for one number. A row with no status is left out if its file has both a `final` and a `pending` row. |
 | Consent | `own_mark` does not cover `proxy`. |
