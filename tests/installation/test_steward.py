@@ -210,8 +210,22 @@ def test_a_cancellation_ends_the_pause_of_a_job_that_has_stopped_by_itself(
     async def _() -> None:
         node = lonely("trunk-0")
         await node.hears(OPERATOR, Cancelled(node.first, 0))
-        _, orders = await watched(node, training(SITE, stopped=True, paused=is_paused))
+        status = training(SITE, stopped=True, cancelled=True, paused=is_paused)
+        _, orders = await watched(node, status)
         assert len(orders) == is_paused
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+@pytest.mark.parametrize("steps_left", [0, 2])
+def test_the_log_hears_of_a_cancellation_unless_the_job_has_trained_all_its_steps(
+    lonely: Lonelies, is_stopped: bool, steps_left: int
+) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        await node.hears(OPERATOR, Cancelled(node.first, 0))
+        _, orders = await watched(node, training(SITE, stopped=is_stopped, steps_left=steps_left))
+        assert orders == [Stop(is_cancellation=True)] * bool(is_stopped or steps_left)
 
 
 @pytest.mark.parametrize("is_cancelled", [False, True])

@@ -1,5 +1,7 @@
 """The log marks each epoch, finds the best one from the shared scores, and can end a run early."""
 
+import copy
+
 import pytest
 from msgspec.structs import replace
 
@@ -304,10 +306,24 @@ def test_a_run_whose_patience_is_spent_in_a_pause_stays_paused_until_it_is_told_
     assert kinds(state, Stop()) == ["Paused"] and not state.paused
 
 
-@pytest.mark.parametrize("is_cancellation", [False, True])
-def test_the_first_stop_says_whether_the_run_was_cancelled(is_cancellation: bool) -> None:
-    land(state := begun(), Stop(is_cancellation), Stop(not is_cancellation))
-    assert state.cancelled == is_cancellation
+@pytest.mark.parametrize("first", [False, True])
+@pytest.mark.parametrize("second", [False, True])
+def test_a_cancellation_counts_before_or_after_a_stop(first: bool, second: bool) -> None:
+    land(state := begun(), Stop(first))
+    steps_left = state.steps_left
+    assert kinds(state, Stop(second)) == [] and state.steps_left == steps_left
+    assert state.cancelled == (first or second)
+
+
+def test_a_stopped_run_can_be_cancelled_until_its_final_snapshot_is_complete() -> None:
+    land(state := begun(), Stop())
+    train(state, state.steps_left)
+    assert state.is_trained and not state.finished
+    late = copy.deepcopy(state)
+    late.snapshots[-1].awaited = []
+    for each in state, late:
+        land(each, Stop(is_cancellation=True))
+    assert state.cancelled and late.finished and not late.cancelled
 
 
 def test_a_stop_after_the_end_changes_nothing() -> None:

@@ -161,7 +161,7 @@ def cancel(root: Home, name: Name) -> None:
         print(f"Job {name} has ended, and `splitledger retry` has since queued it again.")
         return
     if job.is_cancelled and not job.failure:
-        print(f"Job {name} had trained all its steps. It has finished, and takes no more scores.")
+        print(f"Job {name} had no steps left. It has finished, and takes no more scores.")
         return
     if not job.failure:
         raise BadInputError(f"Job {name} has finished, so there is nothing to cancel.")

@@ -46,7 +46,8 @@ def orders_for(job: Queued, status: Status, gone: set[str]) -> list[Order]:
     orders: list[Order] = [] if has_no_site(job, status) else [*map(Retire, away)]
     servers = gone.intersection(status.roster.at("added", "serving", "draining"))
     orders += [Retire(server) for server in sorted(servers) if status.roster.may_retire(server)]
-    if job.is_cancelled and status.steps_left and (status.paused or not status.stopped):
+    is_short = bool(status.steps_left or status.stopped) and not status.finished
+    if job.is_cancelled and is_short and (status.paused or not status.cancelled):
         orders.append(Stop(is_cancellation=True))
     return orders
 

@@ -133,7 +133,7 @@ class State(msgspec.Struct, dict=True):
     origin: bytes = b""  # the first chain hash, which stands for the run
     epochs_marked: int = 0  # the last epoch that has a snapshot
     stopped: bool = False
-    cancelled: bool = False  # which is why it has stopped
+    cancelled: bool = False  # before its end, whether or not it had stopped by then
     has_stopped_waiting: bool = False  # for the last scores
     has_paused_for_scores: bool = False  # which it does only once, so that `Resume` overrules it
     rules: int = FIRST.rules  # their version, which the run keeps to its end
@@ -651,6 +651,7 @@ class State(msgspec.Struct, dict=True):
 
     def _stop(self, is_cancellation: bool = False) -> list[Fact]:
         if self.stopped or self.is_trained:
+            self.cancelled |= is_cancellation and self.stopped and not self.finished
             return []
         self.stopped, self.cancelled = True, is_cancellation
         for batches in (active := self.batches_by_hospital().values()):
