@@ -146,6 +146,7 @@ def _examples(run: str, count: int) -> Iterator[tuple[str, Statement]]:
     yield "operator", said.Offer(run, count, None)
     yield "operator", said.LeftOut(run, _SITE)
     yield "operator", said.Cancelled(run, count)
+    yield "operator", said.StopAt(run, count)
     yield "operator", said.Removed(run, count)
     yield "operator", said.Dismissed(run, "trunk-0", has_left=True)
     yield "hospital", said.Answer(run, "declined", bytes(16))

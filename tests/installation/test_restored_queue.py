@@ -8,10 +8,12 @@ import pytest
 from splitledger.audit.installation import removed_runs
 from splitledger.config.folder import OPERATOR
 from splitledger.errors import BadInputError
-from splitledger.installation import commands
+from splitledger.installation import commands, rulings, stops
+from splitledger.installation.copy import Copy
 from splitledger.installation.duties import Duty
+from splitledger.protocol.entries import Stop
 from splitledger.protocol.notices import Close, LeftOut
-from tests.installation.lonely import SITE, alliance, desks, lonely, played
+from tests.installation.lonely import SITE, alliance, desks, lonely, played, ready
 
 __all__ = ["alliance", "desks", "lonely"]  # fixtures
 
@@ -179,3 +181,69 @@ def test_a_lost_cancellation_is_named_although_the_job_has_failed_since(lonely, 
         for count in 1, 2:
             await commands.look(copy)
             assert caplog.text.count("`splitledger cancel`") == count
+
+
+def stopped_at(desks, run):
+    """Returns the counts of saved steps at which a server would stop a job that trains."""
+    job, status = desks.nodes["trunk-1"].copy.job(run), ready(steps_left=9)
+
+    def stops_at(saved):
+        status.saved = saved
+        return rulings.orders_for(job, status, set()) == [Stop()]
+
+    return [saved for saved in (0, 69, 70, 71) if stops_at(saved)]
+
+
+@pytest.mark.parametrize("repeated_by", ["resume", "retry"])
+@pytest.mark.parametrize("was_heard", [False, True])
+def test_a_restored_job_stops_where_it_was_stopped(lonely, desks, caplog, repeated_by, was_heard):
+    @played
+    async def _():
+        node, restore = lonely(OPERATOR), backed_up(desks)
+        desks.down = set() if was_heard else {*desks.nodes}
+        await stops.remember(node.copy.kit, 70)
+        desks.down = set()
+        await commands.look(Copy(node.copy.node_file))
+        assert ("`splitledger stop`" not in caplog.text) == was_heard
+        for _ in range(2):
+            restore()
+            if repeated_by == "retry":
+                await desks.all(lambda each: each.hears("trunk-0", Close(node.first, 0, "broken")))
+            caplog.clear()
+            await commands.look(copy := Copy(node.copy.node_file))
+            assert "`splitledger stop`" in caplog.text and not stopped_at(desks, node.first)
+            if repeated_by == "retry":
+                await commands.retry(copy, "first")
+            else:
+                await stops.repeat_if_lost(copy.kit)
+            assert stopped_at(desks, node.first) == [70, 71]
+            caplog.clear()
+            await commands.look(Copy(node.copy.node_file))
+            assert "`splitledger stop`" not in caplog.text
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_lost_stop_is_named_once_if_the_job_has_ended_since(lonely, desks, caplog, is_restored):
+    @played
+    async def _():
+        node, restore = lonely(OPERATOR), backed_up(desks)
+        desks.down = set() if is_restored else {*desks.nodes}
+        await stops.remember(node.copy.kit, 70)
+        desks.down = set()
+        restore()
+        await desks.all(lambda each: each.hears("trunk-0", Close(node.first, 0, "", (SITE,), True)))
+        for _ in range(2):
+            await commands.look(Copy(node.copy.node_file))
+        assert caplog.text.count("`splitledger stop`") == is_restored
+
+
+def test_a_restored_job_trains_on_once_the_note_of_its_stop_is_deleted(lonely, desks):
+    @played
+    async def _():
+        node, restore = lonely(OPERATOR), backed_up(desks)
+        await stops.remember(node.copy.kit, 70)
+        restore()
+        [note] = node.copy.kit.queue.glob(f"{node.first}.*.order")
+        note.unlink()
+        await begins_a_change(Copy(node.copy.node_file))
+        assert not stopped_at(desks, node.first)

@@ -31,6 +31,7 @@ from splitledger.protocol.notices import (
     ServerReport,
     SiteReport,
     Statement,
+    StopAt,
     ZonesNamed,
     author_of,
     signed,
@@ -205,6 +206,14 @@ def test_a_revocation_takes_back_what_would_do_lasting_harm() -> None:
     assert (queue.zones, queue.planned, job.sites, job.servers) == (NO_ZONES, {}, {}, {})
     assert (job.hospitals, len(job.roster)) == ([*SITES], 3)
     assert (job.retired, job.retired_as_of) == (frozenset(), (0, 0))
+
+
+def test_the_earliest_stop_counts_unless_a_thief_has_said_it() -> None:
+    queue = queue_of(*RUNNING, ("operator", StopAt(A.run, 70)), ("operator-two", StopAt(A.run, 5)))
+    assert not any(say(queue, ("operator", StopAt(A.run, 71)), ("trunk-0", StopAt(A.run, 0))))
+    assert [queue.by_run[A.run].is_stopped_by(saved) for saved in (4, 5)] == [False, True]
+    assert all(say(queue, ("trunk-0", revoking("operator-two"))))
+    assert [queue.by_run[A.run].is_stopped_by(saved) for saved in (69, 70)] == [False, True]
 
 
 def test_no_thief_can_use_up_the_attempts_or_the_turns() -> None:

@@ -40,9 +40,11 @@ def pause(root: LiveRun) -> None:
 @app.command(rich_help_panel=_PANEL)
 def resume(root: LiveRun) -> None:
     """Continue training after `pause`."""
+    from splitledger.installation import stops
     from splitledger.operations import orders
 
-    if steps_left := orders.give(RunFolder(root), orders.resume).steps_left:
+    asyncio.run(stops.repeat_if_lost(folder := RunFolder(root)))
+    if steps_left := orders.give(folder, orders.resume).steps_left:
         print(f"Training, with {steps_left:,} steps left.")
     else:
         print("The run is not paused, and has trained all its steps.")
@@ -51,10 +53,13 @@ def resume(root: LiveRun) -> None:
 @app.command(rich_help_panel=_PANEL)
 def stop(root: LiveRun) -> None:
     """End the run early, with a final snapshot and scores. This cannot be undone."""
+    from splitledger.installation import stops
     from splitledger.operations import orders
 
-    status = orders.give(RunFolder(root), orders.stop)
+    status = orders.give(folder := RunFolder(root), orders.stop)
     print(f"The run ends after {status.steps_left:,} more steps.")
+    if status.stopped:
+        asyncio.run(stops.remember(folder, status.saved))
 
 
 @app.command(rich_help_panel=_PANEL)

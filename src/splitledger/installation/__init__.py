@@ -35,6 +35,7 @@ At a trunk server:
 For the commands:
     commands.py  `submit`, and the others
     final_orders.py  what an operator must order again if the servers have lost it
+    stops.py     how `stop` becomes one of those orders
     offers.py    from a job file to what the sites are offered
     leaving.py   how a trunk server leaves all the jobs
 """

@@ -44,6 +44,7 @@ from splitledger.protocol.notices import (
     Plan,
     Removed,
     Statement,
+    StopAt,
     Warranted,
 )
 from splitledger.protocol.queue import NO_START, Queued
@@ -54,7 +55,7 @@ from splitledger.storage.files import make_folder
 log = logging.getLogger(__name__)
 
 _RIGHTS = {"operator": "an operator", "hospital": "a hospital"}
-_COMMANDS = {Cancelled: "cancel", LeftOut: "leave-out", Removed: "remove"}
+_COMMANDS = {Cancelled: "cancel", LeftOut: "leave-out", Removed: "remove", StopAt: "stop"}
 
 
 class OvertakenError(FatalError):
@@ -127,7 +128,7 @@ async def _repeat_lost_orders(copy: Copy, contacts: Contacts, only_tells: bool) 
             )
         elif copy.queue.is_in_force(order, copy.config.name):
             final_orders.note(copy, order)
-        elif isinstance(order, LeftOut) and job.has_final_snapshot:
+        elif isinstance(order, LeftOut | StopAt) and job.has_final_snapshot:
             log.warning("The servers have lost %s, and the job has ended since.", command)
             final_orders.forget(copy, order)
         elif isinstance(order, Removed):
@@ -137,6 +138,13 @@ async def _repeat_lost_orders(copy: Copy, contacts: Contacts, only_tells: bool) 
                 job.name,
                 job.name,
                 copy.kit.queue / f"{job.run}.*.order",
+            )
+        elif only_tells and isinstance(order, StopAt):
+            log.warning(
+                "The servers have lost %s, as after a restore. `resume` repeats it, and so does "
+                "your next command that changes the queue. The job then ends at step %s.",
+                command,
+                f"{order.saved:,}",
             )
         elif only_tells:
             log.warning(
@@ -152,8 +160,10 @@ async def _repeat_lost_orders(copy: Copy, contacts: Contacts, only_tells: bool) 
                 log.warning("%s could not be repeated. %s", command, error)
 
 
-async def _repeat(copy: Copy, contacts: Contacts, job: Queued, order: Cancelled | LeftOut) -> None:
-    if isinstance(order, LeftOut):
+async def _repeat(
+    copy: Copy, contacts: Contacts, job: Queued, order: Cancelled | LeftOut | StopAt
+) -> None:
+    if not isinstance(order, Cancelled):
         await say(copy, contacts, order)
     elif not job.is_over:
         await say(copy, contacts, Cancelled(job.run, job.attempt))
@@ -639,7 +649,7 @@ async def say(copy: Copy, contacts: Contacts, statement: Statement) -> None:
         )
     # To cancel a job that had ended has changed nothing, and must not end it after a restore.
     has_cancelled = isinstance(statement, Cancelled) and copy.job(statement.run).is_cancelled
-    if has_cancelled or isinstance(statement, LeftOut | Removed):
+    if has_cancelled or isinstance(statement, LeftOut | Removed | StopAt):
         assert isinstance(statement, final_orders.Final)
         final_orders.note(copy, statement)
 

@@ -3,6 +3,7 @@
 Each order is noted with the length and the chain hash of a queue that had it. The order is *lost*
 if the servers' queue no longer begins like that, and the operator's next change gives it again.
 Only `remove` gives a removal again. The note may be from a backup, and the job rescued since.
+A `stop` is also lost if it never reached the queue, or if its signer has been revoked.
 """
 
 import contextlib
@@ -13,12 +14,12 @@ import msgspec
 
 from splitledger.installation.copy import Copy
 from splitledger.protocol.entries import encode
-from splitledger.protocol.notices import Cancelled, LeftOut, Removed
+from splitledger.protocol.notices import Cancelled, LeftOut, Removed, StopAt
 from splitledger.storage.files import files_in, write_durably
 
 log = logging.getLogger(__name__)
 
-Final = Cancelled | LeftOut | Removed
+Final = Cancelled | LeftOut | Removed | StopAt
 
 
 def note(copy: Copy, order: Final) -> None:
@@ -37,6 +38,10 @@ def was_removed(copy: Copy, run: str) -> bool:
     return _path(copy, Removed(run, 0)).exists()
 
 
+def was_stopped(copy: Copy, run: str) -> bool:
+    return _path(copy, StopAt(run, 0)).exists()
+
+
 def lost(copy: Copy) -> list[Final]:
     """Returns the lost orders about the jobs that the queue has. A job comes after its heirs."""
     orders, runs = list[Final](), [*copy.queue.by_run]
@@ -47,9 +52,12 @@ def lost(copy: Copy) -> list[Final]:
             order, count, chain = noted
             if not (job := copy.queue.by_run.get(order.run)):
                 continue
-            is_retried = not isinstance(order, LeftOut) and job.attempt > order.attempt
+            is_retried = isinstance(order, Cancelled | Removed) and job.attempt > order.attempt
             if copy.queue.chains[count : count + 1] != [chain] and not is_retried:
                 orders.append(order)
+            elif isinstance(order, StopAt):
+                has_ended = job.finished or job.has_final_snapshot or job.is_removed
+                orders += [order] * (not (has_ended or job.is_stopped_by(order.saved)))
             elif is_retried or not copy.queue.is_in_force(order, copy.config.name):
                 forget(copy, order)  # as `retry` has undone it
     return sorted(orders, key=lambda each: (isinstance(each, Removed), -runs.index(each.run)))

@@ -49,6 +49,8 @@ def orders_for(job: Queued, status: Status, gone: set[str]) -> list[Order]:
     is_short = bool(status.steps_left or status.stopped) and not status.finished
     if job.is_cancelled and is_short and (status.paused or not status.cancelled):
         orders.append(Stop(is_cancellation=True))
+    elif status.steps_left and not status.stopped and job.is_stopped_by(status.saved):
+        orders.append(Stop())
     return orders
 
 

@@ -49,6 +49,7 @@ from splitledger.protocol.notices import (
     Serving,
     SiteReport,
     Statement,
+    StopAt,
     ZonesNamed,
     decode_notice,
     ends_turn,
@@ -185,6 +186,8 @@ class Alliance:
                 return site in job.left_out
             case Cancelled():
                 return job.is_cancelled or job.is_over
+            case StopAt(saved=saved):
+                return job.is_stopped_by(saved)
             case Removed():
                 return job.is_removed
             case Dismissed(server=server, has_left=has_left):
@@ -272,6 +275,8 @@ class Alliance:
                 return site not in job.left_out and has_room and not job.has_final_snapshot
             case Cancelled():
                 return not (job.is_cancelled or job.is_over)
+            case StopAt(saved=saved):
+                return not job.is_stopped_by(saved)
             case Removed():
                 return job.is_over and not (job.is_removed or self.heirs_of(job))
             case Dismissed(server=server):
@@ -331,6 +336,8 @@ class Alliance:
                 self._left_out[signer.serial].append(statement)
             case Cancelled():
                 job.is_cancelled = True
+            case StopAt():
+                job.stops[signer.serial] = statement.saved
             case Removed():
                 job.is_removed, job.turns = True, []
                 for heir in self.heirs_of(job):
@@ -407,6 +414,7 @@ class Alliance:
         """Also forgets what their holders say again by themselves, in case a thief has said it."""
         self.revoked |= serials
         for job in self.jobs:
+            job.stops = {by: steps for by, steps in job.stops.items() if by not in serials}
             if job.retired_by in serials:
                 job.retired, job.retired_as_of = frozenset(), (0, 0)
         for name in (self._names[serial] for serial in serials & self._names.keys()):

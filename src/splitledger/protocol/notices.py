@@ -105,6 +105,13 @@ class Cancelled(Tagged, frozen=True):
     was_waiting: bool = False  # unused, but release 0.2.0 has signed it
 
 
+class StopAt(Tagged, frozen=True):
+    """`stop` has reached a job's log. If the log loses that order, the job ends there again."""
+
+    run: RunId
+    saved: Count  # steps
+
+
 # These two cannot be taken back, so no stolen key may say them. The edge authority signs a warrant.
 
 
@@ -283,6 +290,7 @@ Statement = (
     Offer
     | LeftOut
     | Cancelled
+    | StopAt
     | Removed
     | Dismissed
     | Answer
@@ -303,7 +311,7 @@ Statement = (
 )
 
 _MAY_SAY: dict[str, tuple[type[Statement], ...]] = {
-    "operator": (Offer, LeftOut, Cancelled, Removed, Dismissed),
+    "operator": (Offer, LeftOut, Cancelled, StopAt, Removed, Dismissed),
     "hospital": (Answer, SiteReport, Serving),
     "trunk": (
         Enrolled,

@@ -43,6 +43,7 @@ class Queued:
     left_out: set[str] = field(default_factory=set)
     doubted: set[str] = field(default_factory=set)  # those of them that a revoked key left out
     is_cancelled: bool = False
+    stops: dict[int, int] = field(default_factory=dict)  # each `StopAt`, by its signer's serial
     is_removed: bool = False
     lacks_its_start: bool = False  # which only release 0.2.0 could bring about
     finished: Finished | None = None  # and left open
@@ -110,6 +111,10 @@ class Queued:
     def is_approved_by(self, site: str) -> bool:
         """To take a kit for the first job was to approve that job."""
         return site in self.approved or self.is_first
+
+    def is_stopped_by(self, saved: int) -> bool:
+        """Says whether an operator has told the job to stop after at most so many steps."""
+        return any(steps <= saved for steps in self.stops.values())
 
     def stays_away(self, site: str) -> bool:
         return site in self.declined or site in self.left_out
