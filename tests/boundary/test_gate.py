@@ -383,6 +383,7 @@ def takes_the_operators_file(site: Site, real: Kits, **keys: object) -> None:
         {"scans": Scans(dataset="theirs:studies")},
         {"policy_from": "../network/terms.toml"},
         {"mirror": "/dev/shm"},
+        {"proxy": "http://theirs:3128"},
     ],
 )
 def test_a_node_file_from_elsewhere_changes_no_setting_of_the_hospital(site, real, planted) -> None:
@@ -399,6 +400,31 @@ def test_a_node_file_from_elsewhere_changes_no_setting_of_the_hospital(site, rea
     mark = str(refusal.value).split('"')[-2]
     takes_the_operators_file(site, real, **{"policy": WILLING} | planted | {"own_mark": mark})
     assert policy_of(site.copy) == planted.get("policy", WILLING)
+
+
+def test_nor_does_it_take_the_hospitals_proxy_away(site, real) -> None:
+    path = site.kit.node_file(SITE)
+    path.write_text(f'proxy = "http://me:password@ours:3128"\n{path.read_text()}')
+    has_started(site)
+    assert b"password" not in (site.copy.credentials.folder / "own-settings").read_bytes()
+    takes_the_operators_file(site, real, policy=WILLING)
+    with pytest.raises(BadInputError, match="changes `proxy`"):
+        load_kit(site.kit.root)
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_nor_does_it_pass_by_naming_other_credentials(site, real, is_running) -> None:
+    has_started(site)
+    config = lay_out(site.copy, job := site.approves(SAFE))
+    running = gate.Gate(config, config.own_job())
+    takes_the_operators_file(
+        site, real, policy=replace(WILLING, share_scores=True), credentials="."
+    )
+    config = config if is_running else load_kit(Path(config.read_from))
+    assert "own_mark" in (running if is_running else gate.Gate(config, job.job))._try_to_read()
+    for reading in policy_of, consent._kit_now:
+        with pytest.raises(BadInputError, match="own_mark"):
+            reading(site.copy)
 
 
 @pytest.mark.parametrize("is_from_a_template", [False, True])

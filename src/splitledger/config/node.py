@@ -112,9 +112,9 @@ class NodeConfig(Section, frozen=True, kw_only=True):
         return self.egress_path.with_suffix(".answers.log")
 
 
-def read_node(path: Path) -> NodeConfig:
+def read_node(path: Path, credentials: Path | None = None) -> NodeConfig:
     """Reads a node file as it is written, unless it is a stranger's in a hospital's kit."""
-    require_own(path, node := read_toml(path, NodeConfig))
+    require_own(path, node := read_toml(path, NodeConfig), credentials)
     return node
 
 

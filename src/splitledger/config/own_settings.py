@@ -6,6 +6,7 @@ only a file with that mark can change those settings.
 """
 
 import contextlib
+import hashlib
 import secrets
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -42,8 +43,13 @@ def begin_noting(path: Path, node: "NodeConfig") -> None:
         _write_note(path, node, node.own_mark)
 
 
-def require_own(path: Path, node: "NodeConfig") -> None:
-    """Raises if a file without the hospital's mark would change the hospital's own settings."""
+def require_own(path: Path, node: "NodeConfig", credentials: Path | None = None) -> None:
+    """Raises if a file without the hospital's mark would change the hospital's own settings.
+
+    A reader that has its `credentials` already names them, as the file could lead away from those.
+    """
+    if credentials:
+        node = msgspec.structs.replace(node, credentials=str(credentials))
     try:
         note = msgspec.json.decode(_note_path(path, node).read_bytes(), type=_Note)
     except (FileNotFoundError, NotADirectoryError, PermissionError):  # then it cannot send either
@@ -74,6 +80,8 @@ def _note_path(path: Path, node: "NodeConfig") -> Path:
 
 def _settings_of(node: "NodeConfig") -> dict[str, str]:
     settings = {key: value for key in _PATHS if (value := getattr(node, key))}
+    if node.proxy:  # which may have a password
+        settings["proxy"] = hashlib.sha256(node.proxy.encode()).hexdigest()
     for name, table in ("policy", node.policy or Policy()), ("scans", node.scans):
         for field in msgspec.structs.fields(table) if table else ():
             if (value := getattr(table, field.name)) != field.default and value != {}:

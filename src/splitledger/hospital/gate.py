@@ -117,7 +117,7 @@ class Gate:
             status = (path := Path(self._kit.read_from)).stat()
             if (stamp := (status.st_ino, status.st_ctime_ns, status.st_size)) == self._stamp:
                 return ""
-            policy = read_node(path).policy
+            policy = read_node(path, self._own.enrolment).policy
         except (OSError, BadInputError) as error:
             return str(error)
         self._stamp = stamp

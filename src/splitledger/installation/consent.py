@@ -99,7 +99,7 @@ def _chain(copy: Copy, job: Queued) -> list[origins.Origin]:
 
 
 def _kit_now(copy: Copy) -> NodeConfig:
-    return replace(copy.config, policy=read_node(copy.node_file).policy)
+    return replace(copy.config, policy=read_node(copy.node_file, copy.credentials.folder).policy)
 
 
 def require_one_secret(copy: Copy) -> None:

@@ -130,7 +130,7 @@ async def look_for_mirror(copy: Copy) -> None:
 
 
 def _own_node_file(copy: Copy) -> NodeConfig:
-    return read_node(copy.node_file)
+    return read_node(copy.node_file, copy.credentials.folder)
 
 
 def _placed_job(plan: Plan, may_run: bool) -> Job:
