@@ -151,5 +151,11 @@ def test_an_old_job_that_would_expose_labels_is_not_trained(kit: RunFolder, cens
     config.history_path.write_bytes(saved)
     with pytest.raises(BadInputError, match=KEY):
         require_whole_protection(old, config, studies)
+    with pytest.raises(BadInputError, match=KEY):
+        require_whole_protection(old, config, studies, saved=1)
+    require_whole_protection(old, config, studies, saved=2)  # as the log has what the history lost
     config.history_path.write_bytes(2 * saved)  # a whole epoch, after which nothing is new
+    require_whole_protection(old, config, studies)
+    (rewound := config.history_path.with_name("rewound-1")).mkdir()
+    config.history_path.rename(rewound / config.history_path.name)
     require_whole_protection(old, config, studies)

@@ -11,7 +11,6 @@ gradients. A hospital refuses such a job, unless one of its own records says oth
 """
 
 import contextlib
-import math
 from pathlib import Path
 
 from splitledger.config.job import Job
@@ -33,8 +32,13 @@ def label_refusal(job: Job, config: NodeConfig) -> str | None:
     return _unless_accepted(why, config)
 
 
-def require_whole_protection(job: Job, config: NodeConfig, studies: Studies) -> None:
-    """Raises before a hospital trains on in a job that would expose more blanks or copies."""
+def require_whole_protection(
+    job: Job, config: NodeConfig, studies: Studies, saved: int = 0
+) -> None:
+    """Raises before a hospital trains on in a job that would expose more blanks or copies.
+
+    The log has `saved` steps of the hospital. A history may be lost, or have more after a restore.
+    """
     is_old = job.versions.arithmetic <= SECOND.arithmetic
     if not (is_old and studies.census) or why_unprotected(job):
         return
@@ -44,16 +48,16 @@ def require_whole_protection(job: Job, config: NodeConfig, studies: Studies) -> 
         "such studies. A job that is submitted with this release hides both."
     )
     census = studies.census()
-    if _has_saved(config, math.ceil(census.studies / job.batch_size)):
+    if max(saved, *map(_saved_in, _histories(config))) * job.batch_size >= census.studies:
         return  # later epochs only repeat the answers of the first
     if (any(census.missing) or census.ranks) and (refusal := _unless_accepted(why, config)):
         raise BadInputError(refusal)
 
 
-def _has_saved(config: NodeConfig, steps: int) -> bool:
-    with contextlib.suppress(FileNotFoundError), config.history_path.open("rb") as history:
-        return sum(b'"saved"' in line for line in history) >= steps
-    return False
+def _saved_in(path: Path) -> int:
+    with contextlib.suppress(FileNotFoundError), path.open("rb") as history:
+        return sum(b'"saved"' in line for line in history)
+    return 0
 
 
 def _unless_accepted(why: str, config: NodeConfig) -> str | None:
@@ -79,7 +83,10 @@ def began_unasked(job: Job, config: NodeConfig) -> bool:
 
 
 def _has_a_history(config: NodeConfig) -> bool:
+    return any(each.exists() and each.stat().st_size > 0 for each in _histories(config))
+
+
+def _histories(config: NodeConfig) -> list[Path]:
     """One that `rewind` has set aside counts as well as the present one."""
     now = config.history_path
-    histories = now, *(each / now.name for each in files_in(now.parent, "rewound-*"))
-    return any(each.exists() and each.stat().st_size > 0 for each in histories)
+    return [now, *(each / now.name for each in files_in(now.parent, "rewound-*"))]

@@ -109,6 +109,8 @@ class HospitalPorts:
     updates: Workers  # apart from `passes`, so that an outcome never queues behind a step
     waits: Waits
     chance: random.Random
+    # Is told which batches are saved, before it joins. Raises if the site would train no others.
+    require_consent: Callable[[Batches], None] = lambda saved: None
     # Is told which batches are saved, once that is certain and before a step is submitted.
     accept_studies: Callable[[Batches], None] = lambda saved: None
     mirror: MirrorFiles | None = None
@@ -310,6 +312,7 @@ class Hospital:
         await self._changed.until(lambda: self._is_caught_up or self.state.heard > heard)
         with self._ports.waits.on("the decisions that it has missed"):
             await self._changed.until(lambda: self._is_caught_up)
+        self._ports.require_consent(self.state.batches)
         while not self._has_joined:
             await self._join(self.state.incarnation)
         self._ports.accept_studies(self.state.batches)

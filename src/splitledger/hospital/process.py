@@ -125,8 +125,6 @@ async def _take_part(
     check_in_child(job, len(findings_of(job, config.name)), config.name, config.threads)
     studies, fingerprint = open_held(job, config.name, secret, credentials.studies)
     job = counted(job, config.name, studies)
-    if not (has_ended or only_rebuilds):  # or it would send only what it has sent before
-        require_whole_protection(job, config, studies)
     if fingerprint:
         if (
             job.network.cut_after
@@ -147,6 +145,10 @@ async def _take_part(
     if is_corrected and gate.policy.share_scores:
         log.warning(_CORRECTED)  # the log keeps the first score of each epoch
     total = gate.policy.max_total_label_epsilon
+
+    def require_consent(saved: Batches) -> None:
+        if not has_ended:  # or it would send only what it has sent before
+            require_whole_protection(job, config, studies, saved.saved)
 
     def accept_studies(saved: Batches) -> None:
         if has_ended and saved.left:  # `serve` has not asked whether the site still consents
@@ -215,6 +217,7 @@ async def _take_part(
             ports = replace(ports, note_joined=credentials.note_joined, turn=turn or 0)
             ports = replace(ports, is_served=turn is not None and not has_ended)
             ports = replace(ports, papers=PaperFiles(credentials.folder))
+            ports = replace(ports, require_consent=require_consent)
             ports = replace(ports, in_flight=in_flight, checks_log=checks_log)
             ports = replace(ports, note_resting=lambda: tell_parent(RESTING))
             if fingerprint:

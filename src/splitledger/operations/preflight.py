@@ -258,7 +258,14 @@ class _Machine:
         studies, fingerprint = open_held(job, name, secret, kept)
         self._job = job = counted(job, name, studies)
         self._findings = len(studies.findings)
-        require_whole_protection(job, self._config, studies)
+        try:
+            require_whole_protection(job, self._config, studies)
+        except BadInputError as refusal:
+            if not kept.exists():  # so it has never joined the job
+                raise
+            raise DoubtError(
+                f"the hospital trains on only if the log shows its whole first epoch. {refusal}"
+            ) from None
         if fingerprint and fingerprint.changes:
             heading = (
                 "these studies have changed. The hospital will accept them as it starts, if the "
