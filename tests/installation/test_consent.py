@@ -234,6 +234,22 @@ def test_a_policy_approves_only_what_it_names(site: Site, terms: dict, says: str
     assert not consent.automatic_answer(site.copy, site.copy.queue.jobs[0], policy)
 
 
+@pytest.mark.parametrize("total", [2, 9])
+def test_a_file_that_cannot_be_read_just_then_changes_no_answer(site: Site, total: int) -> None:
+    """Each reading of the node file fails in turn, as while a script writes that file again."""
+    job, real = site.is_offered(2), consent.read_node
+    policy = Policy(answer_automatically=True, max_total_label_epsilon=total)
+    with mock.patch.object(consent, "read_node", wraps=real) as reading:
+        due = consent.automatic_answer(site.copy, job, policy)[0].says
+    assert due == ("declined" if total == 2 else "approved") and reading.call_count > 2
+    for turn in range(reading.call_count):
+        answers = [real(site.copy.node_file)] * 99
+        answers[turn] = BadInputError("`name` is missing")
+        failing = mock.patch.object(consent, "read_node", side_effect=answers)
+        with failing, pytest.raises(BadInputError, match="is missing"):
+            consent.automatic_answer(site.copy, job, policy)
+
+
 def test_a_policy_approves_no_code_before_it_has_come_as_it_was_offered(site: Site) -> None:
     job, policy = site.is_offered(2, code=CodeFile(1, bytes(32))), Policy(answer_automatically=True)
     assert not consent.automatic_answer(site.copy, job, policy)

@@ -10,7 +10,7 @@ from msgspec import Meta
 
 from splitledger.config.files import Section
 from splitledger.config.job import Job, Positive
-from splitledger.errors import BadInputError
+from splitledger.errors import AgainstPolicyError, BadInputError
 
 WEAKEST_EPSILON = 5  # which flips one label in 150
 _LIMITS = (  # the keys whose defaults are not their strictest values
@@ -102,14 +102,14 @@ class Policy(Section, frozen=True, kw_only=True):
         offered = "does not protect labels" if epsilon is None else f"has epsilon {epsilon:g}"
         for key in "max_label_epsilon", "max_total_label_epsilon":
             if (most := getattr(self, key)) is not None and (epsilon is None or epsilon > most):
-                raise BadInputError(
+                raise AgainstPolicyError(
                     f"The job {offered}, but `policy.{key}` of this hospital's node file is "
                     f"{most:g}. Ask for a job with `privacy.label_epsilon` of {most:g} or less."
                 )
         if job.has_known_bottom and not self.allow_common_start:
             key = "privacy.common_start" if job.privacy.common_start else "network.weights"
             key = "network.one_model" if job.network.one_model else key
-            raise BadInputError(
+            raise AgainstPolicyError(
                 f"The job has `{key}`, so a trunk server could reconstruct the scans "
                 "exactly from the activations. Ask for a job without that key, or "
                 f"{ACCEPT_KNOWN_BOTTOM}"

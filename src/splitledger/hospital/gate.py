@@ -23,7 +23,7 @@ from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, load_node, read_node
 from splitledger.config.policy import ACCEPT_KNOWN_BOTTOM, Policy
 from splitledger.config.timing import LOOK_S
-from splitledger.errors import BadInputError
+from splitledger.errors import AgainstPolicyError, BadInputError
 from splitledger.hospital import origins
 from splitledger.hospital.label_consent import began_unasked, label_refusal
 from splitledger.hospital.origins import Origin
@@ -186,9 +186,9 @@ def require_terms(config: NodeConfig, chain: Sequence[Origin], with_labels: bool
         try:
             (config.policy or Policy()).require_privacy(each.job)
             if asks_of_labels and (why := label_refusal(each.job.with_versions(None), config)):
-                raise BadInputError(why)
-        except BadInputError as error:
-            raise BadInputError(_of(each, chain, str(error))) from None
+                raise AgainstPolicyError(why)
+        except AgainstPolicyError as error:
+            raise AgainstPolicyError(_of(each, chain, str(error))) from None
 
 
 class UnbuiltError(BadInputError):
@@ -221,7 +221,7 @@ def require_secret_bottoms(
                 "does by loading pretrained ones. A server could then reconstruct the scans "
                 f"exactly. Ask for a job whose bottom starts at random, or {ACCEPT_KNOWN_BOTTOM}"
             )
-            raise BadInputError(_of(each, chain, why))
+            raise AgainstPolicyError(_of(each, chain, why))
 
 
 def require_own_policy(kit: NodeConfig) -> None:

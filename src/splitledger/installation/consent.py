@@ -19,7 +19,7 @@ from splitledger.config.job import Job
 from splitledger.config.names import plain
 from splitledger.config.node import NodeConfig, read_node
 from splitledger.config.policy import WEAKEST_EPSILON, Policy
-from splitledger.errors import BadInputError
+from splitledger.errors import AgainstPolicyError, BadInputError
 from splitledger.hospital import gate, origins
 from splitledger.identity.credentials import write_private
 from splitledger.installation import code
@@ -52,7 +52,7 @@ def require_acceptable(copy: Copy, job: Queued, policy: Policy) -> None:
     require_terms(copy, job, policy)
     require_within_total(copy, job, policy)
     if (earlier := started_from(copy, job)) and has_withdrawn_late(earlier, copy.config.name):
-        raise BadInputError(
+        raise AgainstPolicyError(
             f"Job {job.name} starts from this site's model of job {earlier.name}, which the site "
             "has declined. Ask for a job that starts from another."
         )
@@ -146,7 +146,7 @@ def require_within_total(copy: Copy, job: Queued, policy: Policy) -> None:
         return
     total, finding = _most_spent_with(copy, job, policy)
     if total > round(most, 9):
-        raise BadInputError(
+        raise AgainstPolicyError(
             f"With job {job.name}, the jobs that this site has approved would spend "
             f"{_in_words(total)} on {finding}, but `policy.max_total_label_epsilon` "
             f"of its node file is {most:g}. Ask for a job with a smaller "
@@ -171,7 +171,7 @@ def _may_yet_run(copy: Copy, job: Queued, policy: Policy) -> bool:
     if job.is_first:  # which nobody was asked to approve
         try:
             require_terms(copy, job, policy)
-        except BadInputError:
+        except AgainstPolicyError:
             return False
     return not (job.stays_away(copy.config.name) or (job.is_first and job.is_over))
 
@@ -196,7 +196,7 @@ def automatic_answer(copy: Copy, job: Queued, policy: Policy) -> tuple[Answer, s
     require_one_secret(copy)
     try:
         require_acceptable(copy, job, policy)
-    except BadInputError as error:
+    except AgainstPolicyError as error:
         return answer(copy, job, "declined"), str(error)
     folder = folder_of(copy, job).code
     if not (may_approve(copy, job, policy) and code.is_here(job.plan, folder)):
@@ -204,7 +204,7 @@ def automatic_answer(copy: Copy, job: Queued, policy: Policy) -> tuple[Answer, s
     code.require_as_claimed(job.plan, folder)
     try:
         require_secret_bottom(copy, job, policy)
-    except BadInputError as error:
+    except AgainstPolicyError as error:
         return answer(copy, job, "declined"), str(error)
     return answer(
         copy, job, "approved"
