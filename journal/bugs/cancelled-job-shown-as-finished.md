@@ -12,5 +12,5 @@ cancelled gives that as its reason, whatever else is wrong.
 **Test.** `tests/installation/test_steward.py`, `test_only_its_log_says_whether_a_job_that_was_tried_again_has_finished` and
 `test_a_job_that_is_cancelled_while_a_site_keeps_failing_says_that_it_was_cancelled`.
 
-**Cost.** `Stop`, `Status` and the servers' checkpoints each have a new field. A job that is cancelled when it has already been
-stopped is now shown as finished, if it takes its snapshot in time.
+**Cost.** `Stop`, `Status` and the servers' checkpoints each have a new field. A job that was cancelled when it had already been
+stopped was then shown as finished, until [a later fix](a-stopped-job-forgot-its-cancellation.md).
