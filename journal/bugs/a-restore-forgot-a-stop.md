@@ -1,6 +1,6 @@
 # A restore of all servers forgot a `stop`
 
-**Found by.** An independent test of the operator's tools.
+**Found by.** An independent test of the operator's tools, by reading.
 
 **How it showed.** A job was backed up, trained on, and was stopped. After a restore it trained to its planned end, and no command
 named the lost order. Only the runbook asked the operator to remember it.

@@ -3,7 +3,7 @@
 **Found by.** An independent test of the network.
 
 **How it showed.** A hospital was away. After `stop`, `cancel` exited with 0 and `jobs` called the job cancelled. After `retry`, the
-job was `finished`, with 6 of its 2,000 steps.
+job was `finished`, with only a few of its steps.
 
 **Cause.** Only the first `Stop` in a log said whether the job was cancelled, and the servers sent no second one to a stopped log.
 This was the accepted cost of [an earlier fix](cancelled-job-shown-as-finished.md).
