@@ -9,6 +9,6 @@ refused the job for good, as if it were in [its first epoch](blank-cells-gave-th
 
 **Fix.** It decides once it has caught up with the log, and before it joins. It goes by the log, or by any of its histories if that has more steps.
 
-**Test.** `test_an_old_job_that_would_expose_labels_is_not_trained` in `tests/boundary/test_label_consent.py`.
+**Test.** `test_an_old_job_that_would_expose_labels_is_not_trained` and the test after it, in `tests/boundary/test_label_consent.py`.
 
 **Cost.** The refusal now needs a trunk server. `preflight` does not read the log, so it only warns a hospital that has joined the job.

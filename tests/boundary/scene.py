@@ -5,6 +5,7 @@ import contextlib
 import random
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
+from typing import Any
 
 from splitledger.cluster.machine import free_address
 from splitledger.concurrency import Waits, race, stop
@@ -70,13 +71,15 @@ class Scene:
         self.server = TrunkServer(SERVER, RUN, JOB, self._terms, TrunkHashes(Overflows()), 2, ports)
         self.state = self.server.archive.state
 
-    async def hospital(self) -> None:
+    async def hospital(self, **more_ports: Any) -> None:
         """It starts on an empty disk."""
         own, model, desk = self.credentials, HospitalHashes(JOB, SITE, Overflows()), Desk()
         with contextlib.closing(TlsNetwork(own, {SERVER: self._address})) as network:
             parts = [PartFiles(self._folder / each, Waits()) for each in ("parts", "settled")]
             disk = desk, *parts, self.record, desk, self.record
-            ports = HospitalPorts(network, *disk, desk, desk, Waits(), random.Random())
+            ports = HospitalPorts(
+                network, *disk, desk, desk, Waits(), random.Random(), **more_ports
+            )
             keys = own.secret(), own.voucher(RUN)
             await Hospital(SITE, RUN, JOB, self._terms, model, *keys, ports, Policy()).run()
 

@@ -25,6 +25,7 @@ from splitledger.learning.studies import Census
 from splitledger.protocol.notices import Offer, Plan
 from splitledger.protocol.ports import HistoryLine
 from tests.alliance.kits import Kits
+from tests.boundary import scene
 from tests.clusters import splitledger
 from tests.installation.lonely import extend, signed_by
 
@@ -159,3 +160,30 @@ def test_an_old_job_that_would_expose_labels_is_not_trained(kit: RunFolder, cens
     (rewound := config.history_path.with_name("rewound-1")).mkdir()
     config.history_path.rename(rewound / config.history_path.name)
     require_whole_protection(old, config, studies)
+
+
+def test_a_hospital_decides_by_the_log_before_it_joins(tmp_path: Path) -> None:
+    told = []
+
+    def refuse(saved) -> None:
+        told.append(saved.saved)
+        raise BadInputError("It would expose labels.")
+
+    async def is_refused(stage: scene.Scene) -> None:
+        account = stage.state.accounts[scene.SITE]
+        before = account.incarnation
+        try:
+            await stage.hospital(require_consent=refuse)
+        except* BadInputError:
+            assert account.incarnation == before
+
+    async def story(stage: scene.Scene) -> None:
+        await is_refused(stage)
+        assert "Activations" not in stage.record.sent
+        async with stage.paused_midway():
+            pass
+        stage.record = scene.Record()  # so its history is lost, like its disk
+        await is_refused(stage)
+
+    scene.play(tmp_path, story)
+    assert len(told) == 2 and told[0] == 0 and told[1] >= 4
