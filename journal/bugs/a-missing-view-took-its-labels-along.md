@@ -7,6 +7,6 @@
 **The cause.** The labels were kept for a view that `scans.only` left out, and not for one that was left out in the other way.
 
 **The fix.** One rule now covers every row that is not used. A missing file has no header to name its patient, so its row joins the one study that has its ID.
-That cannot work if the patients are only in the headers and each patient's studies are numbered from 1, as nothing then says whose row it is.
+[A later fix](a-missing-view-of-nobody-was-passed-over.md) covers short IDs, and IDs that several patients have.
 
 **The test.** `test_it_keeps_those_of_a_view_whose_file_is_missing`.

@@ -220,6 +220,90 @@ def test_it_keeps_those_of_a_view_whose_file_is_missing(home, monkeypatch, patie
     assert study.labels.tolist() == [0, 1] and study.is_held_out
 
 
+def views_of(home, monkeypatch, rows, wanted=VIEWS, **keys):
+    """Each file is its own patient's, whom only its header names. Files above 23 are missing."""
+    monkeypatch.setattr(sources.dicom, "patient_id", lambda path: path.stem)
+    table = "\n".join(["file,study,effusion,mass,held_out", *rows.split()])
+    return sources.list_folder(scans_of(home, table, skip_missing_files=True, **keys), wanted)
+
+
+@pytest.mark.parametrize("has_headers", [True, False])
+def test_a_small_number_that_no_two_patients_share_says_whose_view_is_missing(
+    home, monkeypatch, has_headers
+):
+    monkeypatch.setattr(sources.dicom, "patient_id", lambda path: path.stem * has_headers)
+    table = "file,study,effusion,mass,held_out\n0,1,,,\n1,2,,,\n99,2,0,1,1"
+    studies = read(home, table, VIEWS, skip_missing_files=True, blank="absent")
+    assert_labels(studies, [[0, 0], [0, 1]])
+    assert [each.is_held_out for each in studies] == [False, True]
+
+
+@pytest.mark.parametrize("study", ["1", "20240101"])
+@pytest.mark.parametrize(("cells", "column"), [(",,1", "held_out"), ("0,1,", "mass")])
+def test_a_missing_view_that_may_be_any_patients_is_not_passed_over(
+    home, monkeypatch, study, cells, column
+):
+    rows = f"0,{study},,, 1,{study},1,0,0 99,{study},{cells}"
+    with pytest.raises(BadInputError, match=rf"0 has no `{column}`, and 99 has '1'"):
+        views_of(home, monkeypatch, rows, blank="absent")
+
+
+@pytest.mark.parametrize(
+    ("rows", "blank"),
+    [
+        ("0,1,0,0,0 1,1,1,0,1 99,1,1,1,1", "absent"),
+        ("0,1,,, 1,1,1,,1 99,1,0,0,0 98,2,1,1,1", "absent"),
+        ("0,1,,, 1,1,1,,1 99,1,1,1,", "unknown"),
+    ],
+)
+def test_such_a_view_is_skipped_if_it_could_make_nothing_wrong(home, monkeypatch, rows, blank):
+    listing = views_of(home, monkeypatch, rows, blank=blank)
+    assert [each.is_held_out for each in listing.studies] == [False, True]
+
+
+@pytest.mark.parametrize("mass", "01")
+def test_the_label_of_such_a_view_decides_nothing_in_a_protected_job(home, monkeypatch, mass):
+    rows, wanted = f"0,1,1,,0 1,1,1,0,1 99,1,0,{mass},0", VIEWS._replace(is_protected=True)
+    listing = views_of(home, monkeypatch, rows, wanted, blank="absent")
+    assert_labels(listing.studies, [[1, NAN], [1, 0]])
+    assert "has no `mass`" in listing.doubts[0]
+
+
+@pytest.mark.parametrize("other", ["pending", "ausstehend"])
+def test_a_row_without_a_status_is_not_dropped_between_two_statuses(home, other):
+    table = f"file,status,findings\n0,final,Effusion\n0,{other},Effusion\n0,,Mass"
+    with pytest.raises(BadInputError, match=f"line 4: it has no `status`.*'{other}'"):
+        read(home, table, only={"status": "final"})
+    same = table.replace(other, "FINAL")
+    for choices in ("final", ""), ("final", other):
+        assert_labels(
+            read(home, table, only={"status": choices}, other_columns=["status"]), [[1, 1]]
+        )
+    assert_labels(read(home, same, only={"status": "final"}, other_columns=["status"]), [[1, 1]])
+    assert_labels(read(home, f"{table}\n1,signed,Mass", only={"status": "signed"}), [[0, 1]])
+
+
+def test_such_a_row_needs_no_status_if_another_choice_leaves_it_out(home):
+    table = "file,status,site,findings\n0,final,A,Mass\n0,draft,A,Mass\n0,,A,Mass\n1,final,B,Mass"
+    assert len(read(home, table, only={"status": "final", "site": "B"})) == 1
+
+
+@pytest.mark.parametrize("beside", ["Pacemaker|", "Effusion|", "No Finding\n0,"])
+def test_a_remark_in_any_language_is_not_passed_over_beside_a_known_name(home, beside):
+    table = f"file,findings\n0,{beside}Befund ausstehend\n1,Mass"
+    with pytest.raises(BadInputError, match="`Befund ausstehend` may mean"):
+        read(home, table, other_findings=("Pacemaker",))
+
+
+def test_codes_that_only_look_like_one_number_stay_apart(home):
+    given = ["3.1", "3.10", "3,1", "20", "20.0", "020", "2E1", f"{2**53}", f"{2**53 + 1}"]
+    found = {name: each.tolist() for name, each in Grouping("code").members(given).items()}
+    assert found == {"3.1": [0, 2], "20": [3, 4, 5]} | {given[n]: [n] for n in (1, 6, 7, 8)}
+    table = "file,code,findings\n0,3.1,Mass\n1,3.10,Effusion"
+    assert_labels(read(home, table, only={"code": "3.10"}), [[1, 0]])
+    assert len(read(home, table, only={"code": 3.1})) == 2
+
+
 @pytest.mark.parametrize("status", ["pending", "Not reported", "non-diagnostic"])
 @pytest.mark.parametrize("only", ["final", ("final", "")])
 def test_a_row_that_nobody_has_read_does_not_pass_for_a_final_one(home, status, only):

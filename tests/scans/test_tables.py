@@ -38,8 +38,10 @@ def site(home: Path, table: str, findings, task="findings", place=str, **scans):
             (home / name).parent.mkdir(parents=True, exist_ok=True)
             Image.new("L", (8, 8), 40 * number).save(home / name)
     scans = {"held_out_share": 0.5, "one_study_per_patient": True} | scans
-    if table.startswith("Image Index") and not any("ardiomeg" in each for each in findings):
-        scans["other_findings"] = (*scans.get("other_findings", ()), "Cardiomegaly")
+    if table.startswith("Image Index"):
+        names = {"ardiomeg": "Cardiomegaly", "Hern": "Hernia", "hickening": "Pleural_Thickening"}
+        others = (names[stem] for stem in names if not any(stem in each for each in findings))
+        scans["other_findings"] = (*scans.get("other_findings", ()), *others)
     return job_of(findings, Scans(folder=str(home), **scans), task=task)
 
 
@@ -101,7 +103,10 @@ def test_any_of_nihs_findings_can_be_trained_without_the_others(tmp_path: Path) 
     names = "Atelectasis|Cardiomegaly|Effusion|Infiltration|Mass|Nodule|Pneumonia|Pneumothorax"
     names += "|Consolidation|Edema|Emphysema|Fibrosis|Pleural_Thickening|Hernia"
     for finding in names.split("|"):
-        job = site(tmp_path, f"file,labels\n0.png,{names}\n1.png,No Finding", (finding,))
+        table = f"file,labels\n0.png,{names}\n1.png,No Finding"
+        with pytest.raises(BadInputError, match="other_findings = "):  # and not as a misspelling
+            labels_of(site(tmp_path, table, (finding,)))
+        job = site(tmp_path, table, (finding,), other_findings=tuple(names.split("|")))
         assert labels_of(job).tolist() == [[1], [0]]
 
 

@@ -199,6 +199,60 @@ def test_a_wrapper_is_refused_only_if_it_keeps_those_numbers() -> None:
             sources.list_dataset(scans, how, wanted)
 
 
+class ImageFolder(Dataset):
+    def __init__(self, target_transform=None) -> None:
+        self.class_to_idx, self.targets = {"covid": 0, "normal": 1}, [0, 0, 1, 1]
+        self.target_transform = target_transform
+
+    def __len__(self) -> int:
+        return 4
+
+    def __getitem__(self, index: int) -> tuple:
+        label = (self.target_transform or int)(self.targets[index])
+        return torch.full((1, 8, 8), float(index)), label
+
+
+class Inverted(ImageFolder):
+    def __getitem__(self, index: int) -> dict:
+        scan, label = super().__getitem__(index)
+        return {"image": scan, "label": 1 - label}
+
+
+def relabelled(how: str) -> Dataset:
+    (some := Wrapper("splits")).inner, some.renumbers = ImageFolder(), True
+    return {
+        "plain": ImageFolder(),
+        "tensor": ImageFolder(torch.tensor),
+        "one hot": ImageFolder(torch.eye(2).__getitem__),
+        "inverting transform": ImageFolder(lambda number: 1 - number),
+        "inverting subclass": Inverted(),
+        "inverting wrapper of some": some,
+    }[how]
+
+
+@pytest.mark.parametrize("task", [Classes(), Findings()])
+@pytest.mark.parametrize(
+    "how",
+    ["plain", "tensor", "one hot"]
+    + [f"inverting {each}" for each in ("transform", "subclass", "wrapper of some")],
+)
+def test_a_folder_is_judged_by_the_labels_that_its_items_really_have(how: str, task) -> None:
+    def listed(*findings: str) -> sources.Listing:
+        is_one = isinstance(task, Findings) and how != "one hot"
+        wanted = Wanted(findings[is_one:], task, (1, 8, 8))
+        return sources.list_dataset(Scans(dataset=f"{__name__}:relabelled"), how, wanted)
+
+    right = ("normal", "covid") if "inverting" in how else ("covid", "normal")
+    assert listed(*right).studies[0].labels[-1] == ("inverting" in how)
+    with pytest.raises(BadInputError, match="numbers the class"):
+        listed(*right[::-1])
+
+
+def test_names_of_a_label_s_places_are_not_taken_for_classes() -> None:
+    wanted = Wanted(("covid",), Findings(), (1, 8, 8))
+    assert len(sources.list_dataset(Scans(dataset=f"{__name__}:folders"), "", wanted).studies) == 4
+
+
 @pytest.mark.parametrize("blank", [None, float("nan"), "<NA>", ""])
 def test_an_empty_cell_is_no_patient(blank: object) -> None:
     assert not sources._patient_of({"patient": blank}, None, 1)

@@ -33,6 +33,7 @@ _IS_HELD_OUT = dict.fromkeys(("train", "training"), False) | dict.fromkeys(
     ("test", "testing", "validate", "validation", "valid", "val", "dev", "heldout", "holdout"), True
 )
 _DECIMAL_COMMA = re.compile(r"[-+]?\d*,\d+(e[-+]?\d+)?")
+_PLAIN_NUMBER = re.compile(r"([-+]?)(?=[.,]?\d)(\d*)(?:[.,](\d*))?")
 _THOUSANDS = re.compile(r"[-+]?[1-9]\d{0,2}[,.]\d{3}")
 
 
@@ -98,6 +99,19 @@ def match(cell: str, wanted: str) -> Match:
     # A lone F is more often a sex or a frontal view than it is "false".
     is_truth = truth(wanted) is not None and "f" not in (folded(cell), folded(wanted))
     return Match.SYNONYM if is_truth and truth(cell) == truth(wanted) else Match.NONE
+
+
+def as_a_code(cell: str) -> str:
+    """Returns what all spellings of a code share.
+
+    Programs pad whole numbers and write them as floats, so `3`, `03` and `3.0` are one code. But
+    `3.10` may be the tenth of a list whose first is `3.1`.
+    """
+    if not (found := _PLAIN_NUMBER.fullmatch(text := folded(cell))):
+        return text
+    sign, whole, decimals = found.groups("")
+    digits = whole.lstrip("0") + (f".{decimals}" if decimals.strip("0") else "")
+    return sign.strip("+") + digits if digits else "0"
 
 
 def has_decimal_commas(column: Iterable[str]) -> bool:

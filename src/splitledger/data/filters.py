@@ -2,13 +2,14 @@
 
 import contextlib
 import functools
+import itertools
 import logging
 import operator
 import re
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 
-from splitledger.config.scans import Choices
+from splitledger.config.scans import Choice, Choices
 from splitledger.data import cells
 from splitledger.data.sheets import Row, Sheet
 from splitledger.errors import BadInputError
@@ -32,9 +33,59 @@ def chosen(
     for name, given in only.items():
         if not (column := sheet.find([name])):
             raise sheet.lacks(f"`{name}`", "Change `scans.only`.")
-        _fill_in([row for _, row in every], column, file_column, arithmetic)
-        rows = _chosen_by(sheet, rows, column, _as_text(given), arithmetic)
+        table = [row for _, row in every]
+        refused = _refused(sheet, table, {name: given}, arithmetic)[column]
+        _fill_in(table, column, file_column, refused, arithmetic)
+        rows = _chosen_by(sheet, rows, column, given, arithmetic)
+    if arithmetic >= 3 and len(rows) < len(every):
+        _require_none_undecided(sheet, every, only, file_column, arithmetic)
     return rows
+
+
+def _require_none_undecided(
+    sheet: Sheet,
+    rows: list[tuple[int, Row]],
+    only: Mapping[str, Choices],
+    file_column: str,
+    arithmetic: int,
+) -> None:
+    """Refuses a row without a value whose file has both a chosen value and another.
+
+    To leave it out might make its finding absent, and to keep it might train on a draft.
+    """
+    refused = _refused(sheet, [row for _, row in rows], only, arithmetic)
+    blank = {c: {each for each in refused[c] if cells.says_nothing(each, 3)} for c in refused}
+    said = defaultdict[tuple[str, str], set[str]](set)
+    for (_, row), column in itertools.product(rows, filter(blank.get, blank)):
+        said[row[file_column], column].add(row[column])
+    for line, row in rows:
+        against = [
+            (c, said.get((row[file_column], c), ())) for c in refused if row[c] in refused[c]
+        ]
+        if against and all(row[c] in blank[c] and {*own} - refused[c] for c, own in against):
+            column, own = against[0]
+            values = " and ".join(map(repr, sorted({*own} - blank[column])))
+            raise BadInputError(
+                f"{sheet.path}: line {line}: it has no `{column}`, and the other rows of "
+                f"{row[file_column]} have {values}, so `scans.only` cannot tell whether it counts. "
+                'Fill that cell in. To keep every row that has no value there, add "" to the list.'
+            )
+
+
+def _refused(
+    sheet: Sheet, rows: list[Row], only: Mapping[str, Choices], arithmetic: int
+) -> dict[str, set[str]]:
+    """Returns, for each column of `only`, the cells that meet none of its choices."""
+    refused: dict[str, set[str]] = {}
+    for name, choices in only.items():
+        column = sheet.find([name])
+        refused[column] = given = {row[column] for row in rows}
+        met_by = _choices_met(sheet, given, choices, arithmetic)
+        for cell in [*given]:
+            with contextlib.suppress(ValueError):  # another choice has left that row out
+                if met_by(cell):
+                    given.remove(cell)
+    return refused
 
 
 def views_left_out(
@@ -45,15 +96,7 @@ def views_left_out(
     A column tells drafts from reports if it alone sets two rows of one file apart. But a slip
     may do that too. So the second list has the rows of files that seem to have only drafts.
     """
-    refused: dict[str, set[str]] = {}
-    for name, choices in only.items():
-        column = sheet.find([name])
-        refused[column] = given = {row[column] for row in rows}
-        met_by = _choices_met(sheet, given, _as_text(choices), arithmetic)
-        for cell in [*given]:
-            with contextlib.suppress(ValueError):  # another choice has left that row out
-                if met_by(cell):
-                    given.remove(cell)
+    refused = _refused(sheet, rows, only, arithmetic)
     reasons = [frozenset(c for c in refused if row[c] in refused[c]) for row in rows]
     by_file = defaultdict[str, set[frozenset[str]]](set)
     for row, own in zip(rows, reasons, strict=True):
@@ -69,26 +112,28 @@ def views_left_out(
     return sure, doubtful
 
 
-def _as_text(given: Choices) -> list[str]:
-    return [*map(str, given if isinstance(given, tuple) else [given])]
+def _each_of(given: Choices) -> tuple[Choice, ...]:
+    return given if isinstance(given, tuple) else (given,)
 
 
 def _choices_met(
-    sheet: Sheet, given: set[str], choices: list[str], arithmetic: int
+    sheet: Sheet, given: set[str], listed: Choices, arithmetic: int
 ) -> Callable[[str], set[str]]:
     """Returns a function that gives the choices which one of a column's cells meets."""
-    marks = cells.doubtful_marks(given, sheet.may_group_by_points)
-    spellings = {choice: _spellings(choice, given, arithmetic) for choice in choices}
+    marks, choices = cells.doubtful_marks(given, sheet.may_group_by_points), _each_of(listed)
+    spellings = {str(choice): _spellings(choice, given, arithmetic) for choice in choices}
 
     @functools.cache
     def met_by(cell: str) -> set[str]:
-        met = {each for each in choices if cell in spellings[each] or _meets(cell, each, marks)}
+        met = {each for each in spellings if cell in spellings[each] or _meets(cell, each, marks)}
         return met | {""}.intersection(choices) if cells.says_nothing(cell, arithmetic) else met
 
     return met_by
 
 
-def _fill_in(rows: list[Row], column: str, file_column: str, arithmetic: int) -> None:
+def _fill_in(
+    rows: list[Row], column: str, file_column: str, refused: set[str], arithmetic: int
+) -> None:
     """Gives an empty cell the value of its file's other rows, so that no finding is lost."""
     is_blank = functools.cache(functools.partial(cells.says_nothing, arithmetic=arithmetic))
     said = defaultdict[str, set[str]](set)
@@ -98,14 +143,16 @@ def _fill_in(rows: list[Row], column: str, file_column: str, arithmetic: int) ->
     for row in rows:
         if len(values := said.get(row[file_column], set())) == 1:
             [row[column]] = values
+        elif arithmetic >= 3 and values and is_blank(row[column]) and refused.isdisjoint(values):
+            row[column] = min(values)
 
 
 def _chosen_by(
-    sheet: Sheet, rows: list[tuple[int, Row]], column: str, choices: list[str], arithmetic: int
+    sheet: Sheet, rows: list[tuple[int, Row]], column: str, choices: Choices, arithmetic: int
 ) -> list[tuple[int, Row]]:
     given = {row[column] for _, row in rows}
     met_by = _choices_met(sheet, given, choices, arithmetic)
-    kept, unmet = [], set(choices)
+    kept, unmet = [], set(map(str, _each_of(choices)))
     for line, row in rows:
         try:
             if met := met_by(row[column]):
@@ -129,9 +176,13 @@ def _chosen_by(
     return kept
 
 
-def _spellings(choice: str, given: set[str], arithmetic: int) -> set[str]:
-    """Returns those of a column's cells that say the choice."""
+def _spellings(listed: Choice, given: set[str], arithmetic: int) -> set[str]:
+    """Returns those of a column's cells that say the choice. One in quotation marks is a code."""
+    choice = str(listed)
     found = {cell: match for cell in given if (match := cells.match(cell, choice))}
+    if arithmetic >= 3 and isinstance(listed, str):
+        others = {cell for cell in given if cells.as_a_code(cell) != cells.as_a_code(choice)}
+        found = {c: m for c, m in found.items() if m != cells.Match.NUMBER or c not in others}
     exact = {cell for cell in found if found[cell] > cells.Match.SYNONYM}
     if arithmetic < 3 or not exact or len(exact) == len(found):
         return set(found)

@@ -1,9 +1,9 @@
 """Labels that name a study's findings, as NIH's `Effusion|Mass` does.
 
 A finding that a label does not name is absent. But `Report pending` names no finding either, and
-nothing tells it from a finding that the job lacks. So a label says "absent" only through a name
-that is known: the job's own, `No Finding`, or one that the hospital has listed. A name that
-resembles one of the job's findings may be a slip, and is refused wherever it stands.
+nothing tells it from a finding that the job lacks. So a label says "absent" only if all its names
+are known: the job's own, `No Finding`, or those that the hospital has listed. A name that
+resembles one of the job's findings may be a slip, and is refused as one.
 """
 
 import difflib
@@ -75,11 +75,8 @@ class Names:
             return [MEANINGS["unknown" if unread else self._scans.blank]] * len(self._findings)
         self._met |= names
         named = set(map(plain, names))
-        strange = self._strange(names)
         otherwise = math.nan if unread and not self._is_read_anyway(names, unread) else 0.0
-        # In a protected job, whether one finding is named must decide nothing about another.
-        is_in_doubt = strange and (strange == names or self._is_protected)
-        if self._arithmetic >= 3 and is_in_doubt and not self._are_classes:
+        if self._arithmetic >= 3 and (strange := self._strange(names)) and not self._are_classes:
             self._not_understood |= strange
             otherwise = math.nan
         return [1.0 if plain(finding) in named else otherwise for finding in self._findings]
@@ -100,15 +97,25 @@ class Names:
         named = set(map(plain, self._met))
         return [finding for finding in self._findings if named and plain(finding) not in named]
 
-    def require_same_numbers(self, origin: str, own: Sequence[tuple[object, object]]) -> None:
-        """Refuses a `Dataset` that has its `own` numbers for the classes that the job names."""
-        of_the_job = {plain(finding): number for number, finding in enumerate(self._findings)}
-        for name, number in own:
-            if (wanted := of_the_job.get(plain(str(name)), number)) != number:
+    def require_same_numbers(
+        self, origin: str, own: Sequence[tuple[object, Sequence[float]]]
+    ) -> None:
+        """Refuses a `Dataset` whose `own` label for a class of the job does not mean that class."""
+        places = {plain(finding): place for place, finding in enumerate(self._findings)}
+        for name, label in own:
+            if (place := places.get(plain(str(name)))) is None:
+                continue
+            if self._are_classes and len(label) == 1:
+                is_wrong, wanted = label[0] != place, f"numbers it {place}"
+            else:
+                is_wrong = len(label) == len(self._findings) and label[place] < max(0.5, *label)
+                wanted = "takes that for a study without it"
+            if is_wrong:
+                numbers = ", ".join(f"{each:g}" for each in label)
                 raise BadInputError(
-                    f"{origin}: it numbers the class `{name}` {number}, and the job numbers it "
-                    f"{wanted}. Return each class's name instead, as by `dataset.target_transform "
-                    "= dataset.classes.__getitem__`."
+                    f"{origin}: it numbers the class `{name}` {numbers}, and the job {wanted}. "
+                    "Return each class's name instead, as by `dataset.target_transform = "
+                    "dataset.classes.__getitem__`."
                 )
 
     def check(self, origin: str) -> None:

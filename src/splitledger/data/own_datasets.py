@@ -2,14 +2,17 @@
 
 import contextlib
 import functools
+import operator
 import os
 import random
 import threading
 import weakref
+from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from types import ModuleType
 from typing import Any
+from unittest import mock
 
 import numpy as np
 
@@ -24,6 +27,7 @@ _LABELS_COMPARED = 32
 _reading_an_item = threading.RLock()
 _after_import = weakref.WeakKeyDictionary[ModuleType, Callable[[], None]]()
 _working_folder: list[Path] = []  # of the `Dataset`'s code, if that has changed it
+Numbers = tuple[float, ...]  # a label: the number of a class, or a number for each finding
 _BySide = dict[bool | None, Any]  # each `Dataset`, by whether it is held out
 
 
@@ -125,10 +129,18 @@ class _AtHome:
         self._threads = threading.local()
         self._threads.own = dataset
 
-    @property
-    def class_numbers(self) -> list[tuple[object, object]]:
+    def class_numbers(self, are_classes: bool) -> list[tuple[object, Numbers]]:
+        """Returns the name of each class that it knows, with the label that its items have for it.
+
+        In a job without classes, those may name the places in a label, unless items show otherwise.
+        """
         with _at_home(self._folder):
-            return [*_class_numbers(self._dataset, set())]
+            namers = [*_namers(self._dataset, set())]
+            given = _labels_given(self._dataset, namers) if namers else {}
+            namers = [
+                e for e in namers if are_classes or (given[id(e)] and len(e.class_to_idx) > 1)
+            ]
+            return [pair for each in namers for pair in _class_numbers(each, given[id(each)])]
 
     def __len__(self) -> int:
         with _at_home(self._folder):
@@ -145,14 +157,59 @@ class _AtHome:
             return self._threads.own[index]
 
 
-def _class_numbers(dataset: Any, seen: set[int]) -> Iterator[tuple[object, object]]:
-    """As torchvision's `ImageFolder` tells them, also from inside any `Dataset` that holds one."""
+def _class_numbers(namer: Any, given: dict[int, Numbers]) -> Iterator[tuple[object, Numbers]]:
+    """A class that no item has shown is taken at its number, if the other classes bear that out."""
+    told: dict[int, Numbers] = {}
+    for number in namer.class_to_idx.values():
+        with contextlib.suppress(Exception):  # as for a transform that gives the class's name
+            told[number] = _numbers((getattr(namer, "target_transform", None) or int)(number))
+    labels = told if given.items() <= told.items() else given
+    return ((name, labels[n]) for name, n in namer.class_to_idx.items() if n in labels)
+
+
+def _labels_given(dataset: Any, namers: list[Any]) -> dict[int, dict[int, Numbers]]:
+    """Returns, by each namer's `id` and number of a class, the label that `dataset` has for it.
+
+    Any wrapper may choose items and change labels. So it is watched as it fetches some items.
+    """
+    fetched, seen = set[tuple[int, int]](), Counter[tuple[int, int, Numbers]]()
+    given: dict[int, dict[int, Numbers]] = {id(each): {} for each in namers}
+
+    def watching(fetch: Callable[[Any, Any], Any]) -> Callable[[Any, Any], Any]:
+        def watched(namer: Any, index: Any) -> Any:
+            own = namer.targets[index] if hasattr(namer, "targets") else namer.samples[index][1]
+            fetched.add((id(namer), operator.index(own)))
+            return fetch(namer, index)
+
+        return watched
+
+    with contextlib.ExitStack() as stack:
+        for kind in {type(each) for each in namers}:
+            stack.enter_context(mock.patch.object(kind, "__getitem__", watching(kind.__getitem__)))
+        for place in pictures.evenly(min(_LABELS_COMPARED, len(dataset)), len(dataset)).tolist():
+            fetched.clear()
+            with contextlib.suppress(Exception):  # which the listing reports, or a label is a name
+                label = _numbers(field_of(dataset[place], "label"))
+                [(whose, number)] = fetched
+                seen[whose, number, label] += 1
+    for (whose, number, label), _ in seen.most_common():
+        given.get(whose, {}).setdefault(number, label)
+    return given
+
+
+def _numbers(label: Any) -> Numbers:
+    if isinstance(label, str):
+        raise TypeError(label)
+    return tuple(np.asarray(label, np.float32).ravel().tolist())
+
+
+def _namers(dataset: Any, seen: set[int]) -> Iterator[Any]:
+    """Yields each `Dataset` in this one that names its classes, as an `ImageFolder` does."""
     from torch.utils.data import Dataset
 
     seen.add(id(dataset))
-    told = getattr(dataset, "class_to_idx", None)
-    if isinstance(told, Mapping) and not getattr(dataset, "target_transform", None):
-        yield from told.items()
+    if isinstance(getattr(dataset, "class_to_idx", None), Mapping):
+        yield dataset
     for held in getattr(dataset, "__dict__", {}).values():
         for inner in (
             held if isinstance(held, list | tuple) and not isinstance(held, Dataset) else [held]
@@ -162,7 +219,7 @@ def _class_numbers(dataset: Any, seen: set[int]) -> Iterator[tuple[object, objec
                 and id(inner) not in seen
                 and not _renumbers(dataset, inner)
             ):
-                yield from _class_numbers(inner, seen)
+                yield from _namers(inner, seen)
 
 
 def _renumbers(outer: Any, inner: Any) -> bool:

@@ -4,8 +4,10 @@ A mask is as large as a scan, so it is decoded and cached with its scan, as one 
 view of a study is decoded and cached by itself, and they are packed only when a batch is read.
 """
 
+import contextlib
 import functools
 import logging
+from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -135,7 +137,7 @@ def list_folder(scans: Scans, wanted: Wanted) -> Listing:
         )
     if arithmetic >= 3 and most > 1:
         kept = [row for _, rows in files.values() for row in rows]
-        table.keep_labels_of_views_left_out(kept, functools.partial(_key_of_row, table, folder, {}))
+        _keep_cells_of_views_left_out(table, folder, kept, most)
     table.require_names_mean_presence([rows for _, rows in files.values()])
     by_study: dict[_Key, dict[str, Row]] = {}
     for name in sorted(files):
@@ -187,19 +189,43 @@ def _key_of(name: str, path: Path | None, row: Row, table: Table) -> _Key:
     return _Key(study, table.whose(cell or in_path or (dicom.patient_id(path) if path else "")))
 
 
-def _key_of_row(
-    table: Table, folder: ScanFolder, seen: dict[object, set[_Key]], row: Row
-) -> object:
-    """A missing file has no header to name its patient, but its study's other files may have."""
-    name, path = folder.find(row[table.file_column]) or (row[table.file_column], None)
-    key = _key_of(name, path, row, table)
-    if not key.patient and table.counts_studies(row):
-        return name
-    if path:
-        seen.setdefault(key.study, set()).add(key)
-    elif not key.patient and len(of_others := seen.get(key.study, set())) == 1:
-        [key] = of_others
-    return key
+def _keep_cells_of_views_left_out(
+    table: Table, folder: ScanFolder, kept: list[Row], most: int
+) -> None:
+    """The one view whose row has the study's labels or side may be unchosen, or missing.
+
+    A missing file has no header to name its patient. Then only the ID can say whose view it was.
+    """
+    if not any(left_out := table.views_left_out(kept)):
+        return
+    own, others, drafts = (_by_study(table, folder, rows) for rows in (kept, *left_out))
+    keys = defaultdict[bytes | str, list[_Key]](list)
+    for key in own | others | drafts:
+        keys[key.study].append(key)
+    is_shared = any(sum(bool(key.patient) for key in each) > 1 for each in keys.values())
+    for study, alike in keys.items():
+        rows = [row for key in alike for side in (own, others) for row in side.get(key, ())]
+        is_large = len({row[table.file_column] for row in rows}) > most
+        is_counted = any(map(table.counts_studies, rows)) and (table.patient_column or is_large)
+        is_one = not (is_shared or is_counted) and sum(key in own for key in alike) == 1
+        for key in filter(own.__contains__, alike):
+            sure = alike if is_one else [key] if key.patient else []
+            lent = ([row for k in sure for row in side.get(k, ())] for side in (others, drafts))
+            table.lend(own[key], *lent)
+        if not is_one and (nobody := _Key(study)) in alike:
+            named = [own[key] for key in alike if key.patient and key in own]
+            table.require_no_need(named, others.get(nobody, []) + drafts.get(nobody, []))
+            strays = [row for key in alike for s in (others, drafts) for row in s.get(key, ())]
+            table.require_no_need([own[nobody]] if nobody in own else [], strays)
+
+
+def _by_study(table: Table, folder: ScanFolder, rows: list[Row]) -> dict[_Key, list[Row]]:
+    found: dict[_Key, list[Row]] = {}
+    for row in rows:
+        with contextlib.suppress(ValueError):  # which is raised again for a chosen row
+            name, path = folder.find(row[table.file_column]) or (row[table.file_column], None)
+            found.setdefault(_key_of(name, path, row, table), []).append(row)
+    return found
 
 
 def _of_nobody(by_study: dict[_Key, dict[str, Row]], table: Table, most: int) -> list[_Key]:
@@ -313,9 +339,9 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
             except Exception as error:
                 raise_if_passing(error)
                 problems.append(f"{name}: {why(error)}. Fix it, or leave it out.")
-    are_numbered = isinstance(wanted.task, Classes) and any(each.is_by_place for each in studies)
+    are_numbered = wanted.task.label_kind == "yes or no" and any(s.is_by_place for s in studies)
     for _, _, dataset in made if are_numbered and wanted.arithmetic_of_labels >= 3 else ():
-        names.require_same_numbers(origin, dataset.class_numbers)
+        names.require_same_numbers(origin, dataset.class_numbers(isinstance(wanted.task, Classes)))
     for place, finding in enumerate(wanted.findings if wanted.may_reveal_numbers else ()):
         whole = (each for each in studies if each.labels.shape == (len(wanted.findings),))
         said = ((str(float(each.labels[place])), each.patient or each.name) for each in whole)

@@ -6,12 +6,10 @@ Several rows with one file are one study, as VinDr has a row for each finding. I
 several views, so are the files that have the same patient and the same study.
 """
 
-import contextlib
 import functools
 import itertools
 import math
 import re
-from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 from typing import Literal
@@ -22,7 +20,7 @@ from splitledger.config.scans import Scans, line_for
 from splitledger.data import cells, filters, identifiers, patients, variables
 from splitledger.data.doubts import Doubts
 from splitledger.data.headings import OF_CLASSES, USUAL, Headings
-from splitledger.data.names import MEANINGS, Names
+from splitledger.data.names import MEANINGS, Names, says_no_finding
 from splitledger.data.presence import Mentions
 from splitledger.data.sheets import Row, Sheet
 from splitledger.data.spreadsheets import restored
@@ -222,35 +220,59 @@ class Table:
             merged[column] = next(iter(said or unread), "")
         return merged
 
-    def keep_labels_of_views_left_out(
-        self, kept: list[Row], key_of: Callable[[Row], object]
-    ) -> None:
-        """The one view whose row has the study's labels or side may be unchosen, or missing.
-
-        `key_of` is called for the `kept` rows first.
-        """
+    def views_left_out(self, kept: list[Row]) -> tuple[list[Row], list[Row]]:
+        """Returns the rows of the views that are unchosen or missing, and of likely drafts."""
         if len(kept) == len(self._every):
-            return
+            return [], []
         table = self._sheet, self._every, self._scans.only or {}
         unchosen, drafts = filters.views_left_out(*table, self.file_column, self._arithmetic)
         are_kept = set(map(id, kept))
-        skipped = [row for row in self._cells if id(row) not in are_kept]
-        labels = [*filter(None, [self._names_column] if self._names_column else self._own_columns)]
-        by_study = defaultdict[object, tuple[list[Row], ...]](lambda: ([], [], []))
-        for side, rows in enumerate((kept, unchosen + skipped, drafts)):
-            for row in rows:
-                with contextlib.suppress(ValueError):  # which is raised again for a chosen row
-                    by_study[key_of(row)][side].append(row)
-        sides = [*filter(None, (self._held_out_column, self._split_column))]
-        columns = *labels, *self._variable_columns.values(), *self.subgroup_columns, *sides
-        for (own, others, doubtful), column in itertools.product(by_study.values(), columns):
-            said = (sure := self._said(others, column)) or self._said(doubtful, column)
-            if not (own and said) or self._said(own, column):
+        return unchosen + [row for row in self._cells if id(row) not in are_kept], drafts
+
+    def lend(self, own: list[Row], others: list[Row], drafts: list[Row]) -> None:
+        """Gives a study the labels or the side that only a view which is left out has."""
+        labels, sides = self._label_columns(), self._side_columns()
+        for column in (*labels, *self._variable_columns.values(), *self.subgroup_columns, *sides):
+            said = (sure := self._said(others, column)) or self._said(drafts, column)
+            if not said or self._said(own, column):
                 continue
             if column in sides:
                 own[0][column] = max(said, key=lambda c: (self._is_marked(c) is not False, c))
             else:
                 own[0][column] = sure.pop() if len(sure) == 1 else _UNKNOWN
+
+    def require_no_need(self, studies: list[list[Row]], strays: list[Row]) -> None:
+        """Refuses an empty cell that would be misread if one of the `strays` were of its study."""
+        is_protected, sides = self.doubts.is_protected, self._side_columns()
+        is_misread = self._scans.blank != "unknown" and self._task.label_kind == "yes or no"
+
+        def matters(cell: str, column: str) -> bool:
+            if column in sides:
+                return self._is_marked(cell) is not False
+            # One protected label must decide nothing about the labels of other studies.
+            is_absent = cells.truth(cell) == 0 or says_no_finding(cell)
+            return is_protected or bool(self._said([{column: cell}], column) and not is_absent)
+
+        for column in (*sides, *(self._label_columns() if is_misread else ())):
+            if not (stray := next((row for row in strays if matters(row[column], column)), None)):
+                continue
+            for own in (each for each in studies if not self._said(each, column)):
+                problem = (
+                    f"{own[0][self.file_column]} has no `{column}`, and {stray[self.file_column]} "
+                    f"has {stray[column]!r}. The latter is left out, and nothing says whether the "
+                    "two are views of one study. Add a column `patient` with a value in every row, "
+                    "or fill that cell in."
+                )
+                if column in sides or not is_protected:
+                    raise BadInputError(f"{self.path}: {problem}")
+                self.doubts.noted.append(problem)
+                own[0][column] = _UNKNOWN
+
+    def _label_columns(self) -> list[str]:
+        return [*filter(None, [self._names_column] if self._names_column else self._own_columns)]
+
+    def _side_columns(self) -> list[str]:
+        return [*filter(None, (self._held_out_column, self._split_column))]
 
     def _said(self, rows: list[Row], column: str) -> set[str]:
         given = {row[column] for row in rows}

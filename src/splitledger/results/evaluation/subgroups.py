@@ -62,7 +62,7 @@ class Grouping(NamedTuple):
                 )
             return (math.inf, cells.folded(cell)), cell.strip()
         if not self.cuts:
-            return (number, ""), cell.strip()
+            return (number, cells.as_a_code(cell)), cell.strip()
         cuts = [np.format_float_positional(each, trim="-") for each in self.cuts]
         between = (f"{low} to under {high}" for low, high in itertools.pairwise(cuts))
         names = [f"under {cuts[0]}", *between, f"{cuts[-1]} and over"]
