@@ -35,12 +35,23 @@ async def test_only_a_cluster_that_commits_nothing_is_given_up(_) -> None:
     assert "not committed for 8 s" in await member_whose_commits_take(30)._outlast_any_stall()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A start is allowed only 30 syncs.")
 @alone
 async def test_a_member_keeps_an_etcd_that_takes_a_minute_to_start_on_its_slow_disk(_) -> None:
     member = member_whose_commits_take(65)
     vars(member).update(_has_voted=False, _others_wait=True, _pace=Pace(1))
     assert await member._outlast_any_stall() is None
+
+
+@alone
+async def test_a_new_etcd_is_kept_for_as_long_as_the_others_commit_with_its_vote(_) -> None:
+    async def verdict(raft_indices, others_wait: bool) -> str | None:
+        member, other = member_whose_commits_take(600), member_whose_commits_take(2, raft_indices)
+        vars(member).update(_has_voted=False, _others_wait=others_wait, _others={"b": other._own})
+        return await member._outlast_any_stall()
+
+    assert await verdict(itertools.count(), others_wait=True) is None
+    assert "not committed" in await verdict(itertools.repeat(7), others_wait=True)
+    assert "not committed" in await verdict(itertools.count(), others_wait=False)
 
 
 @pytest.mark.parametrize(

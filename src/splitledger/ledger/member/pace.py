@@ -13,7 +13,7 @@ from splitledger.config.timing import MEMBER_PATIENCE_S, timing
 from splitledger.ledger.member.rules import QUORUM
 
 _SYNCS_OF_AN_ELECTION = 4
-_SYNCS_OF_A_START = 30
+_SYNCS_OF_A_START = 90  # it takes some 30 before it answers its peers, and 65 before it settles
 _SLOWEST_SYNC_S = 10.0  # as etcd refuses an election timeout of over 50 s
 
 

@@ -375,17 +375,21 @@ class _Member:
         await race(probe(), probe_anew())
 
     async def _until_stalled(self) -> str:
-        since_s, committed = now_s(), None
+        since_s, committed, carried = now_s(), None, None
         await asyncio.sleep(self._patience_s / 3)
         while True:
-            own, theirs, _ = await asyncio.gather(
+            own, theirs, with_us, _ = await asyncio.gather(
                 self._briefly(self._own.status),
                 self._others_cluster(),
+                self._committed_with_us(),
                 asyncio.sleep(self._patience_s / 3),
             )
             if own and not theirs:  # a cluster in which every commit is slow is still at work
                 since_s = since_s if committed in (None, own.raft_index) else now_s()
                 committed = own.raft_index
+            if with_us is not None:
+                since_s = since_s if carried is None or with_us <= carried else now_s()
+                carried = with_us
             if theirs and own and theirs != own.header.cluster_id:
                 return "the others have bootstrapped a new cluster"
             # It may only lag behind the others. If none commits, a new cluster is the quicker way.
@@ -394,6 +398,17 @@ class _Member:
             if (stalled_s := now_s() - since_s) >= patiences * self._patience_s + starting_s:
                 return f"it has not committed for {stalled_s:.0f} s"
             self._say_waiting(self.waiting_on or f"{QUORUM} ledger members to agree")
+
+    async def _committed_with_us(self) -> int | None:
+        """Returns the commit index of the others, if it can rise only with our new etcd's vote.
+
+        That is so while a member waits. An etcd votes long before it answers its own member.
+        """
+        if self._has_voted or not self._others_wait:
+            return None
+        asking = (self._briefly(other.status) for other in self._others.values())
+        statuses = await asyncio.gather(*asking)
+        return max((status.raft_index for status in statuses if status), default=None)
 
     async def _until_revoking(self) -> str:
         """Waits until a server or a member is revoked, and then for this member's turn."""
