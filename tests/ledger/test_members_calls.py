@@ -8,15 +8,17 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import race
+from splitledger.concurrency import now_s, race
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import load_kit
 from splitledger.config.node import NodeConfig
-from splitledger.ledger.member import calls, checking_in
+from splitledger.ledger.member import calls, checking_in, process
 from splitledger.ledger.member.checking_in import CheckingIn
 from splitledger.protocol.messages import Addresses, CheckIn
+from splitledger.protocol.ports import LinkError
 from splitledger.protocol.release import QUEUE, job_in
 from tests.installation.lonely import Lonelies, alliance, lonely
+from tests.trunk.lone import alone, started
 
 __all__ = ["alliance", "lonely"]  # fixtures
 
@@ -54,3 +56,25 @@ def test_a_member_learns_of_open_jobs_and_later_servers_and_knows_those_after_a_
     own = calls.Calls(load_kit(path))
     asyncio.run(race(own.run(0, check_in), until_called()))
     assert own._networks.keys() == {QUEUE, run} and load_kit(path).servers == addresses
+
+
+@pytest.mark.parametrize("has_swapped", [True, False])
+@alone
+async def test_servers_that_have_left_do_not_hold_up_a_members_news(_, has_swapped: bool) -> None:
+    """A member that has heard from no server yet tries them all."""
+
+    @contextlib.asynccontextmanager
+    async def dial(server: str):
+        if server != "trunk-12":
+            await asyncio.sleep(2)
+            raise LinkError("it does not answer")
+        yield mock.AsyncMock(**{"receive.return_value": Addresses({})})
+
+    network = mock.Mock(servers=[f"trunk-{number}" for number in range(13)], dial=dial)
+    member = mock.Mock(_others=["b"], _timed={"b": mock.AsyncMock()}, waiting_on="a quorum")
+    heed = mock.Mock()
+    member._trust.revocations.told_by = {"trunk-0": now_s() - 60}
+    member._trust.revocations.told_by |= {"trunk-12": now_s()} if has_swapped else {}
+    calling = process._Member.keep_checking_in(member, network, 0, heed)
+    await started(calling, after_s=3 if has_swapped else 60)
+    assert heed.called

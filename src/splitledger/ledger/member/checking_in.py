@@ -34,6 +34,7 @@ class CheckingIn:
     _check_in: Callable[[], CheckIn]
     _commit_s: Callable[[], float]  # how long its own etcd's commits take now
     _heed: Callable[[Addresses], None]  # is given each answer
+    _is_answering: Callable[[str], bool] = lambda _: True  # whether that server has, lately
 
     def __post_init__(self) -> None:
         self._pulse = Pulse()
@@ -44,9 +45,11 @@ class CheckingIn:
         await race(self._go_round(), self._tell_delays(), self._time_the_way(), self._pulse.run())
 
     async def _go_round(self) -> None:
+        """Servers that have left stay in the list, and each would hold up the news of a job."""
         for turn in itertools.count():
             await asyncio.sleep(CHECK_IN_EVERY_S)
-            servers = self._network.servers
+            known = self._network.servers
+            servers = [*filter(self._is_answering, known)] or known
             await self._tell(servers[turn % len(servers)], self._check_in())
 
     async def _tell_delays(self) -> None:

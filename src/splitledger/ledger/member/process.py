@@ -16,6 +16,7 @@ import contextlib
 import errno
 import itertools
 import logging
+import math
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
@@ -27,6 +28,7 @@ from splitledger.concurrency import now_s, race, stop
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import (
     CHECK_OWN_LOG_EVERY_S,
+    CORE_REVOCATIONS_EVERY_S,
     ETCDS_APART_S,
     LONGEST_MEMBER_PATIENCE_S,
     LOOK_S,
@@ -34,6 +36,7 @@ from splitledger.config.timing import (
     MEMBER_RETRY_S,
     NOTE_REACHED_EVERY_S,
     REVOKING_APART_S,
+    timing,
 )
 from splitledger.identity.credentials import Credentials
 from splitledger.ledger import layout
@@ -186,8 +189,12 @@ class _Member:
         def commit_s() -> float:
             return 0.0 if self.waiting_on else self._commits_s[-1]
 
+        def is_answering(server: str) -> bool:
+            swapped_s = self._trust.revocations.told_by.get(server, -math.inf)
+            return now_s() < swapped_s + 2 * (CORE_REVOCATIONS_EVERY_S + timing().silence_s)
+
         others = [self._timed[name] for name in self._others]
-        await CheckingIn(network, others, check_in, commit_s, heed).run()
+        await CheckingIn(network, others, check_in, commit_s, heed, is_answering).run()
 
     async def _try_the_disk(self) -> None:
         """If the disk is why our etcd failed, we need not stand back once it works again."""
