@@ -140,8 +140,10 @@ class Server(Node):
 
     async def _call_the_roll(self) -> None:
         """Only a job that retires its absent hospitals needs to know whose `serve` runs."""
-        folder, roll = self._copy.kit.queue, self._door.roll()
-        if not any(job.job.retire_after_s for job in self._copy.queue.open):
+        retiring = [job.job for job in self._copy.queue.open if job.job.retire_after_s]
+        hospitals = (name for job in retiring for name in job.hospitals)
+        folder, roll = self._copy.kit.queue, self._door.roll(hospitals)
+        if not retiring:
             roll = Roll(other_wires=roll.other_wires)
         await asyncio.to_thread(write_roll, folder, roll)
 

@@ -6,8 +6,9 @@ can talk to it, so it must not be retired as absent while it waits for its upgra
 Nor must a hospital be retired that runs but asks for no news, as when it reads its scans or its
 egress record has no room. The `serve` or `run` of this server keeps a *roll* of those.
 
-A cut link ends no connection, so a hospital whose last connection was hung up has really stopped.
-The roll keeps these *departures*, for a coordinator that was elected, or whose job began, later.
+A hospital that was heard steadily until it hung up its last connection has really stopped: see
+`transport/visits.py`. The roll keeps these *departures*, for a coordinator that was elected, or
+whose job began, later.
 """
 
 import math
@@ -31,8 +32,8 @@ class Roll(NamedTuple):
 def has_stopped(hospital: str, ports: Collection[Departures]) -> bool | None:
     """Says whether a hospital's last departure from any port was a hang-up, if any knows of one.
 
-    A running hospital hangs up its idle connections too. So a hang-up shows nothing if a port has
-    been opened since, which may have forgotten that the hospital later fell silent there.
+    A hang-up shows nothing if a port has been opened since, which may have forgotten that the
+    hospital came back and then fell silent there.
     """
     hung_up_s = max(port.hung_up_s.get(hospital, -math.inf) for port in ports)
     if hung_up_s == -math.inf and not any(hospital in port.fell_silent_s for port in ports):

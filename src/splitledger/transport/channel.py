@@ -72,6 +72,7 @@ class TlsChannel:
         self._is_opened = True
         self._is_keepalive_due = False  # one could not be sent, as a pump had the connection
         self._is_watched = False
+        self._is_severed = False  # by this end, which the kernel reports like a hang-up
         self._reader: asyncio.Future[None] | None = None
         self._keepalive_timer: asyncio.TimerHandle | None = None
         self._silence_timer: asyncio.TimerHandle | None = None
@@ -149,20 +150,23 @@ class TlsChannel:
         self._wake_reader()
 
     def hang_up(self) -> None:
+        self._is_severed = True
         self._socket.hang_up()
 
     def has_hung_up(self) -> bool:
         """Says whether the peer's machine has ended the connection, which no cut link can do."""
         watched = select.poll()
         watched.register(self._socket.fileno(), select.POLLRDHUP)
-        return bool(watched.poll(0))
+        return not self._is_severed and bool(watched.poll(0))
 
     def silent_s(self) -> float:
-        with contextlib.suppress(LinkError, OSError):
+        try:
             if not self._unread_bytes and self._is_in_frame():
                 self._wake_reader()  # the socket may have nothing left to wake it for
                 if self._is_head_whole():
                     return 0.0  # it has spoken, and we are the ones to be slow
+        except (LinkError, OSError):
+            self._wake_reader()  # which meets the failure again
         return self._loop.time() - self._heard_s
 
     def pace(self, bytes_s: int, queue_s: float = 0.0) -> None:

@@ -11,22 +11,24 @@ another user could take first, or flood: it connects to `serve`, which checks wh
 import asyncio
 import contextlib
 import copy
+import math
 import os
 import socket
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from splitledger.concurrency import now_s, race
 from splitledger.config.node import role_of
 from splitledger.config.timing import HERE_S, RETRY_AT_ONCE_S, RETRY_SOON_S
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.messages import Departures, OtherJob
-from splitledger.protocol.ports import Handler
+from splitledger.protocol.ports import Handler, LinkError
 from splitledger.protocol.release import QUEUE, job_in
-from splitledger.protocol.sightings import Roll
+from splitledger.protocol.sightings import Roll, has_stopped
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.routes import until_readable
+from splitledger.transport.visits import Visit
 
 _HEAD_BYTES = 5  # of a TLS record, whose last two are the length of the rest
 _LONGEST_RECORD_BYTES = _HEAD_BYTES + (1 << 14)
@@ -89,31 +91,49 @@ class Door(TlsNetwork):
     ) -> None:
         super().__init__(credentials, servers, listen, job=QUEUE, takes_orders=True)
         self.is_removed: Callable[[str], bool] = lambda _: False  # the job with that label
-        self._of_hospitals: set[TlsChannel] = set()
+        self._visits: set[Visit] = set()
         self._departures = Departures(now_s())
+        self._revoked_s: dict[str, float] = {}  # when each caller was last turned away for that
+        self._expired_s = -math.inf  # likewise for any caller, as its handshake shows no name
 
-    def roll(self) -> Roll:
-        """A hospital's `serve` keeps dialling the servers, even while it may send no message."""
-        present = {each.peer for each in self._of_hospitals if not each.has_hung_up()}
-        turned_away = self.sightings.turned_away_since(now_s() - 2 * HERE_S)
-        present |= {name for name in turned_away if role_of(name) == "hospital"}
+    def roll(self, hospitals: Iterable[str] = ()) -> Roll:
+        """A hospital's `serve` keeps dialling the servers, even while it may send no message.
+
+        Any of `hospitals` that has shown no valid certificate may be a caller with an expired one.
+        """
+        since_s = now_s() - 2 * HERE_S
+        present = {visit.hospital for visit in self._visits if not visit.is_over}
+        turned_away = self.sightings.turned_away_since(since_s)
+        revoked = (name for name, at_s in self._revoked_s.items() if at_s > since_s)
+        present |= {name for name in (*turned_away, *revoked) if role_of(name) == "hospital"}
+        if self._expired_s > since_s:
+            present |= {*hospitals} - self.trust.known_to_be_valid()
         left = copy.deepcopy(self._departures)
-        lately = (name for name, at_s in left.hung_up_s.items() if now_s() < at_s + 2 * HERE_S)
-        stopped = {*lately, *(each.peer for each in self._of_hospitals)} - present
+        lately = (name for name, at_s in left.hung_up_s.items() if at_s > since_s)
+        stopped = {name for name in lately if has_stopped(name, [left])} - present
         return Roll(tuple(sorted(present)), tuple(sorted(stopped)), left, (*turned_away.items(),))
+
+    async def _identify(self, channel: TlsChannel, address: str, job: str | None) -> None:
+        try:
+            await super()._identify(channel, address, job)
+        except LinkError as error:
+            if channel.peer and not self.trust.holds(channel):
+                self._revoked_s[channel.peer] = now_s()
+            elif "certificate has expired" in str(error):
+                self._expired_s = now_s()
+            raise
 
     async def _answer(self, channel: TlsChannel, handler: Handler) -> None:
         if role_of(channel.peer) != "hospital":
             return await super()._answer(channel, handler)
-        self._of_hospitals.add(channel)
+        self._visits.add(visit := Visit(channel, self._departures))
+        looking = asyncio.create_task(visit.keep_looking())
         try:
             return await super()._answer(channel, handler)
         finally:
-            self._of_hospitals.remove(channel)
-            if channel.has_hung_up():
-                self._departures.hung_up_s[channel.peer] = now_s()
-            else:
-                self._departures.fell_silent_s[channel.peer] = now_s()
+            looking.cancel()
+            self._visits.remove(visit)
+            visit.end()
 
     async def serve_jobs(
         self,

@@ -40,7 +40,13 @@ class Trust:
 
     def holds(self, channel: TlsChannel) -> bool:
         """Whether the peer's certificate is neither revoked nor expired."""
-        shown = self._peers[channel]
+        return self._is_valid(self._peers[channel])
+
+    def known_to_be_valid(self) -> set[str]:
+        """Returns the peers that have shown this process a certificate which still holds."""
+        return {each.name for each in self.revocations.shown.values() if self._is_valid(each)}
+
+    def _is_valid(self, shown: Certificate) -> bool:
         return not (self.revocations.include(shown) or shown.has_expired)
 
     def _sever_the_revoked(self) -> None:

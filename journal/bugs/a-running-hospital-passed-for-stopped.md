@@ -1,0 +1,26 @@
+# A running hospital passed for stopped, and could be retired
+
+**Who found it.** A reading of the code behind `retire_after_s`. We reproduced it at one server's port, and not in a whole alliance.
+
+**How it showed.** A port reported a running hospital as stopped in two cases. Time counts against a stopped hospital even if most
+hospitals are absent. And a hospital that called with an expired or revoked certificate was on no roll, so it counted as absent.
+
+**Cause.** The port took every hang-up for the end of a program.
+
+- The kernel reports the server's own `shutdown` like the peer's. A server shuts a connection down if its certificate no longer holds.
+- A running hospital hangs up on a connection that is idle or silent. If a failed uplink returns for a moment, that hang-up
+  arrives, and the next connection may not.
+
+**Fix.** A hang-up shows an end only if the hospital made it, and had been heard steadily until then. Any other counts as a silence that began
+when the hospital was last heard. A caller with a revoked certificate is on the roll. OpenSSL ends a handshake with an expired
+certificate before it gives the name. So after such a call, every hospital that has shown that port no valid certificate is on the roll.
+
+We also thought of a farewell message. A killed program sends none, so a killed majority would no longer be retired.
+
+**Cost.** A majority that is killed while its `serve` only calls now and then, as when the ledger is down, counts as silent. A forgotten node with an
+expired certificate keeps the job waiting for an absent hospital that some server has not seen since it started. So does the holder of that
+hospital's revoked key. `retire` ends each of these waits.
+
+**What is left.** A proxy that closes healthy connections and then stays down looks like a program that ends.
+
+**Test.** In `tests/installation/test_roll.py`, the tests of steady keepalives, of a server that hangs up and of a void certificate.
