@@ -89,5 +89,3 @@ Testers left these leads, mostly from reading the code. Each needs a reproductio
 |---|---|
 | Slow and cut links | Detours were not measured under the main job's load. |
 | Overload | The limits of L9, L18 and Q16 break at loads of over 150, and have not been timed again on a quiet machine. |
-| Retiring | A server that hangs up on an expired certificate takes that hospital for stopped, so a majority whose certificates expire together may be retired. So may a majority behind an uplink that keeps failing and returning. |
-| Members | They call retired servers first. After many replacements, a new job may refuse `stop` for over 30 s. |

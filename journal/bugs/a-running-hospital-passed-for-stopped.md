@@ -1,6 +1,7 @@
 # A running hospital passed for stopped, and could be retired
 
-**Who found it.** A reading of the code behind `retire_after_s`. We reproduced it at one server's port, and not in a whole alliance.
+**Who found it.** A reading of the code behind `retire_after_s`. We reproduced the failing link in a real alliance, where two of three hospitals
+were retired while they ran. We reproduced the cases with certificates only at one server's port.
 
 **How it showed.** A port reported a running hospital as stopped in two cases. Time counts against a stopped hospital even if most
 hospitals are absent. And a hospital that called with an expired or revoked certificate was on no roll, so it counted as absent.

@@ -59,7 +59,7 @@ The journal, the docs and the tests of release 0.3.0 already knew or suspected t
 
 | Fault | Outcome |
 |---|---|
-| Slow disks stop the ledger | [Fixed in part](slow-disks-stopped-the-ledger.md) |
+| Slow disks stop the ledger | [Fixed](slow-disks-stopped-the-ledger.md) |
 | A node stopped once in `side-by-side` | [Not reproduced](../promises.md) with its seed |
 | Two groups of servers close no round | [Fixed](split-servers-close-no-round.md) |
 | Closed jobs keep each other shut | [Fixed](closed-jobs-were-closed-before-they-opened.md) |

@@ -14,8 +14,13 @@ So the members also time their disks while they wait, and a new cluster gets tim
 41 s, once, of which 30 s went on starting etcd on such a disk. A minute after commits are quick again, the members rejoin one by one with
 the usual timeouts.
 
-**What is left.** Five later runs on a busy machine had gaps of 10, 41, 48, 52 and 92 s. We did not keep the members' logs of the last. In another, a slow member gave its
+**The second fix.** Five later runs on a busy machine had gaps of 10, 41, 48, 52 and 92 s. We did not keep the members' logs of the last. In another, a slow member gave its
 new etcd up after 35 s, although the two quick ones already committed with its vote. So the ledger had to begin again. Where no other member was waiting, such a member had more patience, and voted after 57 to 65 s.
-`Pace.starting_s` allows a start only 30 syncs. We have not yet tried allowing 90.
+A start was allowed only 30 syncs, and is now allowed 90. Nor does that time run while a member waits and the others' commit index rises, as
+they then commit with the new etcd's vote. In the next run, the longest gap was 36 s, and the slow member voted after 66 s.
 
-**The test.** `tests/ledger/test_slow_disks.py`, where the slow start is expected to fail.
+**Cost.** If a member dies for good during such a start, the others begin again after 90 syncs instead of 30.
+
+**What is left.** The one gap in which etcd starts on the slow disk. The other slow member needs several tries to join, each with more patience, but no step waits for it.
+
+**The test.** `tests/ledger/test_slow_disks.py`.
