@@ -42,7 +42,9 @@ def missed(
     if task.label_kind == "mask" or predictions.shape != labels.shape:
         # No predictions can be made up. None is what a task gives for too few studies.
         others = _defined(measures).values()
-        return {n: takes_zero(n, others) for n, value in undefined.items() if value is not None}
+        absent = _in_no_mask(labels, findings) if task.label_kind == "mask" else ()
+        blamed = (n for n, value in undefined.items() if value is not None and n not in absent)
+        return {name: takes_zero(name, others) for name in blamed}
     right = np.nan_to_num(labels).astype(predictions.dtype)
     mostly = right.copy()
     mostly[::3] = 1 - mostly[::3]
@@ -50,6 +52,10 @@ def missed(
         if_measurable(task.measure, each, labels.copy(), findings) for each in (right, mostly)
     )
     tried = [*map(_defined, trials)]
+    # If a finding's labels are all alike, only a mistake may give it a value, as with F1.
+    for name, own in zip(findings, labels.swapaxes(0, 1) if labels.ndim > 1 else (), strict=False):
+        if len(np.unique(own[~np.isnan(own)])) < 2:
+            tried[1].pop(name, None)
     values = {name: [each[name] for each in tried if name in each] for name in undefined}
     return {name: takes_zero(name, own) for name, own in values.items() if own}
 
@@ -83,6 +89,14 @@ def perfect(
         return better(values, default=math.copysign(_BEYOND_ANY, best))
 
     return {name: stand_in(name) for name, each in measures.items() if each.value == best}
+
+
+def _in_no_mask(labels: Floats, findings: Sequence[str]) -> list[str]:
+    """`labels` are the masks, or what `condense` has kept of each structure in them."""
+    if labels.ndim > 1 and labels.shape[1] == len(findings):
+        return [name for n, name in enumerate(findings) if not np.nan_to_num(labels[:, n]).any()]
+    is_whole = labels.ndim > 3 and labels.shape[1] == 1
+    return [name for n, name in enumerate(findings) if is_whole and not (labels == n).any()]
 
 
 def _best_of(task: Task) -> float:
