@@ -8,4 +8,4 @@
 
 **Test.** `tests/learning/test_drift.py`.
 
-**Cost.** Such offsets in a stored job cannot be told from sound ones, and are still applied.
+**Cost.** Such offsets in a stored job [must be fitted again](stored-models-keep-three-faults.md).

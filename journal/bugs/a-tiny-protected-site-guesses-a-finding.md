@@ -1,4 +1,4 @@
-# Open: a tiny protected site predicts a finding that it has never labelled
+# Open in part: a tiny protected site predicts a finding that it has never labelled
 
 **Found by** an independent test of researchers' interfaces.
 
@@ -12,8 +12,12 @@ without any label empty, with the usual warning. That count is of the job's firs
 With `[start]` or `one_model`, other labels may have trained the finding, so the count is not used.
 `test_a_tiny_protected_site_predicts_no_finding_that_it_has_never_labelled` in `tests/evaluation/test_external.py` shows the fix.
 
-**Why it is open for exports.** We weighed two cures, and built neither. To mark the finding by the true labels would tell an export and a shared score
-whether the site has one label or none, which ε forbids. To mark every finding that the noisy count cannot vouch for would leave a tiny
-site with no predictions at all, even if it has every label.
+**Fix, for `evaluate` and `export`.** `evaluate` shows the hospital the same, and computes what it shares without the true count. An export that
+marked the finding would tell whether the site has one label or none, which ε forbids. One that marked every finding that the noisy count cannot vouch for would leave a
+tiny site with no predictions at all. So `export` refuses, which only a person at the hospital sees, and `--reveal-unlabelled` lets that person accept the disclosure.
+The same test shows both.
+
+**What is open.** With `[start]` or `one_model`, this hospital's count does not say whether any label has trained the finding, and the other counts are private.
+Shared scores still measure such a finding if held-out studies have labels for it. They are true of what the model would guess.
 
 **Test.** `test_a_tiny_site_trains_no_finding_that_it_has_never_labelled` in `tests/learning/test_protection.py` is expected to fail.

@@ -127,6 +127,14 @@ def test_a_tiny_protected_site_predicts_no_finding_that_it_has_never_labelled(
     said = splitledger("predict", run, scans)
     assert "has trained mass" in said.stderr
     assert all((table := table_of(said.stdout))["effusion"]) and not any(table["mass"])
+    assert "has trained mass" in splitledger("evaluate", run).stdout
+    table = table_of((run / f"evaluation/{NAME}.csv").read_text())
+    assert all(table["effusion"]) and not any(table["mass"])
+    export = "export", run, "--out", (model := tmp_path / "model.pt2")
+    assert "has no label for mass" in splitledger(*export, status=2).stderr and not model.exists()
+    splitledger(*export, "--reveal-unlabelled")
+    scores = torch.export.load(model).module()(torch.zeros(2, *about_of(model).input_shape))
+    assert scores[:, 0].isfinite().all() and scores[:, 1].isnan().all()
 
 
 def test_a_hospital_is_described_without_the_job_s_code(home: Path) -> None:

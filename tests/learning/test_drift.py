@@ -1,16 +1,22 @@
 """Settling cures a drift, and leaves a model alone that has not drifted, whatever its loss."""
 
+import asyncio
+import dataclasses
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 import torch
 from torch import nn
 
-from splitledger import Classes, Findings, Regression, Segmentation, SplitNetwork
+from splitledger import BadInputError, Classes, Findings, Regression, Segmentation, SplitNetwork
 from splitledger.config.versions import NEWEST, SECOND
 from splitledger.learning import settling
 from splitledger.learning.drift import Metric, checked_offsets
 from splitledger.learning.offsets import Scored, shifted
 from splitledger.learning.tensors import decode, encode
+from splitledger.results import rechecking
+from splitledger.results.model import TrainedModel
 from tests.learning.one_site import FINDINGS, OneSite, job_of
 
 DRIFT = torch.tensor([3.0, -3.0, 0.0])
@@ -135,9 +141,54 @@ def build_summing(setting):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its offset looks like a drift's.")
-def test_a_stored_job_with_a_summed_loss_keeps_its_rare_finding():
-    own = OneSite(
-        job_of(build_summing, versions=SECOND), np.ones((128, 1, 4, 4)), np.zeros((128, 3))
-    )
-    assert own.predictions(own.settled()).mean() > own.predictions(own.state).mean() / 2
+def stored_site(monkeypatch, build, labels):
+    """Returns a site of release 0.3.0, and its model as a command opens it."""
+    own = OneSite(job_of(build, versions=SECOND), np.ones((128, 1, 4, 4)), labels)
+    monkeypatch.setattr(rechecking, "open_as_trained", Mock(return_value=own.site))
+    config, plain = Mock(credentials="", state=""), vars(own.model(own.settled()))
+    return own, TrainedModel(**plain, config=config, bottom=None, chosen=None, trunk=None)
+
+
+def test_a_stored_job_with_a_summed_loss_keeps_its_rare_finding_and_its_cure(monkeypatch):
+    labels = np.zeros((128, 3))
+    labels[np.arange(128) % 4 == 0, 0] = 1
+    own, model = stored_site(monkeypatch, build_summing, labels)
+    rare = own.predictions(own.state)[:, 1:].mean()
+    assert own.predictions(model.own_part)[:, 1:].mean() < rare / 2
+    found = own.predictions(asyncio.run(rechecking.rechecked(model, own.trunk_part)).own_part)
+    assert found[:, 1:].mean() == pytest.approx(rare)
+    assert found[:, 0].mean() == pytest.approx(0.25, abs=0.07)
+    rechecking.open_as_trained.side_effect = BadInputError("They are gone.")
+    with pytest.raises(rechecking.UncheckableError, match=r"summed loss.*They are gone"):
+        asyncio.run(rechecking.rechecked(model))
+
+
+def build_weighing(setting):
+    loss = nn.BCEWithLogitsLoss(pos_weight=torch.full((3,), 10.0))
+    return dataclasses.replace(build_summing(setting), loss=loss)
+
+
+def test_a_stored_job_whose_loss_is_a_mean_keeps_its_offsets(monkeypatch):
+    _, model = stored_site(monkeypatch, build_weighing, np.eye(3)[np.arange(128) % 3])
+    assert decode(model.own_part)["offsets"].min() > 1
+    assert asyncio.run(rechecking.rechecked(model)) is model
+
+
+def build_norming(setting):
+    bottom = nn.Sequential(nn.Conv2d(1, 8, 1), nn.GroupNorm(1, 8), nn.AdaptiveMaxPool2d(1))
+    trunk = nn.Sequential(nn.Flatten(), nn.Linear(8, 8))
+    return SplitNetwork(bottom=bottom, trunk=trunk, head=nn.Linear(8, 3), input_shape=(1, 512, 512))
+
+
+OLD_SUMS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It keeps its sums.")
+
+
+@pytest.mark.parametrize("versions", [NEWEST, pytest.param(SECOND, marks=OLD_SUMS)])
+def test_a_stored_model_with_a_large_group_norm_scores_as_its_export(versions):
+    (scans := np.full((2, 1, 512, 512), -1.7))[:, :, :64] = 1
+    own = OneSite(job_of(build_norming, versions=versions), scans, np.zeros((2, 3)))
+    network, weights = own.model(own.state).network, decode(own.state)
+    images, plain = network.images(own.scans), build_norming(None).bottom
+    plain.load_state_dict({name: weights[f"bottom.{name}"] for name in plain.state_dict()})
+    found = network.bottom_of(own.job, b"secret").infer(weights, images)
+    torch.testing.assert_close(found, plain(torch.tensor(own.scans)), atol=1e-4, rtol=0)

@@ -82,6 +82,14 @@ def test_a_dropped_tag_changes_no_volume_or_is_refused(tmp_path):
                 assert tag in found
 
 
+def test_an_earlier_model_is_given_no_volume_that_may_be_upside_down(tmp_path):
+    folder = write_series(tmp_path / "series", BODY, Modality="CT", PixelSpacing=[1, 1])
+    drop("ImagePositionPatient", sorted(folder.iterdir()))
+    assert images.read_scan(folder, SHAPE, WINDOW, 2).shape == SHAPE  # as its training needs
+    with pytest.raises(BadInputError, match="lacks its ImagePositionPatient"):
+        images.read_scan(folder, SHAPE, WINDOW, 2, is_new=True)
+
+
 def test_a_volume_in_one_file_is_no_clip(tmp_path):
     study = x_ray(BODY.astype(np.uint16), SpacingBetweenSlices=-5)
     with pytest.raises(BadInputError, match=r"a volume in one file.*Convert it to NIfTI"):

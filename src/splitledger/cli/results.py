@@ -278,12 +278,20 @@ def export(
         Path | None,
         typer.Option(help="The file to write. By default, it is named after the snapshot."),
     ] = None,
+    reveal_unlabelled: Annotated[
+        bool,
+        typer.Option(
+            "--reveal-unlabelled",
+            help="Under label protection, let the file show that a finding had no label at all.",
+        ),
+    ] = False,
 ) -> None:
     """Write the trained model as PyTorch or ONNX. An operator gets the trunk, or the one model."""
     numerics.pin()
     from splitledger.results import places
     from splitledger.results.model import open_model
     from splitledger.results.one_model import open_one_model, operator_of_one_model
+    from splitledger.results.rechecking import UncheckableError, rechecked
 
     folder = RunFolder(place)
     if not hospital and (operator := operator_of_one_model(place)):
@@ -303,7 +311,12 @@ def export(
     async def write() -> None:
         async with open_model(folder, config, snapshot, from_disks, trunk_file=trunk) as model:
             stem = f"{model.config.name}-snapshot-{model.chosen.number}"
-            _write_model(model, model.trunk_part(trunk), out, stem, _described(model))
+            model, part = model.for_export(reveal_unlabelled), model.trunk_part(trunk)
+            try:
+                model = await rechecked(model, part)
+            except UncheckableError as doubt:  # `calibrate` needs the file
+                _say(f"Warning: {doubt}")
+            _write_model(model, part, out, stem, _described(model))
 
     asyncio.run(write())
 
@@ -433,13 +446,14 @@ def _exported_at(place: Path, snapshot: int | None, hospital: str | None) -> "Ex
 async def _model_at(place: Path, number: int | None, name: str | None) -> AsyncIterator["Model"]:
     from splitledger.results import places
     from splitledger.results.model import open_model
+    from splitledger.results.rechecking import rechecked
 
     if exported := _exported_at(place, number, name):
         yield exported
         return
     folder, config = RunFolder(place), places.hospital_in(place, name)
     async with open_model(folder, config, number, places.has_stopped(folder)) as model:
-        yield model.for_own_eyes()
+        yield (await rechecked(model)).for_own_eyes()
 
 
 def _labelled(scans: str | None, labels: Path | None) -> Scans:

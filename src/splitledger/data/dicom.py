@@ -113,8 +113,7 @@ def read_series(folder: Path, frames: int, window: Window, arithmetic: int, mend
     affine = _sort_by_position(slices)
     size = (len(slices), slices[0].Rows, slices[0].Columns)
     if affine is None:
-        # A model of an earlier arithmetic may have learned from series that have no place at all.
-        if arithmetic >= 3 or (mends and any(map(_is_placed, slices))):
+        if mends:
             _require_one_place(slices)
         _sort_by_number(slices)
         slices = [slices[frame] for frame in evenly(frames, len(slices))]

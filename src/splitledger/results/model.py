@@ -82,7 +82,7 @@ class TrainedModel(OwnModel):
     def for_own_eyes(self) -> "TrainedModel":
         """Returns the model without the findings that only the noise of `label_epsilon` trained.
 
-        That rests on the true labels, so it is not for an export or a shared score.
+        That rests on the true labels, so no score is shared of it, and no export made unasked.
         """
         if self.job.start or self.job.network.one_model:  # other labels may have trained them
             return self
@@ -90,6 +90,19 @@ class TrainedModel(OwnModel):
             return self
         census = msgspec.json.decode(counted, type=Census)
         return dataclasses.replace(self, own_part=without_unlabelled(self.own_part, census))
+
+    def for_export(self, may_reveal: bool) -> "TrainedModel":
+        """Refuses to choose between handing out guesses and showing that labels are missing."""
+        own = self.for_own_eyes()
+        guessed = [each for each in own.untrained.findings if each not in self.untrained.findings]
+        if guessed and not may_reveal:
+            raise BadInputError(
+                f"{self.config.name} has no label for {', '.join(guessed)}, so only the noise of "
+                "`label_epsilon` has trained that, and an exported model would guess. Add "
+                "`--reveal-unlabelled` to have it give NaN there. Whoever gets the file then "
+                "learns that those labels are all missing, which ε would otherwise hide."
+            )
+        return own
 
     def trunk_part(self, path: Path | None) -> bytes:
         """From a file that an operator has sent, or else from the disks. It has its statistics."""

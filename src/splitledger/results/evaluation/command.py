@@ -35,6 +35,7 @@ from splitledger.protocol.signatures import Signer
 from splitledger.results import places
 from splitledger.results.evaluation import alliance, page, site, tables
 from splitledger.results.model import open_model
+from splitledger.results.rechecking import rechecked
 from splitledger.results.trunks import OverTheWire, choose_in
 from splitledger.storage.files import read_line, with_checksum, write_durably
 from splitledger.whole_files import make_folder
@@ -74,7 +75,8 @@ async def of_hospitals(
             is_silent = not log and has_declined(config)
             if is_silent and model.chosen.snapshot.final and (noted := _as_scored(config)):
                 return noted
-            sites.append(evaluated := await site.evaluate(model, specificities))
+            evaluated = await site.evaluate(await rechecked(model), specificities)
+            sites.append(site.for_own_eyes(evaluated, specificities))
             own, others = await _share(evaluated, is_once)
             shared |= {config.name: own} if own else {}
     everyone = [*shared.values(), *([] if log else others)]

@@ -62,14 +62,31 @@ async def evaluate(model: TrainedModel, specificities: Sequence[float]) -> Evalu
             f"{name} has no held-out studies. For the next run, set `scans.held_out_share`."
         )
     held_out = site.held_out([await _results(model, site, n) for n in range(site.held_out_batches)])
-    identities, (predictions, labels, _) = site.held_out_identities(), held_out
+    return _measured(model, site.held_out_identities(), held_out, specificities)
+
+
+def for_own_eyes(evaluated: Evaluated, specificities: Sequence[float]) -> Evaluated:
+    """Returns what the hospital itself is shown. It rests on true labels, and is never shared."""
+    own = evaluated.model.for_own_eyes()
+    if own.untrained.findings == evaluated.model.untrained.findings:
+        return evaluated
+    return _measured(own, evaluated.identities, evaluated.held_out, specificities)
+
+
+def _measured(
+    model: TrainedModel,
+    identities: list[Identity],
+    held_out: HeldOut,
+    specificities: Sequence[float],
+) -> Evaluated:
+    task, (predictions, labels, _) = model.network.task, held_out
 
     def measuring(rows: Indices) -> dict[str, Measure]:
-        figures = site.task.figures(predictions[rows], labels[rows], site.findings, specificities)
+        figures = task.figures(predictions[rows], labels[rows], model.findings, specificities)
         return model.untrained.measured(figures)
 
     groups = np.array([each.group for each in identities])
-    return Evaluated(model, identities, held_out, estimate(site.task, measuring, groups))
+    return Evaluated(model, identities, held_out, estimate(task, measuring, groups))
 
 
 async def _results(model: TrainedModel, site: BottomAndHead, batch: int) -> bytes:
