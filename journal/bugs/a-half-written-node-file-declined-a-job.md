@@ -10,6 +10,9 @@ leave the first job out of the total of ε, and so approve a job above the limit
 
 **Fix.** A job that breaks the hospital's terms raises `AgainstPolicyError`, and nothing else leads to an answer or discounts a job.
 
-**Test.** `test_a_file_that_cannot_be_read_just_then_changes_no_answer` in `tests/installation/test_consent.py`.
+A test of that fix wrote the file a line at a time. Half of it was then a valid file with stricter terms, and the job was declined
+again. So `serve` now answers only if the file from which it read the policy has stayed unchanged for 2 s.
 
-**Cost.** None. A half-written file that is valid by itself still counts as the hospital's policy, as nothing tells it from an edit.
+**Test.** `test_a_file_that_cannot_be_read_just_then_changes_no_answer` and the test after it, in `tests/installation/test_consent.py`.
+
+**Cost.** An automatic answer comes up to 2 s later after an edit. Nothing tells a longer pause of the writer from the end of its edit.

@@ -10,8 +10,10 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import MEMBERS
+from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.errors import BadInputError
@@ -248,6 +250,27 @@ def test_a_file_that_cannot_be_read_just_then_changes_no_answer(site: Site, tota
         failing = mock.patch.object(consent, "read_node", side_effect=answers)
         with failing, pytest.raises(BadInputError, match="is missing"):
             consent.automatic_answer(site.copy, job, policy)
+
+
+@pytest.mark.parametrize(("limit", "says"), [(1, "declined"), (9, "approved")])
+def test_no_answer_rests_on_a_node_file_that_is_still_being_written(
+    site: Site, monkeypatch: pytest.MonkeyPatch, limit: int, says: str
+) -> None:
+    job, path, serve = site.is_offered(2), site.copy.node_file, site.node.as_site()
+    policy = Policy(answer_automatically=True, max_label_epsilon=limit)
+    write_toml(path, replace(read_toml(path, NodeConfig), policy=policy))
+    rest = ["# the last line\n"]
+
+    async def sleep(_: float) -> None:
+        with path.open("a") as file:
+            file.writelines(rest)
+        rest.clear()
+
+    monkeypatch.setattr(consent.asyncio, "sleep", sleep)
+    for unanswered in [FOUNDER], []:
+        asyncio.run(serve._answer())
+        assert site.copy.job(job.run).unanswered == unanswered
+    assert getattr(site.copy.job(job.run), says) == {FOUNDER}
 
 
 def test_a_policy_approves_no_code_before_it_has_come_as_it_was_offered(site: Site) -> None:

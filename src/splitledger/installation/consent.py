@@ -5,9 +5,11 @@ however they decode the scans, so it is the one that is counted. The truth is of
 that decode the scans alike use the same noise, and together cost only their largest ε.
 """
 
+import asyncio
 import collections
 import contextlib
 import math
+import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Literal
@@ -33,6 +35,7 @@ from splitledger.storage.files import read_line, with_checksum
 ALL_LABELS = "all labels"  # of a job that names no findings
 _FOR_GOOD = b"declined"  # in the note that the site was never in the first job
 _BUILDING_S = 120.0  # for which an answer waits. The job's own process waits without a limit.
+_EDITING_S = 2.0  # after its last change, a node file may still lack lines that a script is writing
 
 
 def answer(copy: Copy, job: Queued, says: Literal["approved", "declined"]) -> Answer:
@@ -209,6 +212,22 @@ def automatic_answer(copy: Copy, job: Queued, policy: Policy) -> tuple[Answer, s
     return answer(
         copy, job, "approved"
     ), f"`policy.model_code` lists its code digest, {job.plan.code}."
+
+
+def stamp_of_policy(copy: Copy) -> tuple[int, int, int] | None:
+    """Changes with every writing of the node file."""
+    with contextlib.suppress(OSError):
+        status = copy.node_file.stat()
+        return status.st_ctime_ns, status.st_ino, status.st_size
+    return None
+
+
+async def stays_unedited(copy: Copy, stamp: tuple[int, int, int] | None) -> bool:
+    """Half a node file can be a valid one with other terms, and an answer cannot be taken back."""
+    if not stamp:
+        return False
+    await asyncio.sleep(min(_EDITING_S, max(0, stamp[0] / 1e9 + _EDITING_S - time.time())))
+    return stamp_of_policy(copy) == stamp
 
 
 def may_approve(copy: Copy, job: Queued, policy: Policy) -> bool:

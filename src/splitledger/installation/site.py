@@ -522,12 +522,13 @@ class Site(Node):
                 f"{job.name}`"
             )
             try:
-                policy = policy_of(self._copy)
+                stamp, policy = consent.stamp_of_policy(self._copy), policy_of(self._copy)
                 if doubt := consent.doubt_about_total(self._contacts, policy):
                     words = f"job {job.name} cannot be approved yet. {doubt}"
                 elif found := consent.automatic_answer(self._copy, job, policy):
                     if found[0].says == "declined" or await seal_start(self._copy, job):
-                        await self._answer_in_turn(job, *found, known)
+                        if await consent.stays_unedited(self._copy, stamp):
+                            await self._answer_in_turn(job, *found, known)
                         return
                     words = f"job {job.name} waits for the model that it starts from to be repaired"
             except BadInputError as error:
