@@ -10,4 +10,7 @@ took every NaN for a miss.
 
 **The fix.** If a finding's labels are all alike, only the right predictions are tried. A structure that no mask has cannot be missed.
 
+**A third trigger.** With a metric that can be negative, such as MCC, every epoch lost its score if a finding's only case lay at a place that 3 divides, as the made-up
+mistakes then hit it. Those now spare an only case, and the right predictions decide if they score above 0.
+
 **The test.** `tests/tasks/test_findings_without_cases.py`.

@@ -32,3 +32,23 @@ def test_only_a_structure_that_some_study_has_can_be_missed(masks):
     }
     found = missed(Segmentation(), measures, np.zeros((2, 3, 2)), np.float32(masks), [*measures])
     assert found == {"liver": True}
+
+
+class ByRatio(Findings):
+    """Gives no value unless a study is called positive. Youden's index may be below 0."""
+
+    def __init__(self, is_youden):
+        self.is_youden = is_youden
+
+    def measure(self, predictions, labels, findings):
+        said, true = predictions[:, 0] > 0.5, labels[:, 0] == 1
+        hits, alarms = said[true].mean(), said[~true].mean()
+        value = hits - alarms if self.is_youden else hits / alarms if alarms else None
+        return {"a": Measure(value if said.any() else None, {})}
+
+
+@pytest.mark.parametrize("is_youden", [True, False])
+@pytest.mark.parametrize("place", range(3))
+def test_the_place_of_the_only_case_does_not_decide_whether_a_miss_counts(is_youden, place):
+    task, given = ByRatio(is_youden), (np.zeros((9, 1)), np.eye(9)[:, [place]], ["a"])
+    assert missed(task, task.measure(*given), *given) == {"a": True}

@@ -231,7 +231,7 @@ class BottomAndHead:
 
     def score(self, state: bytes, results: list[bytes]) -> Scores:
         predictions, labels, loss = self.held_out(results)
-        measures = self.task.measure(predictions, labels, self.findings)
+        measures = self.task.measure(predictions.copy(), labels.copy(), self.findings)
         record = untrained.Untrained(state, self._network, self.findings)
         lacking = missed(self.task, measures, predictions, labels, self.findings)
         values = {name: 0.0 for name, takes_zero in lacking.items() if takes_zero}

@@ -110,7 +110,7 @@ class Classes(Task):
         specificities: Sequence[float],
     ) -> dict[str, Measure]:
         """Each class is also taken as a finding, against all the others."""
-        measures = self.measure(predictions, labels, findings)
+        measures = self.measure(predictions.copy(), labels.copy(), findings)
         return ranking.added_to(measures, predictions, labels, findings, specificities)
 
     def explain(self, figure: str) -> Figure:

@@ -51,7 +51,7 @@ class Findings(Task):
         findings: Sequence[str],
         specificities: Sequence[float],
     ) -> dict[str, Measure]:
-        measures = self.measure(predictions, labels, findings)
+        measures = self.measure(predictions.copy(), labels.copy(), findings)
         return ranking.added_to(measures, predictions, labels, findings, specificities)
 
     def explain(self, figure: str) -> Figure:

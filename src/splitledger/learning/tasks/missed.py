@@ -46,8 +46,9 @@ def missed(
         blamed = (n for n, value in undefined.items() if value is not None and n not in absent)
         return {name: takes_zero(name, others) for name in blamed}
     right = np.nan_to_num(labels).astype(predictions.dtype)
-    mostly = right.copy()
-    mostly[::3] = 1 - mostly[::3]
+    # A third of each kind of label is mistaken, but never a finding's only case.
+    ranks = np.where(right > 0, (right > 0).cumsum(0), (right <= 0).cumsum(0))
+    mostly = np.where(ranks % 3 == 2, 1 - right, right)
     trials = (
         if_measurable(task.measure, each, labels.copy(), findings) for each in (right, mostly)
     )
@@ -57,7 +58,7 @@ def missed(
         if len(np.unique(own[~np.isnan(own)])) < 2:
             tried[1].pop(name, None)
     values = {name: [each[name] for each in tried if name in each] for name in undefined}
-    return {name: takes_zero(name, own) for name, own in values.items() if own}
+    return {n: takes_zero(n, own[:1] if own[0] > 0 else own) for n, own in values.items() if own}
 
 
 def perfect(

@@ -121,7 +121,7 @@ class Regression(Task):
         findings: Sequence[str],
         specificities: Sequence[float],
     ) -> dict[str, Measure]:
-        measures = self.measure(predictions, labels, findings)
+        measures = self.measure(predictions.copy(), labels.copy(), findings)
         for finding, errors in zip(findings, (predictions - labels).T, strict=True):
             if finding in measures and len(errors := errors[~np.isnan(errors)]) > 1:
                 measures[finding].others.update(_agreement(errors))

@@ -115,7 +115,7 @@ class Segmentation(Task):
         specificities: Sequence[float],
     ) -> dict[str, Measure]:
         """False alarms are counted even if no study has the structure."""
-        measures = self.measure(predictions, labels, findings)
+        measures = self.measure(predictions.copy(), labels.copy(), findings)
         for number, finding in enumerate(findings):
             if finding in measures and len(labels) and not labels[:, number].any():
                 alarms = float((predictions[:, number, 0] > 0).mean())

@@ -120,7 +120,8 @@ class Task(abc.ABC):
 
         To compute the intervals, this method is called for each resample and each single patient.
         """
-        return self.measure(predictions, labels, findings)
+        # A user's metric may write to its arguments, so it always gets copies.
+        return self.measure(predictions.copy(), labels.copy(), findings)
 
     def explain(self, figure: str) -> Figure:
         name = self.metric if figure == self.metric.lower() else figure

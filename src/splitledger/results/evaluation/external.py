@@ -116,7 +116,7 @@ def evaluate(
     def results_of(chosen: Indices) -> Results:
         def measuring(rows: Indices) -> dict[str, Measure]:
             given = numbers[chosen[rows]], labels[chosen[rows]], findings
-            measures = task.figures(*given, specificities)
+            measures = task.figures(given[0].copy(), given[1].copy(), findings, specificities)
             if thresholds:
                 ranking.add_thresholds(measures, *given, thresholds)
             return model.untrained.measured(measures)

@@ -81,7 +81,7 @@ def _body(site: Evaluated, alliance: tables.Table | None) -> Iterator[str]:
     if alliance:
         yield f"<h2>Across the alliance</h2>{_paragraph(ALLIANCE_MEANS, 'quiet')}{_table(alliance)}"
     yield from _glossary(task, results)
-    plots = task.plots(predictions, labels, model.findings)
+    plots = task.plots(predictions.copy(), labels.copy(), model.findings)
     for finding, result in results.items():
         yield from _finding(task, finding, result, plots.get(finding, []))
     yield f"<h2>Method</h2>{_paragraph(_METHOD)}"
