@@ -9,3 +9,6 @@
 **Test.** `tests/learning/test_every_pass.py`.
 
 **Cost.** None.
+
+**A fault of the fix.** An independent test found that it also refused a frozen BatchNorm whose own `forward` never updates its statistics. Only the statistics that
+a pass changes are tried now. `test_a_norm_layer_may_read_statistics_that_it_never_changes` shows it.

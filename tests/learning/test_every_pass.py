@@ -75,6 +75,12 @@ class Renormalising(nn.BatchNorm2d):
         return super().forward(maps) - shift
 
 
+class FrozenByForward(nn.BatchNorm2d):
+    def forward(self, maps):
+        given = self.running_mean, self.running_var, self.weight, self.bias
+        return nn.functional.batch_norm(maps, *given, training=False)
+
+
 class Tied(nn.Sequential):
     def __init__(self, is_disjoint=False):
         super().__init__(nn.Conv2d(4, 4, 1), nn.Conv2d(4, 4, 1))
@@ -117,6 +123,7 @@ LAYERS = {
     "masks": MaskingItsGradient,
     "masks by a global": lambda: MaskingItsGradient(in_a_global=True),
     "renormalises": lambda: Renormalising(4),
+    "is frozen by forward": lambda: FrozenByForward(4),
     "ties": Tied,
     "splits": lambda: Tied(is_disjoint=True),
     "strides": lambda: Calling(lambda x: x.as_strided(x.shape, (16, 4, 2, 1))),
@@ -199,6 +206,10 @@ def test_a_bottom_keeps_its_attributes_until_its_own_step_goes_back():
 def test_what_cannot_be_trained_as_it_was_written_is_refused(options, words):
     with pytest.raises(BadInputError, match=words):
         check_network(job_with(**options))
+
+
+def test_a_norm_layer_may_read_statistics_that_it_never_changes():
+    check_network(job_with(trunk="is frozen by forward", by_hand=True))
 
 
 @pytest.mark.parametrize(

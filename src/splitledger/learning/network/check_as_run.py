@@ -129,12 +129,14 @@ def _check_statistics_unread(network: BuiltNetwork) -> None:
     if not network.has_own_statistics:
         return
     trunk, bottom = network.trunk, network.bottom
-    measured = trunk.momenta.keys() - trunk.frozen_statistics()
-    moved = trunk.initial | {name: 1.5 * trunk.initial[name] + 0.5 for name in measured}
+    unfrozen = trunk.momenta.keys() - trunk.frozen_statistics()
     with blamed(network.choice, "the trunk fails in a step", "Fix its `forward`."), torch.no_grad():
         given = as_received(bottom.train(bottom.initial, network.made_up_scans(2)).output)
-        usual, other = (trunk.train(each, given).output for each in (trunk.initial, moved))
-    if not torch.allclose(usual, other, equal_nan=True):
+        usual, first = trunk.train(trunk.initial, given), trunk.initial
+        # A layer that is frozen, in whichever way, reads statistics that never change.
+        measured = (n for n in unfrozen if not usual.statistics[n].equal(first[n]))
+        other = trunk.train(first | {name: 1.5 * first[name] + 0.5 for name in measured}, given)
+    if not torch.allclose(usual.output, other.output, equal_nan=True):
         raise fault(
             network.choice,
             "a norm layer of the trunk reads its running statistics in training, as Batch "
