@@ -216,6 +216,12 @@ def test_the_earliest_stop_counts_unless_a_thief_has_said_it() -> None:
     assert [queue.by_run[A.run].is_stopped_by(saved) for saved in (69, 70)] == [False, True]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It needs a final snapshot.")
+def test_a_job_starts_from_a_snapshot_of_one_that_has_failed() -> None:
+    diverged: Said = "trunk-0", Close(FIRST, 0, "it keeps stopping with an error", SITES)
+    assert counts(("operator", Offer(HEIR.run, 1, HEIR)), diverged)
+
+
 def test_no_thief_can_use_up_the_attempts_or_the_turns() -> None:
     assert not counts(("operator", Offer(A.run, 1 << 62, A)))
     assert not counts(("trunk-0", Open(A.run, 1, 1 << 62)), *READY)

@@ -450,6 +450,13 @@ def test_a_protected_job_is_approved_without_a_case_but_not_with_a_strange_name(
     assert OwnStudies(PROTECTED, NAME, scans, WANTED).training
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only its node counts them.")
+def test_nor_is_an_earlier_job_that_would_show_a_blank(home):
+    scans = scans_of(home, "file,held_out,effusion,mass\n0,0,1,\n1,0,0,1\n2,1,1,0")
+    with pytest.raises(BadInputError, match=r"release 0\.3\.0"):
+        describing.require_labels_understood(PROTECTED.with_versions(SECOND), NAME, scans)
+
+
 @pytest.mark.parametrize(("versions", "word"), [(FIRST, "N/A"), (SECOND, "Report pending")])
 def test_an_earlier_job_keeps_its_training_labels_but_is_scored_on_right_ones(home, versions, word):
     def opened(**keys):

@@ -188,9 +188,15 @@ async def _inheritance(copy: Copy, path: Path, job: Job, start: Start) -> tuple[
         names = ", ".join(each.name for each in copy.queue.jobs)
         raise BadInputError(f"{path}: `start.run` must name one earlier job. Use one of: {names}.")
     if not (earlier := named[0]).has_final_snapshot:
+        way_out = (
+            "Run `splitledger retry` for that job. If it cannot train on, as when it has diverged, "
+            "then `retire` each of its hospitals from it, and set `start.snapshot`."
+            if earlier.is_over and earlier.has_begun and not earlier.is_removed
+            else "Submit this job after that job has ended."
+        )
         raise BadInputError(
             f"{path}: `start.run` is job {earlier.name}, which has not ended with a final "
-            "snapshot. Submit this job after that job has ended."
+            f"snapshot. {way_out}"
         )
     if earlier.is_removed:
         raise BadInputError(f"{path}: `start.run` is job {earlier.name}, which has been removed.")
