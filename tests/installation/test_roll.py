@@ -16,6 +16,7 @@ from splitledger.protocol.sightings import Roll, Sightings, has_stopped
 from splitledger.storage.roll import read_roll, write_roll
 from splitledger.transport import door as doors
 from splitledger.transport import visits
+from splitledger.transport.tls import Tls
 from tests.alliance.test_revoking import Alliance
 from tests.installation.lonely import SITE, played
 from tests.installation.test_mended_nodes import until
@@ -135,8 +136,30 @@ def test_a_hospital_that_calls_with_a_void_certificate_is_present(tmp_path, monk
         async with alliance.running("trunk-0") as door:
             assert await alliance.takes(off, Done())
             await until(lambda: not door.roll([SITE, off]).present)
+            door._addresses[off] = "another machine"
             assert not await alliance.takes(SITE, Done())
             await until(lambda: door.roll([SITE, off]).present == (SITE,))
+
+
+@pytest.mark.parametrize("has_called", [False, True])
+def test_so_is_one_that_takes_the_servers_certificate_for_expired(
+    tmp_path, monkeypatch, has_called
+):
+    """As it does if its clock has jumped. Only its address then tells which hospital it is."""
+    alliance, both = Alliance(tmp_path), (SITE, "hospital-1")
+    alliance.own[SITE] = alliance.authorities.issue(SITE, tmp_path / SITE)
+    monkeypatch.setattr(doors, "HERE_S", 3600)
+
+    @played
+    async def _():
+        async with alliance.running("trunk-0") as door:
+            assert not has_called or await alliance.takes(SITE, Done())
+            await until(lambda: not door.roll(both).present)
+            expired = alliance.authorities.issue("trunk-0", tmp_path / "expired", days=-1)
+            door._answering = Tls(expired, is_server=True, label=door._label)
+            assert not await alliance.takes(SITE, Done())
+            await until(lambda: door.roll(both).present)
+            assert door.roll(both).present == ((SITE,) if has_called else both)
 
 
 def test_every_job_learns_of_a_hospital_that_calls_on_another_wire(tmp_path, monkeypatch):

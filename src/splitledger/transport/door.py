@@ -13,6 +13,7 @@ import contextlib
 import copy
 import math
 import os
+import re
 import socket
 import struct
 from collections.abc import Callable, Iterable
@@ -93,20 +94,25 @@ class Door(TlsNetwork):
         self.is_removed: Callable[[str], bool] = lambda _: False  # the job with that label
         self._visits: set[Visit] = set()
         self._departures = Departures(now_s())
-        self._revoked_s: dict[str, float] = {}  # when each caller was last turned away for that
-        self._expired_s = -math.inf  # likewise for any caller, as its handshake shows no name
+        self._addresses: dict[str, str] = {}  # from which each hospital last called
+        self._failed_s: dict[str, float] = {}  # when a certificate last kept each caller out
+        # Such a handshake may show no name. These are for any caller's certificate, and for ours.
+        self._expired_s = self._ours_expired_s = -math.inf
 
     def roll(self, hospitals: Iterable[str] = ()) -> Roll:
         """A hospital's `serve` keeps dialling the servers, even while it may send no message.
 
         Any of `hospitals` that has shown no valid certificate may be a caller with an expired one.
+        Any at all may be a caller from a new address by whose clock our own has expired.
         """
         since_s = now_s() - 2 * HERE_S
         present = {visit.hospital for visit in self._visits if not visit.is_over}
         turned_away = self.sightings.turned_away_since(since_s)
-        revoked = (name for name, at_s in self._revoked_s.items() if at_s > since_s)
-        present |= {name for name in (*turned_away, *revoked) if role_of(name) == "hospital"}
-        if self._expired_s > since_s:
+        kept_out = (name for name, at_s in self._failed_s.items() if at_s > since_s)
+        present |= {name for name in (*turned_away, *kept_out) if role_of(name) == "hospital"}
+        if self._ours_expired_s > since_s:
+            present |= {*hospitals}
+        elif self._expired_s > since_s:
             present |= {*hospitals} - self.trust.known_to_be_valid()
         left = copy.deepcopy(self._departures)
         lately = (name for name, at_s in left.hung_up_s.items() if at_s > since_s)
@@ -117,11 +123,22 @@ class Door(TlsNetwork):
         try:
             await super()._identify(channel, address, job)
         except LinkError as error:
-            if channel.peer and not self.trust.holds(channel):
-                self._revoked_s[channel.peer] = now_s()
-            elif "certificate has expired" in str(error):
-                self._expired_s = now_s()
+            self._note_failure(channel, address, str(error))
             raise
+        if role_of(channel.peer) == "hospital":
+            self._addresses[channel.peer] = address
+
+    def _note_failure(self, channel: TlsChannel, address: str, why: str) -> None:
+        """A wrong clock at either end makes a good certificate seem expired, or not yet valid."""
+        if channel.peer and not self.trust.holds(channel):
+            self._failed_s[channel.peer] = now_s()
+        elif re.search("certificate verify failed|alert .*certificate", why):
+            there = [name for name, at in self._addresses.items() if at == address]
+            self._failed_s |= dict.fromkeys(there, now_s())
+            if "certificate has expired" in why:
+                self._expired_s = now_s()
+            elif "alert certificate expired" in why and not there:
+                self._ours_expired_s = now_s()
 
     async def _answer(self, channel: TlsChannel, handler: Handler) -> None:
         if role_of(channel.peer) != "hospital":
