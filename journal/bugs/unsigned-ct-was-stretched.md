@@ -18,6 +18,9 @@ an MRI's do not. So the check also takes those two levels as the unit, and looks
 of the scans have that body and hard bone, their levels agree, and their ranges differ by over a fifth. CT that was clipped to a window passes, as a stretch gives it
 that very window. This second rule was tried only on made-up volumes.
 
+An independent test then found that it refused real brain MRI from one scanner. It now also asks for a peak: 28% of the body within 100 HU. Three real CT pictures had
+38% to 57%, and six real MRI had 9% to 23%. `test_mri_of_one_scanner_is_not_taken_for_ct` shows it.
+
 **Tests.** `test_ct_without_negative_values_needs_a_window` and `test_ct_in_any_one_unit_needs_a_window` in `tests/scans/test_doubtful_pictures.py`.
 
 **Cost.** Eleven scans are decoded twice. MRI that was scaled to a tissue value near 1,000 may need `window =

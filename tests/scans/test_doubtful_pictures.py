@@ -12,7 +12,7 @@ from PIL import Image, ImageOps
 from splitledger import Findings
 from splitledger.config.job import Data, Job
 from splitledger.config.scans import Scans
-from splitledger.data import images
+from splitledger.data import hidden_ct, images
 from splitledger.data.decoders import attempt
 from splitledger.data.own_studies import OwnStudies
 from splitledger.data.wanted import Wanted
@@ -200,6 +200,15 @@ def site_of_ct(home, convert, brightest=(1200, 1300, 3071, 1250, 1400)):
 def test_ct_in_any_one_unit_needs_a_window(tmp_path, shift, scale):
     with pytest.raises(BadInputError, match=r"look like CT .* `scans.window`"):
         site_of_ct(tmp_path, lambda units, _: (units + shift) / scale)
+
+
+def test_mri_of_one_scanner_is_not_taken_for_ct():
+    path = Path(nibabel.__file__).parent / "tests/data/example4d.nii.gz"
+    brain = nibabel.load(path).get_fdata()[..., 0]
+    scans = (np.where(brain == brain.max(), brain * top, brain) for top in (1, 1.1, 1.3))
+    assert not hidden_ct.would_be_spoilt([*map(hidden_ct.levels_of, scans)])
+    real = pydicom.dcmread(Path(pydicom.__file__).parent / "data/test_files/CT_small.dcm")
+    assert hidden_ct.levels_of(real.pixel_array / 4095).may_be_scaled_ct
 
 
 @pytest.mark.parametrize(

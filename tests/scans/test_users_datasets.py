@@ -218,10 +218,30 @@ class Inverted(ImageFolder):
         return {"image": scan, "label": 1 - label}
 
 
+class Thinned(ImageFolder):
+    """Its `samples` were chosen anew. As in torchvision, its stale `targets` are never read."""
+
+    samples = (("a", 1), ("b", 1), ("c", 0), ("d", 0))
+
+    def __getitem__(self, index: int) -> tuple:
+        return torch.full((1, 8, 8), float(index)), self.samples[index][1]
+
+
+def test_a_folder_s_stale_targets_are_not_believed() -> None:
+    def listed(*classes: str) -> sources.Listing:
+        scans = Scans(dataset=f"{__name__}:relabelled")
+        return sources.list_dataset(scans, "thinned", Wanted(classes, Classes(), (1, 8, 8)))
+
+    assert listed("covid", "normal").studies
+    with pytest.raises(BadInputError, match="numbers the class"):
+        listed("normal", "covid")
+
+
 def relabelled(how: str) -> Dataset:
     (some := Wrapper("splits")).inner, some.renumbers = ImageFolder(), True
     return {
         "plain": ImageFolder(),
+        "thinned": Thinned(),
         "tensor": ImageFolder(torch.tensor),
         "one hot": ImageFolder(torch.eye(2).__getitem__),
         "inverting transform": ImageFolder(lambda number: 1 - number),

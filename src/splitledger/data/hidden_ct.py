@@ -16,6 +16,7 @@ _OFFSETS = 1024, 32768  # that tools add to Hounsfield units, to store them with
 _AIR_HU, _SOME_BONE_HU, _HARD_BONE_HU = -1000, 300, 700
 _LEAST_AIR = 0.01  # of all pixels
 _SAME_LEVEL = 0.15  # of the way from air to tissue, as a body may be mostly fat or mostly muscle
+_LEAST_PEAK = 0.28  # of a body, within 100 HU. Real CT had 0.38 or more, and MRI 0.23 at most.
 _OTHER_RANGE = 1.2  # times as wide
 
 
@@ -41,7 +42,8 @@ def levels_of(values: NDArray[Any]) -> Levels:
         return Levels(darkest, darkest, brightest - darkest, is_shifted, False)
     air, tissue = float(np.median(sample[~is_dense])), float(np.median(sample[is_dense]))
     unit = (air - tissue) / _AIR_HU
-    is_scaled = brightest > tissue + _HARD_BONE_HU * unit and _is_a_body((sample - tissue) / unit)
+    units = (sample - tissue) / unit
+    is_scaled = brightest > tissue + _HARD_BONE_HU * unit and _is_a_body(units) and _has_peak(units)
     return Levels(air, tissue, brightest - darkest, is_shifted, is_scaled)
 
 
@@ -61,6 +63,12 @@ def _is_a_body(units: NDArray[Any]) -> bool:
     body, tissue = _share(units, -500, np.inf), _share(units, -150, 200)
     has_gap = _share(units, -500, -200) < 0.1 * body  # as nothing lies between lung and fat
     return _share(units, -np.inf, -700) > _LEAST_AIR and has_gap and tissue > 0.6 * body
+
+
+def _has_peak(units: NDArray[Any]) -> bool:
+    """Fat and muscle each have one value in CT. An MRI's tissues spread over a wide range."""
+    most = max(_share(units, low, low + 100) for low in range(-200, 150, 25))
+    return most > _LEAST_PEAK * _share(units, -500, np.inf)
 
 
 def _share(values: NDArray[Any], low: float, high: float) -> float:

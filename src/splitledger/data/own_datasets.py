@@ -177,8 +177,11 @@ def _labels_given(dataset: Any, namers: list[Any]) -> dict[int, dict[int, Number
 
     def watching(fetch: Callable[[Any, Any], Any]) -> Callable[[Any, Any], Any]:
         def watched(namer: Any, index: Any) -> Any:
-            own = namer.targets[index] if hasattr(namer, "targets") else namer.samples[index][1]
-            fetched.add((id(namer), operator.index(own)))
+            try:
+                own = operator.index(namer.samples[index][1])
+            except (AttributeError, LookupError, TypeError):
+                own = operator.index(namer.targets[index])  # which an `ImageFolder` lets go stale
+            fetched.add((id(namer), own))
             return fetch(namer, index)
 
         return watched
