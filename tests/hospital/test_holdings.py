@@ -7,6 +7,7 @@ import shutil
 from pathlib import Path
 from unittest import mock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -15,7 +16,7 @@ from splitledger.config.files import write_toml
 from splitledger.config.job import Disks, Job
 from splitledger.config.node import load_node
 from splitledger.data.sides import Sides
-from splitledger.hospital import papers, starts
+from splitledger.hospital import aftermath, papers, starts
 from splitledger.hospital.keeping import keep_model, keep_unfinished, mirror_of, records_of
 from splitledger.hospital.lost_papers import take_back_lost_papers
 from splitledger.hospital.metrics import MetricsFiles, lines_of, notes_in
@@ -26,7 +27,8 @@ from splitledger.hospital.store import REWINDS, REWOUND, STARTS, TABLES, Store
 from splitledger.identity.credentials import Credentials
 from splitledger.installation import code, models
 from splitledger.protocol.accounts import Batches
-from splitledger.protocol.entries import encode
+from splitledger.protocol.entries import Filed, SettledPart, encode
+from splitledger.protocol.messages import Item
 from splitledger.protocol.models import Scores
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import PartFiles, make_folder, settlement_path, with_checksum
@@ -224,6 +226,24 @@ def test_a_backup_from_before_a_rewind_never_replaces_the_true_model(
         assert asyncio.run(rows_of(config, "checkpoint", "snapshots")) == true
         assert not lines_of(Path(config.state))
         shutil.rmtree(config.state)
+
+
+@pytest.mark.parametrize("is_filed", [True, False])
+def test_a_settlement_that_was_filed_after_the_last_checkpoint_is_mirrored(
+    config, monkeypatch, is_filed
+):
+    state = msgspec.msgpack.decode(checkpoint(10), type=HospitalState)
+    state.settlements, state.unfiled = {}, [0]
+    asyncio.run(write(config, [("checkpoint", 0, encode(state))]))
+    part = SettledPart(0, SITE, 1, state.parts[0], settlement=private_digest(SECRET, b"settlement"))
+    feed = [Item(11, bytes(16), Filed(part, 1))] * is_filed
+    monkeypatch.setattr(aftermath, "_read_feed", mock.AsyncMock(return_value=feed))
+    asyncio.run(keep_unfinished(config, asks=True))
+
+    shutil.rmtree(config.state)
+    asyncio.run(keep_unfinished(config, asks=True))
+    path = settlement_path(Path(config.state), 0)
+    assert path.read_bytes() == b"settlement" if is_filed else not path.exists()
 
 
 @pytest.mark.parametrize("counts_as", [None, "a trial", "accepted", "another disk"])

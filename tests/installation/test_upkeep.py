@@ -368,7 +368,7 @@ def test_a_process_that_ends_for_a_new_total_has_not_failed(node, processes, mon
 
 
 def test_a_hospital_that_has_declined_asks_only_how_its_last_steps_ended(node, monkeypatch):
-    monkeypatch.setattr(aftermath, "_tell_outcomes", told := mock.AsyncMock(return_value=None))
+    monkeypatch.setattr(aftermath, "_tell_outcomes", told := mock.AsyncMock(return_value=[]))
     monkeypatch.setattr(aftermath, "_read_feed", mock.AsyncMock(side_effect=AssertionError))
 
     @played

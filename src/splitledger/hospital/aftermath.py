@@ -21,7 +21,7 @@ from splitledger.hospital.history import History, caught_up
 from splitledger.hospital.history_file import HistoryFile, HistoryWriter, progress_path
 from splitledger.hospital.home import differs_at
 from splitledger.identity.credentials import Credentials
-from splitledger.protocol.entries import Filed, Saved, SettledPart
+from splitledger.protocol.entries import Filed, Part, Saved, SettledPart
 from splitledger.protocol.messages import Follow, Item, News
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.signatures import Signer
@@ -37,15 +37,21 @@ def mend_history(config: NodeConfig) -> None:
             history.resume()
 
 
-async def ask_the_log(config: NodeConfig) -> None:
-    """Completes the history. Raises `LostPartError` if the log has a part that the disk lacks."""
+async def ask_the_log(config: NodeConfig) -> list[Part]:
+    """Completes the history, and returns the hospital's filed parts that are whole on its disk.
+
+    Raises `LostPartError` if the disk lacks one.
+    """
     read = _tell_outcomes if _has_history(config) else _read_feed
-    items = await read(config)
-    if not has_declined(config) and (lost := _lost(config, items)):
+    filed = (item.fact.part for item in await read(config) if isinstance(item.fact, Filed))
+    own = [part for part in filed if part.party == config.name]
+    whole = [part for part in own if _is_on_disk(config, part)]
+    if not has_declined(config) and (lost := [each.snapshot for each in own if each not in whole]):
         raise LostPartError(
             f"This hospital lacks its part of these snapshots: {', '.join(map(str, lost))}. It "
             "will compute them again."
         )
+    return whole
 
 
 def _has_history(config: NodeConfig) -> bool:
@@ -67,16 +73,12 @@ async def _tell_outcomes(config: NodeConfig) -> list[Item]:
         return items
 
 
-def _lost(config: NodeConfig, items: list[Item]) -> list[int]:
-    state, secret, lost = Path(config.state), Credentials(Path(config.credentials)).secret(), []
-    filed = (item.fact.part for item in items if isinstance(item.fact, Filed))
-    for part in (each for each in filed if each.party == config.name):
-        files = {part_path(state, part.snapshot): part.digest}
-        if isinstance(part, SettledPart):
-            files[settlement_path(state, part.snapshot)] = part.settlement
-        if files != {at: private_digest(secret, read_from_disk(at)) for at in files if at.exists()}:
-            lost.append(part.snapshot)
-    return lost
+def _is_on_disk(config: NodeConfig, part: Part) -> bool:
+    state, secret = Path(config.state), Credentials(Path(config.credentials)).secret()
+    files = {part_path(state, part.snapshot): part.digest}
+    if isinstance(part, SettledPart):
+        files[settlement_path(state, part.snapshot)] = part.settlement
+    return files == {at: private_digest(secret, read_from_disk(at)) for at in files if at.exists()}
 
 
 async def _read_feed(config: NodeConfig, history: History | None = None) -> list[Item]:

@@ -7,10 +7,11 @@ that has stopped unfinished, whose last checkpoint may be the only way past its 
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from pathlib import Path
 from typing import Any, cast
 
+import msgspec
 from msgspec.structs import replace
 
 from splitledger.concurrency import Signal, Waits, first_cause
@@ -24,10 +25,12 @@ from splitledger.hospital.metrics import mend_scores
 from splitledger.hospital.mirror import Mirror
 from splitledger.hospital.papers import SCORES, PaperFiles, key_records
 from splitledger.hospital.snapshots import OwnParts
+from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import CHECKED_AT_START, REWINDS, TABLES, Store, worth_taking_back
 from splitledger.identity.credentials import Credentials
 from splitledger.process import live_in
-from splitledger.storage.files import PartFiles, settlement_path
+from splitledger.protocol.entries import Part, SettledPart, encode
+from splitledger.storage.files import PartFiles, read_from_disk, settlement_path
 from splitledger.storage.mirror import MirrorDisk, MirrorFolder
 from splitledger.storage.ownership import own_records
 from splitledger.storage.records import SqliteRecords, salvage
@@ -113,8 +116,23 @@ async def keep_unfinished(config: NodeConfig, asks: bool = False) -> None:
     mend_history(config)
     await mend_with_mirror(config)
     if asks:
-        await ask_the_log(config)
+        await _take_settlements_in(config, await ask_the_log(config))
         await mend_with_mirror(config)  # as `serve` takes the folder, as it is now, for sound
+
+
+async def _take_settlements_in(config: NodeConfig, filed: Iterable[Part]) -> None:
+    """Only a checkpoint takes one to the mirror, and the last may be from before it was filed."""
+    if not (settled := [part.snapshot for part in filed if isinstance(part, SettledPart)]):
+        return
+    async with records_of(config, Waits()) as records:
+        if not (stored := records.read("checkpoint", 0)):
+            return
+        state = msgspec.msgpack.decode(stored, type=HospitalState)
+        if lacking := (state.parts.keys() & settled) - state.settlements.keys():
+            for snapshot in lacking:
+                path = settlement_path(Path(config.state), snapshot)
+                state.settlements[snapshot] = read_from_disk(path)
+            await records.write([("checkpoint", 0, encode(state))])
 
 
 async def mend_with_mirror(config: NodeConfig, writes: bool = True) -> None:
