@@ -4,7 +4,9 @@ import collections
 import contextlib
 import dataclasses
 import itertools
+import operator
 import threading
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -239,6 +241,21 @@ def test_a_loss_may_not_count_its_calls(where):
         check_network(job_of(build_counting, {"where": where}, {"cut_after": ("0", "1")}))
 
 
+@dataclasses.dataclass(slots=True)
+class Slotted:
+    step: int = 0
+
+
+def stepped(holder):
+    holder.step = getattr(holder, "step", 0) + 1
+    return holder
+
+
+def with_a_default():
+    return lambda calls=[]: calls.append(None) or len(calls)
+
+
+STEP = operator.attrgetter("step")
 # How each kind of count begins, goes up by one, and is read.
 TALLIES = {
     "number": (int, lambda calls: calls + 1, int),
@@ -250,6 +267,13 @@ TALLIES = {
     "deque": (collections.deque, lambda calls: calls.append(None) or calls, len),
     "set": (set, lambda calls: calls.add(len(calls)) or calls, len),
     "dict": (dict, lambda calls: calls.update({len(calls): None}) or calls, len),
+    "new list": (list, lambda calls: [*calls, None], len),
+    "tuple": (tuple, lambda calls: (*calls, None), len),
+    "range": (lambda: iter(range(10**9)), lambda calls: calls, next),
+    "default": (with_a_default, lambda calls: calls, operator.call),
+    "namespace": (types.SimpleNamespace, stepped, STEP),
+    "class": (lambda: type("Settings", (), {}), stepped, STEP),
+    "slots": (Slotted, stepped, STEP),
     "only a log": (list, lambda calls: calls.append(None) or calls, lambda calls: 0),
 }
 
@@ -278,7 +302,7 @@ def build_ever_stronger(setting, role, tally):
 @pytest.mark.parametrize(("role", "views"), [("augment", 1), ("augment", 2), ("loss", 1)])
 def test_a_count_of_calls_is_found_however_it_is_kept(role, views, tally):
     network = {"cut_after": ("0", "1"), "views": views}
-    refusal = pytest.raises(BadInputError, match=f"{role}`? changes `self.calls`")
+    refusal = pytest.raises(BadInputError, match=f"{role}`? changes `self.calls")
     with contextlib.nullcontext() if tally == "only a log" else refusal:
         check_network(job_of(build_ever_stronger, {"role": role, "tally": tally}, network))
 

@@ -1,15 +1,24 @@
 """Finds what a loss or an `augment` remembers from call to call, which no step would save."""
 
+import argparse
 import contextlib
 import dataclasses
 import functools
 import inspect
 import itertools
 import math
+import operator
 import sys
 from collections import deque
 from collections.abc import Callable, Iterator
-from types import FunctionType, MethodType
+from types import (
+    FunctionType,
+    GeneratorType,
+    MemberDescriptorType,
+    MethodType,
+    ModuleType,
+    SimpleNamespace,
+)
 from typing import Any
 
 import numpy as np
@@ -35,6 +44,7 @@ class _Holdings:
     """What a callable can reach now, through attributes, containers, closures and globals."""
 
     def __init__(self, thing: object, note: Callable[[_Numbers], Any]) -> None:
+        self._thing = thing
         self.numbers: dict[str, Any] = {}
         self.histories: dict[str, tuple[_History, int]] = {}
         for name, each in _reached(thing, "", {}):
@@ -45,10 +55,12 @@ class _Holdings:
 
     def used_history(self, earlier: "_Holdings", call: Callable[[], Tensor]) -> str | None:
         """A container that grows is harmless if it is only a log, so a long one is tried."""
-        for name, (history, length) in self.histories.items():
+        for name, (_, length) in self.histories.items():
             if length > earlier.histories.get(name, (None, length))[1]:
-                usual = call()
-                with _prolonged(history):
+                usual = call()  # which may put a new container in its place
+                latest = _Holdings(self._thing, id).histories
+                # It need not be able to compute with made-up keys.
+                with contextlib.suppress(Exception), _prolonged(latest[name][0]):
                     if not is_close(usual, call()):
                         return name
         return None
@@ -128,6 +140,8 @@ def _reached(thing: object, name: str, seen: dict[int, object]) -> Iterator[tupl
     elif id(thing) not in seen and name.count(".") < _DEEPEST:
         seen[id(thing)] = thing
         yield name, thing
+        if isinstance(thing, tuple | Iterator):  # neither can be prolonged
+            yield name, operator.length_hint(thing)
         for key, inner in _held_by(thing).items():
             yield from _reached(inner, f"{name}.{key}", seen)
 
@@ -147,19 +161,29 @@ def _held_by(thing: object) -> dict[Any, object]:
                 found = inspect.getclosurevars(thing)
                 return {
                     **found.nonlocals,
-                    **(found.globals if _is_users(thing) else {}),
+                    **(found.globals if _is_users(thing.__module__) else {}),
                     **vars(thing),
+                    **dict(enumerate(thing.__defaults__ or ())),
+                    **(thing.__kwdefaults__ or {}),
                 }
-        case nn.Module() | Task():
-            own = vars(type(thing)) if _is_users(type(thing)) else {}
-            return {**own, **vars(thing)}
-        case _ if _is_users(type(thing)):
-            return {**vars(type(thing)), **getattr(thing, "__dict__", {})}
+        case GeneratorType():
+            return inspect.getgeneratorlocals(thing)
+        case ModuleType() if _is_users(thing.__name__):  # but not all the code that it imports
+            return {n: e for n, e in vars(thing).items() if isinstance(e, _Numbers | list)}
+        case type():
+            return dict(vars(thing)) if _is_users(thing.__module__) else {}
+        case nn.Module() | Task() | SimpleNamespace() | argparse.Namespace():
+            return _held_by(type(thing)) | vars(thing)
+        case _ if _is_users(type(thing).__module__):
+            own = _held_by(type(thing))
+            slots = (n for n, each in own.items() if isinstance(each, MemberDescriptorType))
+            own |= {name: getattr(thing, name, None) for name in slots}
+            return own | getattr(thing, "__dict__", {})
     return {}
 
 
-def _is_users(code: type | FunctionType) -> bool:
-    package = str(code.__module__).partition(".")[0]
+def _is_users(module: str | None) -> bool:
+    package = str(module).partition(".")[0]
     return package not in {*sys.stdlib_module_names, "numpy", "torch", "splitledger"}
 
 
