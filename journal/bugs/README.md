@@ -89,4 +89,4 @@ Testers left these leads, mostly from reading the code. Each needs a reproductio
 |---|---|
 | Slow and cut links | Detours were not measured under the main job's load. |
 | Overload | The limits of L9, L18 and Q16 break at loads of over 150, and have not been timed again on a quiet machine. |
-| The queue | `jobs` counts a retired hospital as taking part until the job ends. `retry` accepts a job whose hospitals are all retired or have declined. |
+| The queue | `jobs` counts a hospital that is retired from the job `first` as taking part, until that job ends. `retry` accepts a job whose hospitals are all retired or have declined. |

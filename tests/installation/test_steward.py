@@ -350,6 +350,7 @@ def test_a_hospital_that_one_job_has_retired_can_begin_another(lonely: Lonelies,
         assert not node.copy.queue.ready
         await node.hears("trunk-0", Retirements(left.run, (0, 9), (SITE,)))
         assert [job.run for job in node.copy.queue.ready] == [later.run]
+        assert shown.as_json(node.copy, node.copy.job(left.run), {})["hospitals"] == []
         await node.hears("trunk-0", Open(later.run, later.attempt, 1))
         assert [duty.run for duty in site._duties()] == [later.run]
 

@@ -16,7 +16,7 @@ def test_only_its_number_takes_prune_past_a_complete_snapshot_to_a_pending_one(
     monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
 ) -> None:
     async def prune(_: object, number: int, __: bool) -> mock.Mock:
-        status.pruned = snapshots[number].oldest_read
+        status.pruned = max(status.pruned, snapshots[number].oldest_read)
         return status
 
     def says(**options) -> str:
@@ -37,9 +37,12 @@ def test_only_its_number_takes_prune_past_a_complete_snapshot_to_a_pending_one(
     monkeypatch.setattr(orders, "prune", prune)
 
     assert "Pruning to snapshot 0" in says()
-    says(yes=True)
+    assert "Pruned." in says(yes=True)
     again = says(yes=True)
     assert status.pruned == 64
     assert "nothing to prune before snapshot 0" in again and "--snapshot 1" in again
     assert "--snapshot" not in says(snapshot=1, yes=True) + says()
     assert status.pruned == 128
+    status.spared = [80]  # which the absent hospital still needs
+    in_vain = says(yes=True)
+    assert "were spared before" in in_vain and "Nothing more could be pruned" in in_vain

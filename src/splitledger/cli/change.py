@@ -251,8 +251,11 @@ def prune(
             if needs_consent := not (is_asked and folder.is_on_one_machine):
                 wait_s = MIRRORS_PATIENCE_S if is_asked else 0
                 await orders.require_consent_to_prune(operator, number, wait_s)
+            before = status.pruned, status.spared
             status = await orders.prune(operator, number, needs_consent)
-            print(f"Pruned. The oldest version of the trunk is now {status.pruned:,}.")
+            is_as_before = (status.pruned, status.spared) == before
+            done = "Nothing more could be pruned" if is_as_before else "Pruned"
+            print(f"{done}. The oldest version of the trunk is now {status.pruned:,}.")
             if status.spared:
                 print(
                     f"{len(status.spared) * CHECKPOINT_ROUNDS:,} earlier rounds stay, as a "

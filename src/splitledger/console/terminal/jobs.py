@@ -96,7 +96,8 @@ def _sites(job: Queued) -> list[str]:
     is_unsure = job.ended and not (job.ended.known or job.has_final_snapshot)
     later = (site for site in job.job.hospitals if site not in job.job.founding)
     admitted = [site for site in later if is_unsure and job.takes_part(site)]
-    return list(dict.fromkeys([*job.hospitals, *admitted]))
+    staying = (site for site in job.hospitals if job.ended or site not in job.retired)
+    return list(dict.fromkeys([*staying, *admitted]))
 
 
 def _steps(job: Queued, saved: dict[str, int]) -> int:

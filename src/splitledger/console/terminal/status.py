@@ -172,6 +172,8 @@ def describe_pruning(status: Status, number: int) -> Iterator[str]:
     )
     if absent:
         yield f"- The rounds that these hospitals may still need will stay: {', '.join(absent)}."
+    elif status.spared and snapshot.oldest_read <= status.pruned:
+        yield "- Those rounds were spared before. Any that a hospital may still need will stay."
     mirrored = status.mirrored_by_hospital
     if late := snapshot.not_mirrored_by(number, mirrored):
         yield f"- Pruning waits for these hospitals to mirror the snapshot: {', '.join(late)}."
