@@ -11,11 +11,12 @@ from torch.utils.checkpoint import checkpoint
 
 from splitledger import Regression, SplitNetwork, load_model
 from splitledger.config.job import Data, Privacy, require_same_outputs
-from splitledger.config.versions import SECOND
+from splitledger.config.versions import NEWEST, SECOND
 from splitledger.errors import BadInputError
 from splitledger.learning.augmentation import augmented
 from splitledger.learning.network.check import check_network
 from splitledger.learning.network.constants import require_same_constants
+from splitledger.learning.network.parts import Part
 from splitledger.learning.tensors import decode, encode
 from splitledger.learning.trunk import Trunk
 from splitledger.results import export
@@ -81,6 +82,24 @@ class FrozenByForward(nn.BatchNorm2d):
         return nn.functional.batch_norm(maps, *given, training=False)
 
 
+class Assigning(nn.BatchNorm2d):
+    """Makes new tensors of its statistics, as a norm layer that is written by hand may."""
+
+    reads = False
+
+    def forward(self, maps):
+        if not self.training:
+            return super().forward(maps)
+        shift, seen = self.running_mean[:, None, None] * self.reads, maps.detach()
+        self.running_mean = self.running_mean.lerp(seen.mean((0, 2, 3)), self.momentum)
+        self.running_var = self.running_var.lerp(seen.var((0, 2, 3)), self.momentum)
+        return nn.functional.batch_norm(maps, None, None, self.weight, self.bias, True) - shift
+
+
+class AssigningAndReading(Assigning):
+    reads = True
+
+
 class Tied(nn.Sequential):
     def __init__(self, is_disjoint=False):
         super().__init__(nn.Conv2d(4, 4, 1), nn.Conv2d(4, 4, 1))
@@ -124,6 +143,8 @@ LAYERS = {
     "masks by a global": lambda: MaskingItsGradient(in_a_global=True),
     "renormalises": lambda: Renormalising(4),
     "is frozen by forward": lambda: FrozenByForward(4),
+    "assigns": lambda: Assigning(4),
+    "assigns and reads": lambda: AssigningAndReading(4),
     "ties": Tied,
     "splits": lambda: Tied(is_disjoint=True),
     "strides": lambda: Calling(lambda x: x.as_strided(x.shape, (16, 4, 2, 1))),
@@ -196,6 +217,7 @@ def test_a_bottom_keeps_its_attributes_until_its_own_step_goes_back():
     [
         ({"bottom": "masks by a global"}, "Steps in flight would mix theirs up"),
         ({"trunk": "renormalises", "by_hand": True}, "reads its running statistics in training"),
+        ({"trunk": "assigns and reads", "by_hand": True}, "reads its running statistics"),
         ({"trunk": "ties"}, r"`1\.0\.0\.weight` and `1\.0\.1\.weight` share their memory"),
         ({"trunk": "strides"}, "other outputs than plain PyTorch"),
         ({"trunk": "recomputes"}, "backward pass draws random numbers"),
@@ -206,6 +228,20 @@ def test_a_bottom_keeps_its_attributes_until_its_own_step_goes_back():
 def test_what_cannot_be_trained_as_it_was_written_is_refused(options, words):
     with pytest.raises(BadInputError, match=words):
         check_network(job_with(**options))
+
+
+@pytest.mark.parametrize("beside", [nn.Identity, LAYERS["is frozen"]])
+@pytest.mark.parametrize("norm", [nn.BatchNorm2d, Assigning])
+def test_a_pass_measures_statistics_however_a_layer_writes_them(norm, beside):
+    maps = torch.arange(64.0).view(4, 4, 2, 2)
+
+    def measured(versions):
+        part = Part("trunk", nn.Sequential(norm(4), beside()), versions.arithmetic)
+        return part.train(part.initial, maps).statistics["trunk.0.running_mean"]
+
+    torch.testing.assert_close(measured(NEWEST), maps.mean((0, 2, 3)))
+    if beside is nn.Identity:  # a stored job keeps its bits
+        assert measured(SECOND).any() == (norm is not Assigning)
 
 
 def test_a_norm_layer_may_read_statistics_that_it_never_changes():

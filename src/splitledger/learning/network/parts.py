@@ -112,7 +112,9 @@ class Part:
         statistics = {each: weights[each].clone() for each in self.momenta}
         taken = [skip.detach().requires_grad_(skip.requires_grad) for skip in skips]
         _this_pass.calls = calls = collections.Counter[str]()
-        outputs = self._call(weights | trained | statistics, inputs, taken, not self._is_fixed, key)
+        own = weights | trained | statistics
+        outputs = self._call(own, inputs, taken, not self._is_fixed, key)
+        statistics = {each: own[each] for each in statistics}
         again = {
             f"{layer}.{_CALLS}": torch.tensor([float(n)]) for layer, n in calls.items() if n > 1
         }
@@ -176,7 +178,7 @@ class Part:
         training: bool,
         key: tuple[draws.Key, ...] = (),
     ) -> list[Tensor]:
-        """Returns the output, and after it any skips."""
+        """Returns the output, and after it any skips. A step leaves statistics in `weights`."""
         if not self.takes_channels_last:
             inputs = inputs.clone(memory_format=torch.contiguous_format)
         elif self.copies_input or not training:
@@ -189,6 +191,9 @@ class Part:
         chance = self._draws(self.name, *key) if self.keys_draws else contextlib.nullcontext()
         with alone(self.is_users), self._kernels(), chance:
             output = torch.func.functional_call(module, lent, given)
+        if training and not self.trusts_its_trial:  # a layer may have had a copy, or made a new one
+            left = dict(zip(self.initial, lent.values(), strict=True))
+            weights.update((each, left[each].detach()) for each in self.momenta)
         return list(output) if self.has_skips else [output]
 
     def _module_for_a_pass(self, training: bool) -> nn.Module:
