@@ -7,7 +7,8 @@
 **Cause.** Only the model's own names were looked for in the file.
 
 **Fix.** A new job is refused if the file has a further layer inside a module of the bottom or the trunk. An old head, or a
-further buffer, is still passed over.
+further buffer, is still passed over. A later test noticed that a bias was dropped too if its layer was made without one. That is now refused as well.
+A weight that the model only sets to `None` is passed over, as it is more often an unused token than a scale.
 
 **Test.** `tests/learning/test_what_users_mean.py`.
 

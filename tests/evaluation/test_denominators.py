@@ -122,3 +122,24 @@ def test_one_poor_outline_widens_the_interval_downwards_but_not_below_zero() -> 
         ]
 
     assert 0.5 < dice_of(96, 96, 96, 60).low < 0.59 and dice_of(99, 99, 0).low == 0
+
+
+class LikelihoodRatio(Findings):
+    metric = "ratio"
+
+    def measure(self, predictions, labels, findings):
+        called, has = predictions[:, 0] > 0.5, labels[:, 0] == 1
+        with np.errstate(all="ignore"):
+            rates = [called[each].sum() / each.sum() for each in (has, ~has)]
+            return {"it": Measure(float(rates[0] / rates[1]), {})}
+
+
+@pytest.mark.parametrize("alarms", [3, 4, 8])
+def test_a_ratio_has_no_upper_end_if_many_resamples_are_infinite(alarms: int) -> None:
+    sizes = 150, 50, alarms, 200
+    said, labels = np.repeat([0.9, 0.1, 0.9, 0.1], sizes), np.repeat([1.0, 1, 0, 0], sizes)
+    found = results(LikelihoodRatio(), said[:, None], labels[:, None], np.arange(sum(sizes)))
+    value, low, high = found["it"].figures["ratio"]
+    assert value == pytest.approx(0.75 * (200 + alarms) / alarms)
+    # One resample in twenty lacks all of three false alarms.
+    assert (low, high) == (None, None) if alarms == 3 else low < value < high

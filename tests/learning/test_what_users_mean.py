@@ -378,3 +378,13 @@ def test_a_backbone_may_do_without_the_pooler_of_its_checkpoint(tmp_path, extra)
     torch.save(model.state_dict() | {f"{extra}.weight": torch.ones(8, 8)}, path)
     with contextlib.nullcontext() if "pooler" in extra else pytest.raises(BadInputError):
         require_every_layer(model, [bottom, trunk], path)
+
+
+@pytest.mark.parametrize("place", [0, 1])
+def test_a_bias_of_the_checkpoint_is_not_dropped_in_silence(tmp_path, place):
+    layers = [nn.Linear(2, 2), nn.Linear(2, 2)]
+    torch.save(nn.Sequential(*layers).state_dict(), path := tmp_path / "start.pt")
+    layers[place] = nn.Linear(2, 2, bias=False)
+    refusal = pytest.raises(BadInputError, match=r"it has `0\.bias`")
+    with refusal if place == 0 else contextlib.nullcontext():  # as the head may differ
+        require_every_layer(nn.Sequential(*layers), layers[:1], path)

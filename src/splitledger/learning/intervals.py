@@ -60,9 +60,10 @@ def estimate(
         functools.partial(if_measurable, measuring),
     )
     drawn = collections.defaultdict[tuple[str, str], list[float]](list)
+    infinite = collections.defaultdict[tuple[str, str], list[float]](list)
     for rows in _resamples(groups, resamples):
-        for place, value in _measured(key, measuring(rows)).items():
-            drawn[place].append(value)
+        for place, value in _measured(key, measuring(rows), lambda e: not math.isnan(e)).items():
+            (drawn if math.isfinite(value) else infinite)[place].append(value)
 
     def with_interval(finding: str, name: str, value: float | None) -> Estimate:
         if value is None or not math.isfinite(value):
@@ -84,7 +85,11 @@ def estimate(
         if fewest < _FEWEST_TO_VARY and not figure.in_full:
             return Estimate(value)
         tail = 2.5 if figure.in_full else _tail_percent(fewest)  # a threshold is not a mean
-        ends = np.percentile(values, [tail, 100 - tail]).tolist()
+        beyond = infinite[finding, name]  # as a ratio is whose denominator was not drawn
+        if 100 * max(map(beyond.count, (-math.inf, math.inf))) > tail * len(values):
+            return Estimate(value)
+        every = np.clip(values + beyond, min(values), max(values))
+        ends = np.percentile(every, [tail, 100 - tail]).tolist()
         if figure.spread:
             own, theirs = (
                 figure.spread(_of(finding, each)) for each in (_measured(key, whole), drawn)
@@ -118,13 +123,15 @@ def _resamples(groups: Indices, count: int) -> Iterator[Indices]:
         yield np.repeat(np.arange(len(groups)), times[groups])
 
 
-def _measured(key: str, measures: Mapping[str, Measure]) -> dict[tuple[str, str], float]:
+def _measured(
+    key: str, measures: Mapping[str, Measure], counts: Callable[[float], bool] = math.isfinite
+) -> dict[tuple[str, str], float]:
     """Returns the figures that have a value, by finding and name."""
     return {
         (finding, name): value
         for finding, measure in measures.items()
         for name, value in {key: measure.value, **measure.others}.items()
-        if value is not None and math.isfinite(value)
+        if value is not None and counts(value)
     }
 
 

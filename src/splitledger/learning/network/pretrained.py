@@ -42,12 +42,13 @@ def load_weights(model: nn.Module, needed: list[nn.Module], path: Path) -> None:
 
 
 def require_every_layer(model: nn.Module, needed: list[nn.Module], path: Path) -> None:
-    """Refuses a file with further layers inside a module that has only `needed` weights.
+    """Refuses a file with further layers or weights inside a module that has only `needed` weights.
 
     A backbone, which holds all of them, may do without a part such as its `pooler` or its `fc`,
     but not without a numbered layer.
     """
     required = {id(each) for part in needed for each in part.parameters()}
+    inside = {id(each) for part in needed for each in part.modules()}
     modules = dict(model.named_modules(remove_duplicate=False))
     for name in _named_as_in(model, path):
         around = layer = name.rpartition(".")[0]
@@ -61,6 +62,13 @@ def require_every_layer(model: nn.Module, needed: list[nn.Module], path: Path) -
                 f"but the model has no layer `{layer}`. Give a `state_dict` of this model. To "
                 "drop layers on purpose, put `nn.Identity()` in their place, or delete them from "
                 "the file."
+            )
+        is_turned_off = modules[around]._parameters.get(name.rpartition(".")[2], True) is None
+        if layer in modules and is_turned_off and id(modules[layer]) in inside:
+            raise BadInputError(
+                f"{path}, which `network.weights` names, does not fit the model: it has `{name}`, "
+                "but the model's layer was made without that, as with `bias=False`. Make the "
+                "layer as it was trained, or delete that tensor from the file."
             )
 
 
