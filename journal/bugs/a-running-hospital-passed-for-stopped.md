@@ -17,16 +17,15 @@ when the hospital was last heard. A caller with a revoked certificate is on the 
 certificate before it gives the name. So after such a call, every hospital that has shown that port no valid certificate is on the roll.
 
 An independent test of that fix then moved two hospitals' clocks past the end of the servers' certificates. They hung up while they were heard
-steadily, ended every later handshake themselves, and were retired. So any handshake that fails over a certificate now puts the hospitals that last called from that
-address on the roll. If none did, and the caller says that the server's certificate has expired, every hospital is on the roll.
+steadily, ended every later handshake themselves, and were retired. We first recognised such a hospital by the address from which it had last called. The same test then retired
+a hospital whose clock was behind, once the servers had restarted and forgotten the addresses. So after a handshake that shows a wrong clock, every hospital is now on the roll.
 
 We also thought of a farewell message. A killed program sends none, so a killed majority would no longer be retired.
 
 **Cost.** A majority that is killed while its `serve` only calls now and then, as when the ledger is down, counts as silent. A forgotten node with an
 expired certificate keeps the job waiting for an absent hospital that some server has not seen since it started. So does the holder of that
-hospital's revoked key. `retire` ends each of these waits.
+hospital's revoked key. Any caller with a wrong clock, or one that pretends so, keeps the job waiting for every absent hospital. `retire` ends each of these waits.
 
-**What is left.** A hospital whose clock jumps back to before the certificates began is recognised only by its address, so only by a server that has seen it there.
-A proxy that closes healthy connections and then stays down looks like a program that ends.
+**What is left.** A proxy that closes healthy connections and then stays down looks like a program that ends.
 
-**Test.** In `tests/installation/test_roll.py`, the tests of steady keepalives, of a server that hangs up and of a void certificate at either end.
+**Test.** In `tests/installation/test_roll.py`, the tests of steady keepalives, of a server that hangs up, of a void certificate and of a wrong clock.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import datetime
 import errno
 import math
 import os
@@ -10,6 +11,7 @@ from unittest import mock
 import pytest
 
 from splitledger.concurrency import now_s
+from splitledger.identity import authorities
 from splitledger.protocol.messages import Departures, Done
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.sightings import Roll, Sightings, has_stopped
@@ -136,30 +138,28 @@ def test_a_hospital_that_calls_with_a_void_certificate_is_present(tmp_path, monk
         async with alliance.running("trunk-0") as door:
             assert await alliance.takes(off, Done())
             await until(lambda: not door.roll([SITE, off]).present)
-            door._addresses[off] = "another machine"
             assert not await alliance.takes(SITE, Done())
             await until(lambda: door.roll([SITE, off]).present == (SITE,))
 
 
-@pytest.mark.parametrize("has_called", [False, True])
-def test_so_is_one_that_takes_the_servers_certificate_for_expired(
-    tmp_path, monkeypatch, has_called
-):
-    """As it does if its clock has jumped. Only its address then tells which hospital it is."""
+@pytest.mark.parametrize("issued_days_ago", [365, -365])
+def test_nobody_is_absent_while_a_callers_clock_is_wrong(tmp_path, monkeypatch, issued_days_ago):
+    """The caller takes the server's certificate for expired, or for not yet valid."""
     alliance, both = Alliance(tmp_path), (SITE, "hospital-1")
     alliance.own[SITE] = alliance.authorities.issue(SITE, tmp_path / SITE)
+    issued = authorities.utc_now() - datetime.timedelta(days=issued_days_ago)
+    with mock.patch.object(authorities, "utc_now", lambda: issued):
+        void = alliance.authorities.issue("trunk-0", tmp_path / "void", days=1)
     monkeypatch.setattr(doors, "HERE_S", 3600)
 
     @played
     async def _():
         async with alliance.running("trunk-0") as door:
-            assert not has_called or await alliance.takes(SITE, Done())
+            assert await alliance.takes(SITE, Done())
             await until(lambda: not door.roll(both).present)
-            expired = alliance.authorities.issue("trunk-0", tmp_path / "expired", days=-1)
-            door._answering = Tls(expired, is_server=True, label=door._label)
+            door._answering = Tls(void, is_server=True, label=door._label)
             assert not await alliance.takes(SITE, Done())
-            await until(lambda: door.roll(both).present)
-            assert door.roll(both).present == ((SITE,) if has_called else both)
+            await until(lambda: door.roll(both).present == both)
 
 
 def test_every_job_learns_of_a_hospital_that_calls_on_another_wire(tmp_path, monkeypatch):

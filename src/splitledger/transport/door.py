@@ -34,6 +34,8 @@ from splitledger.transport.visits import Visit
 _HEAD_BYTES = 5  # of a TLS record, whose last two are the length of the rest
 _LONGEST_RECORD_BYTES = _HEAD_BYTES + (1 << 14)
 _PEER = struct.Struct("iII")  # its process, user and group
+# In OpenSSL's words. Its alert for a certificate that is not yet valid is "bad certificate".
+_CLOCKS_DIFFER = re.compile("not yet valid|alert (certificate expired|bad certificate)")
 
 
 class Inboxes:
@@ -94,23 +96,22 @@ class Door(TlsNetwork):
         self.is_removed: Callable[[str], bool] = lambda _: False  # the job with that label
         self._visits: set[Visit] = set()
         self._departures = Departures(now_s())
-        self._addresses: dict[str, str] = {}  # from which each hospital last called
-        self._failed_s: dict[str, float] = {}  # when a certificate last kept each caller out
-        # Such a handshake may show no name. These are for any caller's certificate, and for ours.
-        self._expired_s = self._ours_expired_s = -math.inf
+        self._revoked_s: dict[str, float] = {}  # when each caller was last turned away for that
+        # When any handshake last failed for these reasons, after which it shows no name.
+        self._expired_s = self._clocks_differed_s = -math.inf
 
     def roll(self, hospitals: Iterable[str] = ()) -> Roll:
         """A hospital's `serve` keeps dialling the servers, even while it may send no message.
 
         Any of `hospitals` that has shown no valid certificate may be a caller with an expired one.
-        Any at all may be a caller from a new address by whose clock our own has expired.
+        Any at all may be a caller whose clock is far from ours.
         """
         since_s = now_s() - 2 * HERE_S
         present = {visit.hospital for visit in self._visits if not visit.is_over}
         turned_away = self.sightings.turned_away_since(since_s)
-        kept_out = (name for name, at_s in self._failed_s.items() if at_s > since_s)
-        present |= {name for name in (*turned_away, *kept_out) if role_of(name) == "hospital"}
-        if self._ours_expired_s > since_s:
+        revoked = (name for name, at_s in self._revoked_s.items() if at_s > since_s)
+        present |= {name for name in (*turned_away, *revoked) if role_of(name) == "hospital"}
+        if self._clocks_differed_s > since_s:
             present |= {*hospitals}
         elif self._expired_s > since_s:
             present |= {*hospitals} - self.trust.known_to_be_valid()
@@ -123,22 +124,13 @@ class Door(TlsNetwork):
         try:
             await super()._identify(channel, address, job)
         except LinkError as error:
-            self._note_failure(channel, address, str(error))
-            raise
-        if role_of(channel.peer) == "hospital":
-            self._addresses[channel.peer] = address
-
-    def _note_failure(self, channel: TlsChannel, address: str, why: str) -> None:
-        """A wrong clock at either end makes a good certificate seem expired, or not yet valid."""
-        if channel.peer and not self.trust.holds(channel):
-            self._failed_s[channel.peer] = now_s()
-        elif re.search("certificate verify failed|alert .*certificate", why):
-            there = [name for name, at in self._addresses.items() if at == address]
-            self._failed_s |= dict.fromkeys(there, now_s())
-            if "certificate has expired" in why:
+            if channel.peer and not self.trust.holds(channel):
+                self._revoked_s[channel.peer] = now_s()
+            elif "certificate has expired" in str(error):
                 self._expired_s = now_s()
-            elif "alert certificate expired" in why and not there:
-                self._ours_expired_s = now_s()
+            elif job is not None and _CLOCKS_DIFFER.search(str(error)):  # so no mere port scanner
+                self._clocks_differed_s = now_s()
+            raise
 
     async def _answer(self, channel: TlsChannel, handler: Handler) -> None:
         if role_of(channel.peer) != "hospital":
