@@ -14,3 +14,5 @@ took every NaN for a miss.
 mistakes then hit it. Those now spare an only case, and the right predictions decide if they score above 0.
 
 **The test.** `tests/tasks/test_findings_without_cases.py`.
+
+A later test found the same for a finding without any held-out label, if a task's predictions have another shape than its labels. That is fixed too.

@@ -127,6 +127,12 @@ def test_one_poor_outline_widens_the_interval_downwards_but_not_below_zero() -> 
 class LikelihoodRatio(Findings):
     metric = "ratio"
 
+    def __init__(self, scale):
+        self.scale = scale
+
+    def explain(self, figure):
+        return super().explain(figure)._replace(scale=self.scale)
+
     def measure(self, predictions, labels, findings):
         called, has = predictions[:, 0] > 0.5, labels[:, 0] == 1
         with np.errstate(all="ignore"):
@@ -134,11 +140,12 @@ class LikelihoodRatio(Findings):
             return {"it": Measure(float(rates[0] / rates[1]), {})}
 
 
+@pytest.mark.parametrize("scale", [None, "log"])
 @pytest.mark.parametrize("alarms", [3, 4, 8])
-def test_a_ratio_has_no_upper_end_if_many_resamples_are_infinite(alarms: int) -> None:
+def test_a_ratio_has_no_upper_end_if_many_resamples_are_infinite(alarms, scale) -> None:
     sizes = 150, 50, alarms, 200
     said, labels = np.repeat([0.9, 0.1, 0.9, 0.1], sizes), np.repeat([1.0, 1, 0, 0], sizes)
-    found = results(LikelihoodRatio(), said[:, None], labels[:, None], np.arange(sum(sizes)))
+    found = results(LikelihoodRatio(scale), said[:, None], labels[:, None], np.arange(sum(sizes)))
     value, low, high = found["it"].figures["ratio"]
     assert value == pytest.approx(0.75 * (200 + alarms) / alarms)
     # One resample in twenty lacks all of three false alarms.

@@ -52,3 +52,9 @@ class ByRatio(Findings):
 def test_the_place_of_the_only_case_does_not_decide_whether_a_miss_counts(is_youden, place):
     task, given = ByRatio(is_youden), (np.zeros((9, 1)), np.eye(9)[:, [place]], ["a"])
     assert missed(task, task.measure(*given), *given) == {"a": True}
+
+
+def test_nor_can_a_finding_without_labels_whatever_shape_the_predictions_have():
+    measures = {"a": Measure(0.9, {}), "b": Measure(np.nan, {}), "c": Measure(np.nan, {})}
+    labels = np.float32([[1, np.nan, 0], [0, np.nan, 1]])
+    assert missed(Findings(), measures, np.zeros((2, 6)), labels, [*measures]) == {"c": True}

@@ -70,6 +70,9 @@ def estimate(
             return Estimate(None)
         if len(values := drawn[finding, name]) < _LEAST_MEASURABLE * resamples:
             return Estimate(value)
+        beyond = infinite[finding, name]  # as a ratio is whose denominator was not drawn
+        if (unbounded := 100 * max(map(beyond.count, (-math.inf, math.inf))) / resamples) > 2.5:
+            return Estimate(value)
         figure = task.explain(name)
         fewest = patients.behind(finding, name, figure)
         if figure.is_share:
@@ -85,8 +88,7 @@ def estimate(
         if fewest < _FEWEST_TO_VARY and not figure.in_full:
             return Estimate(value)
         tail = 2.5 if figure.in_full else _tail_percent(fewest)  # a threshold is not a mean
-        beyond = infinite[finding, name]  # as a ratio is whose denominator was not drawn
-        if 100 * max(map(beyond.count, (-math.inf, math.inf))) > tail * len(values):
+        if unbounded > tail:
             return Estimate(value)
         every = np.clip(values + beyond, min(values), max(values))
         ends = np.percentile(every, [tail, 100 - tail]).tolist()

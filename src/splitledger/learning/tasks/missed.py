@@ -42,7 +42,7 @@ def missed(
     if task.label_kind == "mask" or predictions.shape != labels.shape:
         # No predictions can be made up. None is what a task gives for too few studies.
         others = _defined(measures).values()
-        absent = _in_no_mask(labels, findings) if task.label_kind == "mask" else ()
+        absent = (_in_no_mask if task.label_kind == "mask" else _unlabelled)(labels, findings)
         blamed = (n for n, value in undefined.items() if value is not None and n not in absent)
         return {name: takes_zero(name, others) for name in blamed}
     right = np.nan_to_num(labels).astype(predictions.dtype)
@@ -90,6 +90,12 @@ def perfect(
         return better(values, default=math.copysign(_BEYOND_ANY, best))
 
     return {name: stand_in(name) for name, each in measures.items() if each.value == best}
+
+
+def _unlabelled(labels: Floats, findings: Sequence[str]) -> list[str]:
+    if labels.shape[1:2] != (len(findings),):
+        return []
+    return [name for n, name in enumerate(findings) if np.isnan(labels[:, n]).all()]
 
 
 def _in_no_mask(labels: Floats, findings: Sequence[str]) -> list[str]:
