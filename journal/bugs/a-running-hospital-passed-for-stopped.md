@@ -20,6 +20,10 @@ An independent test of that fix then moved two hospitals' clocks past the end of
 steadily, ended every later handshake themselves, and were retired. We first recognised such a hospital by the address from which it had last called. The same test then retired
 a hospital whose clock was behind, once the servers had restarted and forgotten the addresses. So after a handshake that shows a wrong clock, every hospital is now on the roll.
 
+Another independent test cut two of three hospitals off, and let the link return for under a second now and then. One of them was still retired in one of two runs.
+A hospital that connects in such a moment stays on the roll for 30 s, and counted as a witness that the link works, which makes the other a minority.
+Only a hospital that is asking for news, or that has stored its final part, is now a witness. `tests/simulation/test_retiring.py` shows that.
+
 We also thought of a farewell message. A killed program sends none, so a killed majority would no longer be retired.
 
 **Cost.** A majority that is killed while its `serve` only calls now and then, as when the ledger is down, counts as silent. A forgotten node with an

@@ -140,6 +140,16 @@ def test_a_hospital_whose_program_runs_is_not_retired_though_it_asks_for_nothing
         assert list(alliance.oracle.replay.retired) == ["hospital-1"]
 
 
+def test_a_hospital_that_only_a_dead_connection_keeps_on_the_roll_is_no_witness(monkeypatch):
+    """The uplink has returned for a moment, in which only that hospital has connected."""
+    monkeypatch.setattr(Attendance, "roll", Roll(present=("hospital-1",)))
+    with running(640, 3_200_000, 3_200_000) as alliance:
+        run_for(alliance, 3)
+        with cut(alliance, alliance.hospitals[1:], alliance.servers):
+            run_for(alliance, 2 * RETIRE_AFTER_S)
+            assert not alliance.oracle.replay.retired
+
+
 def test_a_finished_hospital_that_has_fallen_silent_too_is_no_witness(monkeypatch) -> None:
     monkeypatch.setattr(Attendance, "roll", Roll(present=("hospital-0", "hospital-1")))
     with running(640, 32) as alliance:

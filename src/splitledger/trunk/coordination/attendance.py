@@ -112,7 +112,7 @@ class Attendance:
                 took_s, seen, self._seen = now_s() - before_s, self._seen, set()
                 could_see = took_s <= 2 * LOOK_S + HERE_S and is_watching()
                 running, self._present = seen | self._present, set()
-                blamed = self._surely_absent(running)
+                blamed = self._surely_absent(seen, running)
                 counts = could_see and not self._state.paused and blamed is not None
                 watched_s = watched_s + took_s if counts else 0.0
                 absent = [name for name in self._state.awaited_hospitals() if name not in seen]
@@ -143,13 +143,14 @@ class Attendance:
         if before := self.absences:
             self.absences = {name: of for name, of in before.items() if name not in hospitals}
 
-    def _surely_absent(self, running: set[str]) -> list[str] | None:
+    def _surely_absent(self, seen: set[str], running: set[str]) -> list[str] | None:
         """Returns the hospitals against which the time counts, or None if nothing can be told."""
         state, hospitals = self._state, self._state.batches_by_hospital()
         filed = state.snapshots[-1].parts if state.is_trained else {}
         # One that has filed its final part may have gone home, unless it has fallen silent too.
         gone_home = {name for name in filed if self._has_ended(name) is not False}
-        witnesses = hospitals.keys() & (running | gone_home)
+        # A roll keeps a hospital long after its link has failed, so that alone makes no witness.
+        witnesses = hospitals.keys() & (seen | gone_home | running.intersection(filed))
         if all(hospitals[name].left for name in witnesses):
             return None
         absent = [name for name in state.awaited_hospitals() if name not in running]
