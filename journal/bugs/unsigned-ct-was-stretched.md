@@ -20,6 +20,8 @@ that very window. This second rule was tried only on made-up volumes.
 
 An independent test then found that it refused real brain MRI from one scanner. It now also asks for a peak: 28% of the body within 100 HU. Three real CT pictures had
 38% to 57%, and six real MRI had 9% to 23%. `test_mri_of_one_scanner_is_not_taken_for_ct` shows it.
+That missed CT with 100 HU of noise, so the peak may also lie among the means of four neighbours. Those CT pictures with that much noise then had 28% to 62%,
+and four of the MRI had 24% at most. `test_noise_does_not_hide_ct` shows it. Still noisier CT in an unknown unit is not recognised.
 
 **Tests.** `test_ct_without_negative_values_needs_a_window` and `test_ct_in_any_one_unit_needs_a_window` in `tests/scans/test_doubtful_pictures.py`.
 

@@ -211,6 +211,13 @@ def test_mri_of_one_scanner_is_not_taken_for_ct():
     assert hidden_ct.levels_of(real.pixel_array / 4095).may_be_scaled_ct
 
 
+@pytest.mark.parametrize("noise", [30, 100])
+def test_noise_does_not_hide_ct(noise):
+    units = np.repeat([-1000, -850, -100, 45, 400, 1100], [6000, 2000, 3000, 3500, 600, 20])
+    units = units + np.random.default_rng(0).normal(0, noise, units.shape)
+    assert hidden_ct.levels_of((units + 1024) / 4095).may_be_scaled_ct
+
+
 @pytest.mark.parametrize(
     "convert",
     [lambda units, _: units.clip(-1000, 1000) / 1000, lambda units, n: (units + 1100) * (n + 3)],

@@ -16,7 +16,8 @@ _OFFSETS = 1024, 32768  # that tools add to Hounsfield units, to store them with
 _AIR_HU, _SOME_BONE_HU, _HARD_BONE_HU = -1000, 300, 700
 _LEAST_AIR = 0.01  # of all pixels
 _SAME_LEVEL = 0.15  # of the way from air to tissue, as a body may be mostly fat or mostly muscle
-_LEAST_PEAK = 0.28  # of a body, within 100 HU. Real CT had 0.38 or more, and MRI 0.23 at most.
+_LEAST_PEAK = 0.28  # of a body, within 100 HU. Real CT had 0.38 or more, and MRI 0.24 at most.
+_NEIGHBOURS = 4
 _OTHER_RANGE = 1.2  # times as wide
 
 
@@ -31,7 +32,8 @@ class Levels(NamedTuple):
 
 
 def levels_of(values: NDArray[Any]) -> Levels:
-    sample = values.ravel("K")[:: values.size // PIXELS_LOOKED_AT | 1].astype(np.float64)
+    flat, apart = values.ravel("K"), values.size // PIXELS_LOOKED_AT | 1
+    sample = flat[::apart].astype(np.float64)
     darkest, brightest = float(values.min()), float(values.max())
     is_brain = _share(sample, 10, 50) > 0.8 * _share(sample, 0, np.inf) and brightest > 100
     is_shifted = (is_brain and _share(sample, -np.inf, 0) > _LEAST_AIR) or any(
@@ -42,8 +44,12 @@ def levels_of(values: NDArray[Any]) -> Levels:
         return Levels(darkest, darkest, brightest - darkest, is_shifted, False)
     air, tissue = float(np.median(sample[~is_dense])), float(np.median(sample[is_dense]))
     unit = (air - tissue) / _AIR_HU
-    units = (sample - tissue) / unit
-    is_scaled = brightest > tissue + _HARD_BONE_HU * unit and _is_a_body(units) and _has_peak(units)
+    # The noise of a low dose widens a peak, but averages out among neighbours.
+    places = np.arange(0, flat.size, apart)[:, None] + np.arange(_NEIGHBOURS)
+    calm = flat.take(places, mode="clip").mean(1, dtype=np.float64)
+    both = [(each - tissue) / unit for each in (sample, calm)]
+    is_scaled = brightest > tissue + _HARD_BONE_HU * unit and _is_a_body(both[0])
+    is_scaled = is_scaled and any(map(_has_peak, both))
     return Levels(air, tissue, brightest - darkest, is_shifted, is_scaled)
 
 
