@@ -89,5 +89,6 @@ Testers left these leads, mostly from reading the code. Each needs a reproductio
 |---|---|
 | Slow and cut links | Detours were not measured under the main job's load. |
 | Dropout | With batches of one study, a frozen bottom and no `augment`, a study gets the same dropout mask in the trunk in every epoch. |
+| Divergence | A job whose heads turn non-finite in its last steps is shown as finished, `predict` blames missing statistics, and `[start]` accepts it. This was seen once, by hand. |
 | Overload | The limits of L9, L18 and Q16 break at loads of over 150, and have not been timed again on a quiet machine. |
 | The queue | `jobs` counts a hospital that is retired from the job `first` as taking part, until that job ends. `retry` accepts a job whose hospitals are all retired or have declined. |
