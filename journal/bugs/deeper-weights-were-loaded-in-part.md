@@ -8,7 +8,7 @@
 
 **Fix.** A new job is refused if the file has a further layer inside a module of the bottom or the trunk. An old head, or a
 further buffer, is still passed over. A later test noticed that a bias was dropped too if its layer was made without one. That is now refused as well.
-A weight that the model only sets to `None` is passed over, as it is more often an unused token than a scale.
+So is any weight that a layer has set to `None`, even an unused token. A layer that keeps no trace of it, as `LSTM(bias=False)` does, is not noticed.
 
 **Test.** `tests/learning/test_what_users_mean.py`.
 

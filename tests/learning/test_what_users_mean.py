@@ -380,11 +380,22 @@ def test_a_backbone_may_do_without_the_pooler_of_its_checkpoint(tmp_path, extra)
         require_every_layer(model, [bottom, trunk], path)
 
 
+@pytest.mark.parametrize("is_registered", [True, False])
 @pytest.mark.parametrize("place", [0, 1])
-def test_a_bias_of_the_checkpoint_is_not_dropped_in_silence(tmp_path, place):
+def test_a_bias_of_the_checkpoint_is_not_dropped_in_silence(tmp_path, place, is_registered):
     layers = [nn.Linear(2, 2), nn.Linear(2, 2)]
     torch.save(nn.Sequential(*layers).state_dict(), path := tmp_path / "start.pt")
     layers[place] = nn.Linear(2, 2, bias=False)
+    if not is_registered:  # as a layer of a user's own may do
+        del layers[place].bias
+        layers[place].bias = None
     refusal = pytest.raises(BadInputError, match=r"it has `0\.bias`")
     with refusal if place == 0 else contextlib.nullcontext():  # as the head may differ
         require_every_layer(nn.Sequential(*layers), layers[:1], path)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It looks like a buffer.")
+def test_nor_is_a_bias_of_which_the_layer_keeps_no_trace(tmp_path):
+    torch.save(nn.LSTM(2, 2).state_dict(), path := tmp_path / "start.pt")
+    with pytest.raises(BadInputError):
+        require_every_layer(model := nn.LSTM(2, 2, bias=False), [model], path)

@@ -211,7 +211,10 @@ def test_mri_of_one_scanner_is_not_taken_for_ct():
     assert hidden_ct.levels_of(real.pixel_array / 4095).may_be_scaled_ct
 
 
-@pytest.mark.parametrize("noise", [30, 100])
+TOO_NOISY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like MRI.")
+
+
+@pytest.mark.parametrize("noise", [30, 100, pytest.param(200, marks=TOO_NOISY)])
 def test_noise_does_not_hide_ct(noise):
     units = np.repeat([-1000, -850, -100, 45, 400, 1100], [6000, 2000, 3000, 3500, 600, 20])
     units = units + np.random.default_rng(0).normal(0, noise, units.shape)

@@ -63,8 +63,9 @@ def require_every_layer(model: nn.Module, needed: list[nn.Module], path: Path) -
                 "drop layers on purpose, put `nn.Identity()` in their place, or delete them from "
                 "the file."
             )
-        is_turned_off = modules[around]._parameters.get(name.rpartition(".")[2], True) is None
-        if layer in modules and is_turned_off and id(modules[layer]) in inside:
+        holder, leaf = modules[around], name.rpartition(".")[2]
+        is_turned_off = getattr(holder, leaf, True) is None and leaf not in holder._buffers
+        if layer == around and is_turned_off and id(holder) in inside:
             raise BadInputError(
                 f"{path}, which `network.weights` names, does not fit the model: it has `{name}`, "
                 "but the model's layer was made without that, as with `bias=False`. Make the "
