@@ -90,5 +90,8 @@ Testers left these leads, mostly from reading the code. Each needs a reproductio
 | Slow and cut links | Detours were not measured under the main job's load. |
 | Dropout | With batches of one study, a frozen bottom and no `augment`, a study gets the same dropout mask in the trunk in every epoch. |
 | Divergence | A job whose heads turn non-finite in its last steps is shown as finished, `predict` blames missing statistics, and `[start]` accepts it. This was seen once, by hand. |
+| Consent | A command on one job's folder may take its `proxy` from a stranger's node file that names other credentials. `approve` waits without a limit for a mirror that hangs. |
+| Stops | A `stop` that is interrupted before it reaches the queue is not repeated after a restore. A job that was waiting, and not paused, at the backup may train past a lost `stop`. |
+| Tables | With `Findings`, a wrapper that reads an `ImageFolder`'s `samples` itself gets no check of its class numbers. `describe` cannot know a job's task, so it counts a doubtful table of findings as one of classes, with a warning, although `run` refuses it. |
 | Overload | The limits of L9, L18 and Q16 break at loads of over 150, and have not been timed again on a quiet machine. |
 | The queue | `jobs` counts a hospital that is retired from the job `first` as taking part, until that job ends. `retry` accepts a job whose hospitals are all retired or have declined. |

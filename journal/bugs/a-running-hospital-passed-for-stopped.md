@@ -33,3 +33,6 @@ hospital's revoked key. Any caller with a wrong clock, or one that pretends so, 
 **What is left.** A proxy that closes healthy connections and then stays down looks like a program that ends.
 
 **Test.** In `tests/installation/test_roll.py`, the tests of steady keepalives, of a server that hangs up, of a void certificate and of a wrong clock.
+
+A last test renewed a certificate for a shorter time than the earlier one had left. The earlier one then spoke for the hospital, which was retired as the new one expired.
+Only the certificate that it showed last counts now: see `test_only_the_certificate_that_a_hospital_showed_last_speaks_for_it`.

@@ -19,6 +19,7 @@ from splitledger.storage.roll import read_roll, write_roll
 from splitledger.transport import door as doors
 from splitledger.transport import visits
 from splitledger.transport.tls import Tls
+from splitledger.transport.trust import Trust
 from tests.alliance.test_revoking import Alliance
 from tests.installation.lonely import SITE, played
 from tests.installation.test_mended_nodes import until
@@ -140,6 +141,14 @@ def test_a_hospital_that_calls_with_a_void_certificate_is_present(tmp_path, monk
             await until(lambda: not door.roll([SITE, off]).present)
             assert not await alliance.takes(SITE, Done())
             await until(lambda: door.roll([SITE, off]).present == (SITE,))
+
+
+def test_only_the_certificate_that_a_hospital_showed_last_speaks_for_it(tmp_path):
+    trust = Trust(Alliance(tmp_path).own["trunk-0"])
+    for serial, has_expired in enumerate([False, True]):
+        (shown := mock.Mock(serial=serial, has_expired=has_expired)).name = SITE
+        trust.admit(mock.Mock(), shown)
+        assert (SITE in trust.known_to_be_valid()) != has_expired
 
 
 @pytest.mark.parametrize("issued_days_ago", [365, -365])

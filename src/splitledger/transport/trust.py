@@ -28,6 +28,7 @@ class Trust:
         self._path = credentials.certificate
         self._own = Certificate.read(self._path)
         self._peers = weakref.WeakKeyDictionary[TlsChannel, Certificate]()
+        self._last_shown: dict[str, Certificate] = {}  # by each peer
         self._rejected: dict[str, str] = {}  # why each server did not take our certificate,
         self._unreached: dict[str, str] = {}  # or was not reached, since any last answered
         self._answered_s = self._rejected_s = -math.inf
@@ -36,6 +37,7 @@ class Trust:
     def admit(self, channel: TlsChannel, shown: Certificate) -> bool:
         """Notes the certificate that a new connection's peer has shown. Returns `holds`."""
         self._peers[channel] = self.revocations.shown[shown.serial] = shown
+        self._last_shown[shown.name] = shown
         return self.holds(channel)
 
     def holds(self, channel: TlsChannel) -> bool:
@@ -43,8 +45,8 @@ class Trust:
         return self._is_valid(self._peers[channel])
 
     def known_to_be_valid(self) -> set[str]:
-        """Returns the peers that have shown this process a certificate which still holds."""
-        return {each.name for each in self.revocations.shown.values() if self._is_valid(each)}
+        """Returns the peers whose last certificate, of those shown to this process, holds."""
+        return {name for name, shown in self._last_shown.items() if self._is_valid(shown)}
 
     def _is_valid(self, shown: Certificate) -> bool:
         return not (self.revocations.include(shown) or shown.has_expired)
