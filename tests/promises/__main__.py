@@ -47,7 +47,7 @@ from tests.promises import (
 from tests.promises.enrolment import Enrolled
 from tests.promises.judge import cause, judge
 from tests.promises.rig import Launcher, Rig, Stuck, enclosed
-from tests.stored.releases import COMMITS
+from tests.stored.releases import EARLIER
 
 LONGEST_S = 1800  # of one scenario. It only ends a checker that hangs, and judges no promise.
 CORES = 2  # for each of the scenarios that are played at once
@@ -104,7 +104,7 @@ SCENARIOS = {
 SCENARIOS |= {
     f"{name}-{release}": functools.partial(play, release=release)
     for name, play in (("upgrade", upgrades.upgrade), ("upgrade-queue", upgrades.upgrade_queue))
-    for release in COMMITS
+    for release in EARLIER
 }
 RIGS = dict.fromkeys(["launcher", "scores"], Launcher)
 RIGS |= dict.fromkeys(["refusals", "restore", "mistakes", "guides"], Enrolled)

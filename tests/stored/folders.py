@@ -125,9 +125,13 @@ class Asker:
         _, *rows = csv.reader(self.run("held-out", folder, *options).stdout.splitlines())
         return sorted(Path(row[0]).name for row in rows)
 
-    def predict(self, folder: str, *options: str) -> dict[str, list[float]]:
+    def predict(self, folder: str, *options: str) -> dict[str, list[float | str]]:
+        """A row may name its likeliest class."""
         _, *rows = csv.reader(self.run("predict", folder, "new", *options).stdout.splitlines())
-        return {Path(file).name: [*map(float, scores)] for file, *scores in rows}
+        return {
+            Path(file).name: [each if each.isalpha() else float(each) for each in cells]
+            for file, *cells in rows
+        }
 
     def export(self, folder: str, *options: str) -> dict[str, str]:
         """Returns the digest of each tensor of the exported weights."""

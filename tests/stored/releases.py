@@ -5,9 +5,12 @@ import sys
 import tempfile
 from pathlib import Path
 
+from splitledger.protocol.release import VERSION
 from tests.repository import ROOT
 
-COMMITS = {"0.2.0": "90df1a59", "0.3.0": "3f33f931"}  # of each release whose folders must open
+# Of each release whose folders must open.
+COMMITS = {"0.2.0": "90df1a59", "0.3.0": "3f33f931", "0.4.0": "56f6a00e"}
+EARLIER = [release for release in COMMITS if release != VERSION]  # from which one can upgrade
 
 
 def install(commit: str, folder: Path) -> Path:

@@ -18,8 +18,8 @@ from tests.clusters import wait_until
 from tests.repository import ROOT
 from tests.stored import projects
 from tests.stored.alliances import MEMBERS, NODES, SERVERS, Alliance
-from tests.stored.folders import SITES, Asker, each_release
-from tests.stored.releases import COMMITS, install, program_in
+from tests.stored.folders import SITES, Asker
+from tests.stored.releases import COMMITS, EARLIER, install, program_in
 
 RETIRE_AFTER_S = 10
 ENDLESS = "epochs = 100000"
@@ -33,7 +33,7 @@ def earlier(tmp_path: Path, release: str) -> list[str]:
     return program_in(install(COMMITS[release], tmp_path / release))
 
 
-@each_release
+@pytest.mark.parametrize("release", EARLIER)
 def test_an_alliance_goes_from_an_earlier_release_to_this_one(
     tmp_path: Path, earlier: list[str]
 ) -> None:
