@@ -75,6 +75,13 @@ Nor did they under those seven faults, of 5 s each, in a sixteenth of the main j
 | 3f33f931 | 99.5, 93.2 and 111.7 | 12, 15 and 14 | 0.799, 0.800 and 0.798 | 3.4, 4.1 and 2.8 s |
 | 42b96839 | 103.7, 86.9 and 112.4 | 11, 13 and 69 | 0.800, 0.800 and 0.801 | 2.8, 3.4 and 3.1 s |
 
+The code of release 0.4.0 is as quick as 0.3.0, with the first command above on 32 cores of a virtual Zen 3. The host was busy during the first three runs.
+
+| Commit | Saved steps a second, over the whole job | Processor time of a step |
+|---|---|---|
+| 3f33f931 | 78.0, 89.7 and 113.1 | 226, 206 and 195 ms |
+| 56f6a00e | 79.2, 104.4 and 109.4 | 229, 200 and 196 ms |
+
 ## What they cost in formats and availability
 
 Release 0.2.0 has protocol 14 and folder format 5. A run or a kit in an earlier format is refused, and left untouched.
@@ -92,6 +99,6 @@ Testers left these leads, mostly from reading the code. Each needs a reproductio
 | Divergence | A job whose heads turn non-finite in its last steps is shown as finished, `predict` blames missing statistics, and `[start]` accepts it. This was seen once, by hand. |
 | Consent | A command on one job's folder may take its `proxy` from a stranger's node file that names other credentials. `approve` waits without a limit for a mirror that hangs. |
 | Stops | A `stop` that is interrupted before it reaches the queue is not repeated after a restore. A job that was waiting, and not paused, at the backup may train past a lost `stop`. |
-| Tables | With `Findings`, a wrapper that reads an `ImageFolder`'s `samples` itself gets no check of its class numbers. `describe` cannot know a job's task, so it counts a doubtful table of findings as one of classes, with a warning, although `run` refuses it. |
+| Tables | With `Findings`, a wrapper that reads an `ImageFolder`'s `samples` itself gets no check of its class numbers. |
 | Overload | The limits of L9, L18 and Q16 break at loads of over 150, and have not been timed again on a quiet machine. |
 | The queue | `jobs` counts a hospital that is retired from the job `first` as taking part, until that job ends. `retry` accepts a job whose hospitals are all retired or have declined. |

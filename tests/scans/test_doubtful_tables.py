@@ -441,15 +441,16 @@ def test_a_loss_that_cannot_take_a_missing_label_does_not_fail_a_protected_node(
     assert BottomAndHead.held_out(site, [results]).loss == pytest.approx(np.log(2))
 
 
-def test_a_table_of_classes_is_described_although_its_task_is_not_known(home, caplog):
-    rows = (f"{n},{WANTED.findings[n % 2]},{['male', 'female'][n % 3 > 0]}" for n in range(24))
-    scans = scans_of(home, "\n".join(["file,dx,sex", *rows]), findings_column="dx")
-    plain = Job(studies=(20,), data=PROTECTED.data)
-    own = replace(plain, network=replace(plain.network, build="unread:build"))
-    assert describing.describe(own, NAME, scans, False)["findings"]["mass"]["positives"] == 12
-    assert "read as one of classes" in caplog.text
-    with pytest.raises(BadInputError, match="seems to say"):
-        describing.describe(plain, NAME, scans, False)
+@pytest.mark.parametrize(("heading", "words"), [("sex", ["male", "female"]), ("result", "01")])
+def test_describe_never_guesses_that_a_doubtful_table_is_one_of_classes(home, heading, words):
+    rows = (f"{n},{WANTED.findings[n % 2]},{words[n % 3 > 0]}" for n in range(24))
+    scans = scans_of(home, "\n".join([f"file,dx,{heading}", *rows]), findings_column="dx")
+    job = Job(studies=(20,), data=PROTECTED.data)
+    job = replace(job, network=replace(job.network, build="unread:build"))
+    with pytest.raises(BadInputError, match=rf"other_columns = \[.{heading}.\]"):
+        describing.describe(job, NAME, scans, False)
+    told = describing.describe(job, NAME, replace(scans, other_columns=(heading,)), False)
+    assert told["findings"]["mass"]["positives"] == 12
 
 
 def test_a_protected_job_is_approved_without_a_case_but_not_with_a_strange_name(home):

@@ -4,7 +4,6 @@ So none of the job's code runs, and no scan is decoded: only that code knows the
 of the network's input.
 """
 
-import logging
 from collections import Counter
 from collections.abc import Iterator
 from typing import Any
@@ -12,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from splitledger.config.job import Job
-from splitledger.config.network import STAND_IN, range_of
+from splitledger.config.network import range_of
 from splitledger.config.scans import Scans
 from splitledger.data import patients, sources, variables
 from splitledger.data.own_studies import require_understood, some_of
@@ -21,13 +20,10 @@ from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
 from splitledger.learning.packing import Packing, packing_of
 from splitledger.learning.studies import Floats
-from splitledger.learning.tasks.classes import Classes
 from splitledger.learning.tasks.findings import Findings, counted
 from splitledger.learning.tasks.regression import Regression
 from splitledger.learning.tasks.task import Task
 from splitledger.results.evaluation import tables
-
-log = logging.getLogger(__name__)
 
 _ANY_NUMBERS = Regression(-1e37, 1e37)
 _ANY_SHAPE = (1, 1, 1)
@@ -42,7 +38,7 @@ def describe(job: Job, name: str, scans: Scans | None, are_numbers: bool) -> dic
         )
     scans, task = scans.of(name), _ANY_NUMBERS if are_numbers else Findings()
     wanted = _wanted(job, task)
-    origin, studies, problems, names, unchosen_rows, doubts, _ = _listed(job, scans, wanted)
+    origin, studies, problems, names, unchosen_rows, doubts, _ = sources.list_folder(scans, wanted)
     names.check(origin)
     problems, by_patient = [*problems, *doubts], Counter[bytes | None]()
     for study in studies:
@@ -76,7 +72,7 @@ def require_labels_understood(job: Job, name: str, scans: Scans | None) -> None:
     refusals = []
     for task in Findings(), _ANY_NUMBERS:
         try:
-            listing = _listed(job, scans.of(name), _wanted(job, task))
+            listing = sources.list_folder(scans.of(name), _wanted(job, task))
         except (BadInputError, OSError):
             continue  # no label has caused that, so the node may refuse it
         try:
@@ -86,20 +82,6 @@ def require_labels_understood(job: Job, name: str, scans: Scans | None) -> None:
             refusals.append(refusal)
     if refusals:
         raise refusals[0]
-
-
-def _listed(job: Job, scans: Scans, wanted: Wanted) -> sources.Listing:
-    """Only the job's code knows its task. A table of classes may be in doubt as one of findings."""
-    try:
-        return sources.list_folder(scans, wanted)
-    except BadInputError as doubt:
-        if job.network.build == STAND_IN or not isinstance(wanted.task, Findings):
-            raise
-        listing = sources.list_folder(scans, wanted._replace(task=Classes()))
-        if len(wanted.findings) < 2 or listing.problems:
-            raise
-        log.warning("The table is read as one of classes. For any other task: %s", doubt)
-        return listing
 
 
 def _wanted(job: Job, task: Task) -> Wanted:
