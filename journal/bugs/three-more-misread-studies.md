@@ -8,5 +8,5 @@
 | With `findings = ["normal", "covid"]`, an `ImageFolder` swapped the two classes. | It numbers its classes by the alphabet. | A new job refuses a `Dataset` whose `class_to_idx` contradicts the job. We do not renumber, as a subclass may have done so already. |
 | `predict --out scores.csv` wrote into the `Dataset`'s folder, and left the old file. | The `Dataset`'s function called `os.chdir`. | That code keeps a working folder of its own, which holds only while it runs. |
 
-**The tests.** `test_a_study_that_is_unread_lacks_no_finding_whatever_else_its_cell_names`, `test_classes_that_a_dataset_numbers_otherwise_than_the_job_are_refused` and
+**The tests.** `test_an_unread_study_lacks_no_finding_unless_another_reader_may_have_read_it`, `test_classes_that_a_dataset_numbers_otherwise_than_the_job_are_refused` and
 `test_a_dataset_changes_only_its_own_working_folder`.

@@ -314,7 +314,7 @@ def test_a_row_that_nobody_has_read_does_not_pass_for_a_final_one(home, status, 
 
 
 @pytest.mark.parametrize(("remark", "effusion"), [("Report pending", NAN), ("not read", 0)])
-def test_a_study_that_is_unread_lacks_no_finding_whatever_else_its_cell_names(
+def test_an_unread_study_lacks_no_finding_unless_another_reader_may_have_read_it(
     home, remark, effusion
 ):
     table = f"file,findings\n0,Pacemaker|{remark}\n1,{remark}|Mass\n2,Effusion"
