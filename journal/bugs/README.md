@@ -82,9 +82,14 @@ The code of release 0.4.0 is as quick as 0.3.0, with the first command above on 
 | 3f33f931 | 78.0, 89.7 and 113.1 | 226, 206 and 195 ms |
 | 56f6a00e | 79.2, 104.4 and 109.4 | 229, 200 and 196 ms |
 
+We also ran the whole main job once on 56f6a00e, with seed 4713 and nine faults, on a virtual machine with 32 cores and AVX-512 that had other work.
+The coordinator, the ledger's leader and a hospital were killed. A hospital, a server and a member were wiped. One server was paused and one was cut off, and
+at last every node was killed. The job saved 100,000 steps and refused 173 in 900 s, with a mean held-out AUROC of 0.905. The longest gap at a healthy hospital
+was 8.9 s. `verify` passed, and `replay` was identical at every party. The release, c7274107, differs from that commit only in `results/describing.py`.
+
 ## What they cost in formats and availability
 
-Release 0.2.0 has protocol 14 and folder format 5. A run or a kit in an earlier format is refused, and left untouched.
+[CONTRIBUTING.md](../../CONTRIBUTING.md#versions-and-formats) has each release's wire and folder format. A run or a kit from before 0.2.0 is refused, and left untouched.
 Many fixes make a command or a node refuse or wait where it used to guess. Each bug's file says so under "Cost".
 
 ## Suspected, and not yet reproduced
