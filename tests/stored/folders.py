@@ -79,8 +79,21 @@ def assert_includes(now: Any, then: Any, place: str = "the answer") -> None:
 
 
 def learned(exported: dict[str, str]) -> dict[str, str]:
-    """Leaves out the running statistics, which change even in a job whose parts are frozen."""
-    return {key: bits for key, bits in exported.items() if key.endswith(("weight", "bias"))}
+    """Leaves out what a job settles anew, even if its parts are frozen.
+
+    Those are the running statistics, and the offsets that an export adds to the last bias.
+    `heads_in` has that bias without them.
+    """
+    names = {key for key in exported if key.endswith(("weight", "bias"))} - {"head.bias"}
+    return {key: exported[key] for key in names}
+
+
+def heads_in(folder: Path, site: str) -> set[tuple[bytes, bytes]]:
+    """Returns the head's weight and bias in each of a hospital's parts of a job's snapshots."""
+    parts = map(safetensors.numpy.load_file, folder.glob(f"nodes/{site}/snapshots/*.safetensors"))
+    heads = {(part["head.weight"].tobytes(), part["head.bias"].tobytes()) for part in parts}
+    assert heads
+    return heads
 
 
 @dataclass(frozen=True)

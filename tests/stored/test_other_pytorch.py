@@ -19,7 +19,7 @@ from splitledger.results.model import require_usable
 from tests.clusters import SPLITLEDGER
 from tests.stored import projects
 from tests.stored.alliances import serving
-from tests.stored.folders import SITES, Asker, assert_includes, learned, unpack
+from tests.stored.folders import SITES, Asker, assert_includes, heads_in, learned, unpack
 
 
 @pytest.fixture
@@ -42,6 +42,7 @@ def test_a_run_is_exported_and_continued_but_not_replayed(asker: Asker) -> None:
     (asker.home / "next.toml").write_text(job)
     asker.run("run", "next.toml", "--dir", "next")
     assert_includes(asker.export("next", *site), learned(exported))
+    assert heads_in(asker.home / "next", SITES[0]) <= heads_in(asker.home / "run", SITES[0])
 
 
 def test_a_job_of_an_alliance_is_exported_and_continued(asker: Asker) -> None:
@@ -57,6 +58,7 @@ def test_a_job_of_an_alliance_is_exported_and_continued(asker: Asker) -> None:
         alliance.submit("fourth", projects.job(*projects.FROZEN, '[start]\nrun = "third"'))
         alliance.until("fourth", "finished")
         assert_includes(asker.whole_model(fourth, "alliance/jobs/fourth", site), learned(exported))
+        assert heads_in(asker.home / fourth, site) <= heads_in(asker.home / third, site)
 
 
 @pytest.mark.parametrize("draws", [False, True])

@@ -5,7 +5,15 @@ from pathlib import Path
 from tests.clusters import wait_until
 from tests.stored import projects
 from tests.stored.alliances import SERVERS, Alliance, serving
-from tests.stored.folders import SITES, Asker, assert_includes, each_release, learned, unpack
+from tests.stored.folders import (
+    SITES,
+    Asker,
+    assert_includes,
+    each_release,
+    heads_in,
+    learned,
+    unpack,
+)
 
 
 @each_release
@@ -62,4 +70,5 @@ def test_a_new_job_starts_from_the_end_of_the_chain(tmp_path: Path, release: str
         third, fourth = (f"machines/{site}/jobs/{name}" for name in ("third", "fourth"))
         earlier = then[f"whole-model {third} alliance/jobs/third {site}"]
         assert_includes(asker.whole_model(fourth, "alliance/jobs/fourth", site), learned(earlier))
+        assert heads_in(tmp_path / fourth, site) <= heads_in(tmp_path / third, site)
         assert {*asker.held_out(fourth)} <= {*then[f"held-out {third}"]}

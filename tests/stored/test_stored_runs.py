@@ -13,6 +13,7 @@ from tests.stored.folders import (
     asked,
     assert_includes,
     each_release,
+    heads_in,
     learned,
     unpack,
 )
@@ -66,6 +67,7 @@ def test_a_new_run_starts_from_its_weights(tmp_path: Path, release: str, name: s
 
     earlier = then[f"export run --hospital {SITES[0]}"]
     assert_includes(asker.export("next", "--hospital", SITES[0]), learned(earlier))
+    assert heads_in(tmp_path / "next", SITES[0]) <= heads_in(tmp_path / "run", SITES[0])
     for words, held_out in then.items():
         if words.startswith("held-out"):  # it trained on all the others
             assert {*asker.held_out("next", *words.split()[2:])} <= {*held_out}
