@@ -644,3 +644,53 @@ has a check, and eleven on speed and procedure, which no test holds.
 - That play also gave `retry` while the job was still running, which does nothing, and the job then failed (L4, P4, Q5). It now waits for the failure.
 
 The table of weaker promises above lacks L20, whose exception has grown from memory for one step to memory for one or two.
+
+## The check of release 0.4.0, with seed 2039
+
+A model that wrote none of the code played **all 47 scenarios on c7274107, each once. C1 broke in `refusals`, by an error, and nothing else broke.**
+The tree of `src/` is e6e4543152fe291adbaab893d9a886abee867f76. The scenarios checked 173 of the 294 rows, with 56,993 saved steps, 844 refused steps and 1,626 commands.
+There were 321 faults, not counting the copying of disks or the stalls of `stall-*`. Every forgery was caught, and every scenario has a verdict.
+
+The check took 24 minutes on 32 cores of a virtual Zen 5, from a checkout that nobody changed. To save time, we did not play it in the order of `make promises`:
+
+- The eight timed scenarios came first, four at a time, each on eight cores of its own. They took 7.5 minutes, at loads of 10 to 33.
+  For the first 4.5 minutes, the last tests of the test suite still ran beside them. So the computer was not overloaded, but it was not idle either.
+- The other 39 followed, sixteen at a time. They took 16.5 minutes, at loads of up to 278. The longest was `partitions`, with 904 s.
+
+| Verdict | Scenarios |
+|---|---|
+| **C1 broke, by an error.** | `refusals` |
+| Nothing broke, with the gaps timed. | `lost-zone`, `side-by-side`, `slow-nodes`, `partial-cuts`, `standby`, `stall-one-step`, `stall-two-steps`, `stall-several` |
+| Nothing broke. | `partitions`, `restore`, `guides`, `cancels`, `revoked-keys`, `queue`, `new-servers`, `newcomers`, `giving-way`, `long-link`, `faults`, `prune`, `prune-to-fit`, `shared`, `two-members`, `late-zones`, `no-ledger`, `recover-jobs`, `one-model`, `absences`, `flipped-bit`, `recover`, `full-disks`, `replaced-member`, `scores`, `mistakes`, `old-consent`, `old-queue`, `old-queues`, `launcher`, `stale-job`, `prune-by-hand`, `lost-part`, `no-consent`, `upgrade-0.2.0`, `upgrade-0.3.0`, `upgrade-queue-0.2.0`, `upgrade-queue-0.3.0` |
+
+**C1 in `refusals` is a bug of the product.** A hospital tightened its policy while it trained with stripes. It stopped with the right message, and
+[then logged four tracebacks](bugs/a-stricter-policy-left-tracebacks.md), because nothing reads the error of a lane's listener. The rows on what leaves a hospital held, and both jobs
+finished. The bug is open, and we did not play the scenario again.
+
+| Fault | Limit | Worst | Load |
+|---|---|---|---|
+| A hospital is paused or slow (L1) | 5 s | 1.2 s | 18 |
+| Three hospitals of four turn slow (L20) | 2 s more | no more | 22 |
+| A slow server or member, or a thin link (L9) | 5 s | 3.6 s, with a thin link at a server | 28 |
+| A partial cut (L17) | 5 s | 4.6 s, with a cut between two members | 19 |
+| The speed during a partial cut or beside a slow server (L18) | 80% | 95% | 28 |
+| Another job stalls, crashes, ends or begins (Q16) | 2 s more | 0.8 s more | 22 |
+| The coordinator is lost (L10) | 10 s | 4.2 s | 20 |
+| A zone is destroyed (Z3) | 10 s | 2.6 s | 23 |
+
+L17 held by only 0.4 s, and its worst gap was 3.3 s on 827c5ced. We have not found out why it was longer. The seven rows that broke on 553e8cae all held in
+the scenarios that had broken them, and so did L4 and P5 in `faults` and `prune-by-hand`. The code and the seed are different, so that does not explain the earlier failures.
+
+### Tests that have changed since 9a5a2c41
+
+We read the changes to existing tests, and did not run those tests. None eases a limit, a seed or a fault. These demand less than before:
+
+| Test or row | What has changed | Verdict |
+|---|---|---|
+| L7, and `test_retiring.py` | A silent majority is no longer retired where zones are named. | Sound, as zones may share a gateway and retiring is final. It is a known issue. |
+| Q14 | A later job may begin once one trunk server runs `serve`. | The row now says what the guide and the code do. |
+| `test_doubtful_tables.py` | A cell with `not read` and one of the job's findings now lacks the other findings, where they were unknown. | **Less strict.** The product takes that remark for a second reader's. The guide did not say so, and now does. |
+| tests/stored, in a change after c7274107 | A job with `[start]` is compared by its head's bias without the offsets, and no longer by the exported bias. | Sound, as each job fits its own offsets. Those tests no longer check the new job's exported bias. |
+
+Each known issue has a test that is expected to fail, or is marked with †. Two of them name a second case for which we found no such test: a memory budget under 128 MiB,
+and a stopped majority after the coordinator's machine has failed.

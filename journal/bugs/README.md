@@ -105,5 +105,4 @@ Testers left these leads, mostly from reading the code. Each needs a reproductio
 | Consent | A command on one job's folder may take its `proxy` from a stranger's node file that names other credentials. `approve` waits without a limit for a mirror that hangs. |
 | Stops | A `stop` that is interrupted before it reaches the queue is not repeated after a restore. A job that was waiting, and not paused, at the backup may train past a lost `stop`. |
 | Tables | With `Findings`, a wrapper that reads an `ImageFolder`'s `samples` itself gets no check of its class numbers. |
-| Overload | The limits of L9, L18 and Q16 break at loads of over 150, and have not been timed again on a quiet machine. |
 | The queue | `jobs` counts a hospital that is retired from the job `first` as taking part, until that job ends. `retry` accepts a job whose hospitals are all retired or have declined. |

@@ -86,7 +86,7 @@ The journal, the docs and the tests of release 0.3.0 already knew or suspected t
 | A running hospital is retired | [Fixed](a-running-hospital-was-retired-as-absent.md) |
 | A thin link at the leader | [Fixed](a-thin-link-at-the-leader.md) |
 | Thin links at servers | [Open](a-thin-zone-was-found-late.md), with three causes fixed |
-| Limits of time broke under overload | [Broke again](../promises.md) under overload, and not timed on a quiet machine |
+| Limits of time broke under overload | They broke again under overload, and [all held](../promises.md) in 0.4.0 at loads of up to 33 on 32 cores |
 | A proxy that queues | [Fixed](a-proxy-that-queues.md) |
 | Slow hospitals add up with one or two steps | [Open](slow-hospitals-add-up-at-servers-of-one-room.md) |
 | They add up with nine steps | [Fixed](slow-downloads-crowd-out-the-workspaces.md) |
