@@ -12,4 +12,4 @@ the gate's `AgainstPolicyError`. A listener is forgotten as soon as it ends, so 
 
 **Why it is open.** It was found in the last check of the release, and no fix has been tried. A listener should hand any error to the steps that await its stripes.
 
-**Test.** There is none yet. We saw the fault once, and did not play the scenario again. It needs a change of policy just as a step opens its lanes.
+**Test.** `tests/hospital/test_refused_lanes.py`, which is expected to fail. On real nodes we saw the fault once, and did not play the scenario again. It needs a change of policy just as a step opens its lanes.
