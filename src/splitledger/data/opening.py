@@ -12,7 +12,7 @@ from splitledger.collector import few_full_collections
 from splitledger.config.folder import OPERATOR, STARTING_WEIGHTS, RunFolder
 from splitledger.config.job import Job
 from splitledger.config.scans import Scans, Window
-from splitledger.config.versions import NEWEST
+from splitledger.config.versions import SECOND
 from splitledger.data import medmnist, sides, synthetic
 from splitledger.data.sides import Past, Sides
 from splitledger.errors import BadInputError
@@ -173,7 +173,7 @@ def open_unchanged(
         raise BadInputError(fingerprint.listed(heading, fingerprint.changes))
     if fingerprint and trained and trained.digest != fingerprint.digest:
         fingerprint.require_as_trained(trained.saved, trained.stamps)
-    if fingerprint and is_for_scores and job.versions.arithmetic < NEWEST.arithmetic:
+    if fingerprint and is_for_scores and job.versions.arithmetic <= SECOND.arithmetic:
         fingerprint.own.read_held_out_anew()
         return fingerprint.guarding(fingerprint.own.studies())
     return studies

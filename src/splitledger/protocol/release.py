@@ -9,10 +9,10 @@ All of an alliance's jobs use the same certificates and ports. So a connection's
 
 from typing import cast
 
-VERSION = "0.4.0"
+VERSION = "0.5.0"
 # Of `VERSION`. A node tells these, as no text may leave a hospital.
 NUMBERS = cast(tuple[int, int, int], tuple(map(int, VERSION.split(".")[:3])))
-WIRE = 16  # raised with every change to a message, and with every new kind of entry or notice
+WIRE = 17  # raised with every change to a message, and with every new kind of entry or notice
 RELEASE = f"splitledger {VERSION} (wire {WIRE})"
 WIRE_LABEL = f"splitledger with wire {WIRE}"
 QUEUE = "queue"  # in place of a job, on the connections that tell which jobs there are
