@@ -27,9 +27,9 @@ from splitledger.identity import authorities, revocations
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
-from splitledger.installation.contacts import Contacts
-from splitledger.installation.copy import Copy
-from splitledger.installation.folders import lay_out
+from splitledger.jobs.contacts import Contacts
+from splitledger.jobs.folders import lay_out
+from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.operations.operator import Operator
 from splitledger.protocol.entries import (
     Drain,
@@ -245,7 +245,7 @@ def test_the_kits_from_which_machines_are_replaced_get_the_revocation(tmp_path: 
 def test_so_do_they_if_the_command_names_a_later_jobs_folder(tmp_path: Path) -> None:
     with Kits(tmp_path, "studies = [64]", "trunk_servers = 2") as kits:
         kits.provision("--trial")
-    copy = Copy(RunFolder(kits.root).node_file("operator"))
+    copy = QueueReplica(RunFolder(kits.root).node_file("operator"))
     plan = Plan(copy.config.run, "second", "studies = [64]", "stand-in", {}, copy.config.servers)
     lay_out(copy, Queued(plan.run, plan.job, plan))
     splitledger("certificate", "revoke", kits.root / "jobs/second", "hospital-0", status=1)
@@ -422,7 +422,7 @@ def test_a_second_signature_does_not_make_the_newest_certificate_an_older_one(tm
     other = encode_dss_signature(r, order - s)
     body = newest.der[4 : -len(signature) - 3] + bytes([3, len(other) + 1, 0]) + other
     twin = b"\x30\x82" + len(body).to_bytes(2) + body
-    copy = Copy(folder.node_file("operator"))
+    copy = QueueReplica(folder.node_file("operator"))
     said = Serving(copy.config.run, 1, bytes(16), (), False, bytes(16))
     asyncio.run(extend(folder, copy, signed(said, twin, read_key(own.key))))
     assert copy.queue.servings and not commands._also_doomed(folder, "hospital-0", issuers, True)

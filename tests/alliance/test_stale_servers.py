@@ -18,7 +18,7 @@ from splitledger.config.job import Job, Start
 from splitledger.config.zones import NO_ZONES
 from splitledger.errors import FatalError
 from splitledger.hospital.state import HospitalState
-from splitledger.installation import offers
+from splitledger.jobs import offers
 from splitledger.operations import orders
 from splitledger.operations.operator import Operator
 from splitledger.process import dying_with_us

@@ -30,9 +30,9 @@ from splitledger.hospital.boundary import Boundary, Parcel
 from splitledger.hospital.origins import Origin
 from splitledger.hospital.rewinding import rewind
 from splitledger.identity.new_kits import RISKS_IN_SCANS, require_as_provisioned
-from splitledger.installation import commands, consent
-from splitledger.installation.copy import Copy
-from splitledger.installation.folders import folder_of, lay_out, policy_of
+from splitledger.jobs import commands, consent
+from splitledger.jobs.folders import folder_of, lay_out, policy_of
+from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.learning.network.building import BuiltNetwork
 from splitledger.learning.network.origin import is_bottom_known
 from splitledger.learning.network.user_code import code_digest
@@ -65,7 +65,7 @@ class Site:
     def __init__(self, real: Kits, home: Path) -> None:
         self.kit = RunFolder(shutil.copytree(real.kit(SITE), home / "kit"))
         self.sets(WILLING)
-        self.copy = Copy(self.kit.node_file(SITE))
+        self.copy = QueueReplica(self.kit.node_file(SITE))
         self.first = self.copy.queue.first
 
     def sets(self, policy: Policy | None) -> None:
@@ -351,7 +351,7 @@ def test_a_new_total_stops_the_first_job_if_another_has_taken_its_share(tmp_path
     lines = "studies = [4]", "trunk_servers = 2", "batch_size = 2", "epochs = 9000"
     with Kits(tmp_path, *lines, SAFE) as kits:
         kits.provision("--trial")
-        copy = Copy(RunFolder(kits.kit(SITE)).node_file(SITE))
+        copy = QueueReplica(RunFolder(kits.kit(SITE)).node_file(SITE))
         plan = Plan(copy.config.run, "later", f"studies = [8]\n{SAFE}", "stand-in", {}, {})
         copy.answers.add(consent.answer(copy, Queued(plan.run, plan.job, plan), "approved"), plan)
         copy.answers.store()
@@ -445,7 +445,7 @@ def test_a_job_stays_spent_if_the_hospitals_answers_are_lost_too(site: Site) -> 
     record = gate.Gate(config, config.own_job()).guarding(mock.AsyncMock(), Waits())
     asyncio.run(record.note(mock.Mock(kind="FeatureGradient")))
     shutil.rmtree(site.kit.queue.parent)
-    copy = Copy(site.copy.node_file)
+    copy = QueueReplica(site.copy.node_file)
     later = [each for each in consent.approved_jobs(copy) if not each.is_first]
     assert consent.spent(copy, later) == {consent.ALL_LABELS: 1}
     assert consent.may_have_run(copy, later[0]) and not copy.find(job.run)  # so it is no approval

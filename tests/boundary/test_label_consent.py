@@ -19,8 +19,8 @@ from splitledger.console.terminal.jobs import in_full
 from splitledger.errors import BadInputError
 from splitledger.hospital.label_consent import label_refusal, note_asked, require_whole_protection
 from splitledger.hospital.rewinding import rewind
-from splitledger.installation import consent
-from splitledger.installation.copy import Copy
+from splitledger.jobs import consent
+from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.learning.studies import Census
 from splitledger.protocol.notices import Offer, Plan
 from splitledger.protocol.ports import HistoryLine
@@ -101,7 +101,7 @@ def test_a_history_that_follows_the_question_is_no_consent(kit: RunFolder, epsil
 @pytest.mark.parametrize("claim", ["", "versions = {rules = 1, arithmetic = 1}"])
 def test_an_offer_is_refused_until_the_policy_accepts_it(real: Kits, kit: RunFolder, claim) -> None:
     has_trained(kit)  # in the first job, which must not count for another
-    copy = Copy(kit.node_file(SITE))
+    copy = QueueReplica(kit.node_file(SITE))
     plan = Plan(copy.config.run, "next", f"studies = [64]\n{claim}", "stand-in", {}, {})
     offer = Offer(plan.run, copy.queue.next_attempt, plan)
     asyncio.run(extend(home := RunFolder(real.root), copy, signed_by(home, "operator", offer)))

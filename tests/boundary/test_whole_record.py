@@ -14,7 +14,7 @@ from splitledger.concurrency import Waits
 from splitledger.hospital.egress import EgressFile, anchor_path, read_record
 from splitledger.hospital.gauges import write_metrics
 from splitledger.hospital.history_file import HistoryFile
-from splitledger.installation.folders import folder_of, lay_out
+from splitledger.jobs.folders import folder_of, lay_out
 from splitledger.protocol.ports import Departure
 from tests.boundary.test_gate import SAFE, SITE, real, site  # noqa: F401
 from tests.clusters import splitledger

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from splitledger.concurrency import Waits, race
-from splitledger.installation import keeping
+from splitledger.jobs import keeping
 from splitledger.protocol.entries import TRUNK, Part, encode
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import Blob, digest

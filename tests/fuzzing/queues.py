@@ -23,9 +23,9 @@ from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import read_key
-from splitledger.installation import code, consent
-from splitledger.installation.copy import Copy
-from splitledger.installation.folders import lay_out
+from splitledger.jobs import code, consent
+from splitledger.jobs.folders import lay_out
+from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.protocol import notices as said
 from splitledger.protocol.alliance import Record
 from splitledger.protocol.entries import encode
@@ -73,7 +73,7 @@ class Thefts:
     async def play(self, count: int) -> None:
         for _ in range(count // _NOTICES):
             kit = RunFolder(self._folder / (name := self._chance.choice([*self._own])))
-            copy = Copy(kit.node_file(name))
+            copy = QueueReplica(kit.node_file(name))
             end = said.Close(self._first, 0, "", (_SITE,), has_final_snapshot=True)
             self._say(copy, said.Imported(self._first), end)
             _read(copy, self._offer(copy, waiting := self._plan("waiting")))
@@ -81,16 +81,16 @@ class Thefts:
             _use(copy)
             self._say(copy, said.Revoke(self._first, self._lists.core, self._lists.edge))
             await copy.save()
-            _use(copy := Copy(kit.node_file(name)))
+            _use(copy := QueueReplica(kit.node_file(name)))
             assert [job.ended for job in copy.queue.closed if job.is_first] == [end]
             assert set(copy.servers) <= {*_SERVERS, _THIEVES["trunk"]}
             self._run_another(copy)
             shutil.rmtree(kit.root / "jobs")
 
-    def _say(self, copy: Copy, *statements: Statement) -> None:
+    def _say(self, copy: QueueReplica, *statements: Statement) -> None:
         _read(copy, (encode(self._signed(each, "trunk-0")) for each in statements))
 
-    def _run_another(self, copy: Copy) -> None:
+    def _run_another(self, copy: QueueReplica) -> None:
         self._say(copy, *(said.Close(job.run, job.turn, "broken") for job in copy.queue.open))
         _read(copy, self._offer(copy, plan := self._plan("another")))
         self._say(copy, said.Open(plan.run, copy.job(plan.run).attempt, 1))
@@ -99,7 +99,7 @@ class Thefts:
     def _plan(self, name: str) -> Plan:
         return Plan(self._first, name, _JOB_FILE, "stand-in", {}, _SERVERS)
 
-    def _offer(self, copy: Copy, plan: Plan) -> Iterator[bytes]:
+    def _offer(self, copy: QueueReplica, plan: Plan) -> Iterator[bytes]:
         is_site = copy.config.name == _SITE
         seal = copy.answers.seal(plan.run, plan, "approved") if is_site else bytes(16)
         offer = self._signed(said.Offer(plan.run, copy.queue.next_attempt, plan), OPERATOR)
@@ -166,12 +166,12 @@ def _examples(run: str, count: int) -> Iterator[tuple[str, Statement]]:
     yield "trunk", said.Close(run, count, "", (_SITE,), True, (_SITE,), number)
 
 
-def _read(copy: Copy, notices: Iterable[bytes]) -> None:
+def _read(copy: QueueReplica, notices: Iterable[bytes]) -> None:
     for content in filter(None, notices):
         copy.take(copy.count, [Record(1 + copy.count, content)])
 
 
-def _use(copy: Copy) -> None:
+def _use(copy: QueueReplica) -> None:
     """As `serve` and `splitledger jobs` do."""
     queue = copy.queue
     copy.survive_a_loss(copy.servers)

@@ -25,7 +25,7 @@ from splitledger.hospital.rewinding import rewind
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import REWINDS, REWOUND, STARTS, TABLES, Store
 from splitledger.identity.credentials import Credentials
-from splitledger.installation import code, models
+from splitledger.jobs import code, models
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Filed, SettledPart, encode
 from splitledger.protocol.messages import Item

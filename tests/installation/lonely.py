@@ -19,11 +19,11 @@ from splitledger.config.node import NodeConfig
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
-from splitledger.installation import commands, consent, duties
-from splitledger.installation.contacts import Contacts
-from splitledger.installation.copy import Copy
-from splitledger.installation.desk import Desk
-from splitledger.installation.site import Site
+from splitledger.jobs import commands, consent, duties
+from splitledger.jobs.contacts import Contacts
+from splitledger.jobs.queue_api import QueueApi
+from splitledger.jobs.queue_replica import QueueReplica
+from splitledger.jobs.site import Site
 from splitledger.operations.provision import provision
 from splitledger.protocol.alliance import Record
 from splitledger.protocol.entries import encode
@@ -68,12 +68,12 @@ def signed_by(alliance: RunFolder, author: str, statement: Statement) -> Notice:
     return signed(statement, Certificate.read(who.certificate).der, read_key(who.key))
 
 
-def _read(alliance: RunFolder, copy: Copy, *notices: Notice) -> None:
+def _read(alliance: RunFolder, copy: QueueReplica, *notices: Notice) -> None:
     for notice in signed_by(alliance, "trunk-0", Imported(copy.config.run)), *notices:
         copy.take(copy.count, [Record(10 * (1 + copy.count), encode(notice))])
 
 
-async def extend(alliance: RunFolder, copy: Copy, *notices: Notice) -> None:
+async def extend(alliance: RunFolder, copy: QueueReplica, *notices: Notice) -> None:
     """Has the copy read the notices, as if they had come next in the ledger."""
     _read(alliance, copy, *notices)
     await copy.save()
@@ -84,7 +84,7 @@ class Lonely:
         self._alliance = alliance
         original = alliance if name == OPERATOR else alliance.kit(name)
         kit = RunFolder(shutil.copytree(original.root, home / name))
-        self.copy = copy = Copy(kit.node_file(name))
+        self.copy = copy = QueueReplica(kit.node_file(name))
         self.first, self.state = copy.config.run, make_folder(Path(copy.config.state))
         self.contacts = Contacts(copy, copy.config.queue_egress_path)
         self.contacts.with_each = mock.AsyncMock(return_value=[])
@@ -164,12 +164,12 @@ def node(lonely: Lonelies, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> L
     node = lonely(SITE)
     own = read_toml(path := node.copy.node_file, NodeConfig)
     write_toml(path, replace(own, mirror=str(make_folder(tmp_path / "share"))))
-    node.copy = Copy(path)
+    node.copy = QueueReplica(path)
     return node
 
 
-class Desks:
-    """The four servers' real desks, which every `Contacts` reaches without a network."""
+class Apis:
+    """The four servers' real APIs, which every `Contacts` reaches without a network."""
 
     def __init__(self, alliance: RunFolder, lonely: Lonelies) -> None:
         self.down: set[str] = set()
@@ -179,11 +179,11 @@ class Desks:
         asyncio.run(self._start())
 
     async def _start(self) -> None:
-        self.desks = {name: self.desk_of(name) for name in SERVERS}
+        self.apis = {name: self.api_of(name) for name in SERVERS}
         await self.append()
 
     async def append(self, *notices: Notice) -> None:
-        """All read them at once, as a ledger has one order, and these desks call it current."""
+        """All read them at once, as a ledger has one order, and these APIs call it current."""
         copies = [self.nodes[name].copy for name in self.nodes.keys() - self.cut_off - self.lying]
         for copy in copies:
             _read(self._alliance, copy, *notices)
@@ -195,8 +195,8 @@ class Desks:
         names = self.nodes.keys() - self.cut_off - self.lying
         return [await story(self.nodes[name]) for name in names].pop()
 
-    def desk_of(self, server: str) -> Desk:
-        """Returns the desk of a server that has just started."""
+    def api_of(self, server: str) -> QueueApi:
+        """Returns the API of a server that has just started."""
 
         async def read_to_the_end() -> bool:
             return server not in self.cut_off
@@ -208,34 +208,36 @@ class Desks:
                 await self.append(notice)
             return server not in self.cut_off
 
-        scribe = mock.Mock(position=0, stored_to=0, read_to_the_end=read_to_the_end, submit=submit)
-        desk = Desk(copy := self.nodes[server].copy, scribe, Waits(), bool)
-        desk.withdrawals.read()
-        return desk
+        follower = mock.Mock(
+            position=0, stored_to=0, read_to_the_end=read_to_the_end, submit=submit
+        )
+        api = QueueApi(copy := self.nodes[server].copy, follower, Waits(), bool)
+        api.withdrawals.read()
+        return api
 
     @contextlib.asynccontextmanager
     async def opened(
-        self, caller: Copy, server: str, opening: Any, *_: object
+        self, caller: QueueReplica, server: str, opening: Any, *_: object
     ) -> AsyncIterator[object]:
         if server in self.down:
             raise LinkError(f"{server} is down")
-        desk, channel = self.desks[server], mock.AsyncMock(peer=caller.config.name)
+        api, channel = self.apis[server], mock.AsyncMock(peer=caller.config.name)
         channel.peer_serial = caller.serial.to_bytes(20)
         if isinstance(opening, AskQueue):
-            await desk._tell(channel, opening)
+            await api._tell(channel, opening)
             news, payload = channel.send.call_args.args
             channel.receive.return_value, channel.receive_payload.return_value = news, payload
         else:
-            await desk._take(channel, opening)
+            await api._take(channel, opening)
         yield channel
 
 
 @pytest.fixture
-def desks(alliance: RunFolder, lonely: Lonelies, monkeypatch: pytest.MonkeyPatch) -> Desks:
-    desks = Desks(alliance, lonely)
-    monkeypatch.setattr(Contacts, "opened", lambda own, *words: desks.opened(own._copy, *words))
+def apis(alliance: RunFolder, lonely: Lonelies, monkeypatch: pytest.MonkeyPatch) -> Apis:
+    apis = Apis(alliance, lonely)
+    monkeypatch.setattr(Contacts, "opened", lambda own, *words: apis.opened(own._copy, *words))
     monkeypatch.setattr(commands, "QUEUE_PATIENCE_S", 0)
-    return desks
+    return apis
 
 
 def played(story: Callable[[], Coroutine[Any, Any, None]]) -> None:

@@ -10,8 +10,8 @@ import pytest
 from splitledger.cli import change
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.errors import BadInputError
-from splitledger.installation import commands
-from splitledger.installation.contacts import Contacts
+from splitledger.jobs import commands
+from splitledger.jobs.contacts import Contacts
 from splitledger.operations import orders
 from splitledger.operations.operator import Operator
 from splitledger.protocol.messages import Propose

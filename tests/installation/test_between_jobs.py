@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from splitledger.cli import operate
 from splitledger.config.folder import OPERATOR
 from splitledger.console.terminal.status import describe
-from splitledger.installation import commands
-from splitledger.installation.server import Server
+from splitledger.jobs import commands
+from splitledger.jobs.server import Server
 from splitledger.operations.operator import Operator
 from splitledger.protocol.generations import Generation
 from splitledger.protocol.messages import Inspect, Status
@@ -19,10 +19,10 @@ from splitledger.protocol.ports import LinkError
 from splitledger.protocol.roster import Place, Roster
 from splitledger.transport.network import TlsNetwork
 from tests.alliance.test_revoking import Alliance
-from tests.installation.lonely import SITE, alliance, desks, lonely, played
+from tests.installation.lonely import SITE, alliance, apis, lonely, played
 from tests.installation.test_server import server_of
 
-__all__ = ["alliance", "desks", "lonely"]  # fixtures
+__all__ = ["alliance", "apis", "lonely"]  # fixtures
 
 CLOSED = Status(
     position=0,
@@ -41,7 +41,7 @@ def test_status_knows_the_releases_of_the_nodes_that_call_serve(
     async def of_serve():
         server = server_of(node := lonely("trunk-0"))
         node.contacts.network.sightings.note(SITE, (9, 8, 7), 0)
-        return await server._desk._status(Inspect())
+        return await server._api._status(Inspect())
 
     surveys = [{"trunk-0": each} for each in (CLOSED, asyncio.run(of_serve()))]
     monkeypatch.setattr(Operator, "survey", mock.AsyncMock(side_effect=surveys))
@@ -68,12 +68,12 @@ def test_a_server_that_still_reads_the_log_is_not_said_to_run_the_job(alliance, 
     assert ("other servers run it" in "".join(describe(alliance, statuses, None))) == is_ready
 
 
-def test_a_jobs_folder_follows_the_servers_at_any_command_on_the_queue(lonely, desks):
+def test_a_jobs_folder_follows_the_servers_at_any_command_on_the_queue(lonely, apis):
     @played
     async def _():
-        job, copy = await desks.all(lambda node: node.hears_of_an_offer()), lonely(OPERATOR).copy
+        job, copy = await apis.all(lambda node: node.hears_of_an_offer()), lonely(OPERATOR).copy
         await commands.look(copy)
         async with commands.up_to_date(copy) as contacts:  # as `drain` does
-            await desks.all(lambda node: node.hears_it_end(job.run))
+            await apis.all(lambda node: node.hears_it_end(job.run))
             await contacts.compare_with_all()
         assert "trunk-3" in copy.kit.later_job(job.name).node(OPERATOR).servers

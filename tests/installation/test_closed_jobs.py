@@ -11,7 +11,7 @@ import pytest
 from splitledger.concurrency import Waits, race
 from splitledger.config.timing import PLACE_S, REFILL_TURN_S
 from splitledger.errors import FatalError
-from splitledger.installation import duties, steward, wishes
+from splitledger.jobs import duties, lifecycle, reopen_requests
 from splitledger.protocol.generations import Generation
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.steps import Blob, digest
@@ -30,7 +30,7 @@ __all__ = ["alliance", "lonely"]  # fixtures
 @pytest.fixture
 def clock(monkeypatch):
     clock = mock.Mock(now_s=0)
-    for module in wishes, duties:
+    for module in reopen_requests, duties:
         monkeypatch.setattr(module, "now_s", lambda: clock.now_s)
     return clock
 
@@ -39,7 +39,7 @@ def clock(monkeypatch):
 @pytest.mark.parametrize("starting_s", [1, 10, 100])
 @pytest.mark.parametrize("working_s", [1, 200])
 def test_every_wish_is_fulfilled_however_long_each_takes(clock, callers, starting_s, working_s):
-    asked, ages = wishes.Wishes(), {}
+    asked, ages = reopen_requests.ReopenRequests(), {}
     wanted = {f"job-{n}": caller for n, caller in enumerate(callers.split())}
     while wanted and clock.now_s < 10_000:
         clock.now_s += 1
@@ -50,14 +50,14 @@ def test_every_wish_is_fulfilled_however_long_each_takes(clock, callers, startin
                 del wanted[run], ages[run]
                 asked.forget(run)
         granted = asked.granted({*wanted})
-        assert len(granted) <= wishes.PLACES
+        assert len(granted) <= reopen_requests.PLACES
         assert all(age >= starting_s for run, age in ages.items() if run not in granted)
         ages = {run: ages.get(run, 0) + 1 for run in granted}
     assert not wanted
 
 
 def test_no_caller_can_keep_others_from_a_closed_job(clock):
-    asked, runs, granted = wishes.Wishes(), {f"job-{n}" for n in range(50)}, set()
+    asked, runs, granted = reopen_requests.ReopenRequests(), {f"job-{n}" for n in range(50)}, set()
     while "wanted" not in granted:
         clock.now_s += 1
         for run in sorted(runs - granted):
@@ -108,8 +108,8 @@ def test_two_different_logs_do_not_free_the_ledger(lonely, monkeypatch):
             survey = mock.AsyncMock(
                 return_value=dict(zip(("trunk-0", "trunk-1"), told, strict=True))
             )
-            monkeypatch.setattr(steward.Operator, "survey", survey)
-            is_kept = await steward.is_kept(node.copy, node.copy.queue.first, Generation())
+            monkeypatch.setattr(lifecycle.Operator, "survey", survey)
+            is_kept = await lifecycle.is_kept(node.copy, node.copy.queue.first, Generation())
             assert is_kept == (hashes == "aa")
 
 
@@ -119,13 +119,13 @@ def test_nor_do_two_of_different_lengths_unless_one_has_the_other(lonely, monkey
         f"trunk-{number}": mock.Mock(generation=Generation(), durable=999 + number, chain_hash=of)
         for number, of in enumerate("ab")
     }
-    monkeypatch.setattr(steward.Operator, "survey", mock.AsyncMock(return_value=told))
-    monkeypatch.setattr(steward.Operator, "inspect", mock.AsyncMock(side_effect=[answer]))
+    monkeypatch.setattr(lifecycle.Operator, "survey", mock.AsyncMock(return_value=told))
+    monkeypatch.setattr(lifecycle.Operator, "inspect", mock.AsyncMock(side_effect=[answer]))
 
     @played
     async def _():
         await (node := lonely("trunk-0")).hears_that_first_has_finished()
-        is_kept = await steward.is_kept(node.copy, node.copy.queue.first, Generation())
+        is_kept = await lifecycle.is_kept(node.copy, node.copy.queue.first, Generation())
         assert is_kept == (answer is mock.sentinel.status)
 
 
@@ -180,7 +180,7 @@ def test_a_server_whose_disk_is_dead_keeps_no_caller_waiting(lonely):
         server = server_of(node := lonely("trunk-0"))
         await node.hears_that_first_has_finished()
         for written_s, is_coming in (math.inf, True), (-math.inf, False):
-            server._desk._written_s = written_s
+            server._api._written_s = written_s
             assert server.open("operator", "") == is_coming
 
 
@@ -191,12 +191,12 @@ def test_nor_does_a_server_whose_process_cannot_open_on_a_full_disk(lonely):
         await node.hears_that_first_has_finished()
         server._running[server._keeping(node.copy.queue.first)] = -math.inf
         for is_full in False, True:
-            server._desk._written_s, server._desk._is_full = math.inf, is_full
+            server._api._written_s, server._api._is_full = math.inf, is_full
             assert server.open("operator", "") != is_full
 
 
 def test_a_job_keeps_its_place_while_another_caller_floods(clock):
-    asked, runs = wishes.Wishes(), {*"abcd"}
+    asked, runs = reopen_requests.ReopenRequests(), {*"abcd"}
     asked.note("operator", "d")
     granted = asked.granted(runs)
     for run in "abc" * 50:
@@ -204,7 +204,7 @@ def test_a_job_keeps_its_place_while_another_caller_floods(clock):
         if run not in granted:
             asked.note("mercy", run)
         granted = asked.granted(runs)
-        assert "d" in granted and len(granted) == wishes.PLACES
+        assert "d" in granted and len(granted) == reopen_requests.PLACES
     asked.note("charite", "e")
     assert asked.granted({"e", *runs}) == granted - {"d"} | {"e"}  # as "d" has had its turn
 
@@ -227,7 +227,7 @@ def test_a_server_that_is_too_full_to_start_the_process_keeps_no_caller_waiting(
     async def _():
         server = server_of(node := lonely("trunk-0"))
         await node.hears_that_first_has_finished()
-        server._desk._written_s, server._desk._is_full = math.inf, True
+        server._api._written_s, server._api._is_full = math.inf, True
         for time_s in 0, 60:
-            monkeypatch.setattr("splitledger.installation.server.now_s", lambda at=time_s: at)
+            monkeypatch.setattr("splitledger.jobs.server.now_s", lambda at=time_s: at)
             assert server.open("operator", "") == (not time_s)

@@ -17,10 +17,10 @@ from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.errors import BadInputError
-from splitledger.installation import commands, consent
-from splitledger.installation.copy import Copy
-from splitledger.installation.duties import Duty
-from splitledger.installation.folders import folder_of, lay_out
+from splitledger.jobs import commands, consent
+from splitledger.jobs.duties import Duty
+from splitledger.jobs.folders import folder_of, lay_out
+from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.operations.provision import provision
 from splitledger.protocol.notices import (
     Close,
@@ -356,6 +356,6 @@ def test_a_retried_first_job_counts_only_once_the_site_is_about_to_join_it(site,
     with contextlib.suppress(BadInputError):
         asyncio.run(node.as_site()._prepare(Duty(first.run, attempt, share="start")))
     shutil.rmtree(site.copy.kit.queue)
-    records, site.copy = site.copy.queue.records, Copy(site.copy.node_file)
+    records, site.copy = site.copy.queue.records, QueueReplica(site.copy.node_file)
     site.copy.take(0, records)
     assert site.accepts(job, 0.5) != joins

@@ -21,10 +21,10 @@ from splitledger.hospital.mirror import Seals
 from splitledger.hospital.node import Hospital
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.certificates import Certificate
-from splitledger.installation import commands, duties, leaving
-from splitledger.installation import site as sites
-from splitledger.installation.contacts import Contacts
-from splitledger.installation.copy import Copy
+from splitledger.jobs import commands, duties, leaving
+from splitledger.jobs import site as sites
+from splitledger.jobs.contacts import Contacts
+from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.outcomes import Outcome, outcome_of
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Joined, encode
@@ -257,7 +257,7 @@ def test_a_drain_waits_for_a_running_job_that_the_server_is_not_in(
     """The server may have kept that job while it was closed."""
     shortfalls, status = ["a sum is on one machine"] * 2, ready()
 
-    async def running_repair(_: Copy) -> dict[str, str]:
+    async def running_repair(_: QueueReplica) -> dict[str, str]:
         if meanwhile == "it enlists":
             status.roster.places["trunk-2"] = Place()
         return {"job first": shortfalls.pop() if shortfalls else ""}
@@ -355,7 +355,7 @@ def test_a_site_looks_for_the_first_job_at_the_servers_that_came_after_its_node_
             await node.hears(server, Enrolled(node.first, addresses[server]))
         await node.as_site()._note_addresses()
         assert load_kit(kit.root).servers == addresses
-        assert Copy(path).config.servers == own  # or the queue could never take an address back
+        assert QueueReplica(path).config.servers == own  # or no address could be taken back
         kit.known_servers.write_bytes(b"\xff damaged")
         assert load_kit(kit.root).servers == own
 

@@ -7,8 +7,8 @@ import pytest
 
 from splitledger.config.folder import OPERATOR
 from splitledger.errors import BadInputError, FatalError
-from splitledger.installation import commands, leaving
-from splitledger.installation.folders import folder_of, lay_out
+from splitledger.jobs import commands, leaving
+from splitledger.jobs.folders import folder_of, lay_out
 from splitledger.protocol.messages import FetchCode
 from splitledger.protocol.notices import (
     Answer,
@@ -23,28 +23,28 @@ from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.queue import CANCELLED
 from splitledger.protocol.roster import Place, Roster
 from splitledger.storage.files import make_folder
-from tests.installation.lonely import SERVERS, SITE, alliance, desks, lonely, played, ready
+from tests.installation.lonely import SERVERS, SITE, alliance, apis, lonely, played, ready
 from tests.installation.test_server import server_of
 from tests.notices import plan, revoking
 from tests.protocol.test_queue import FIRST_ENDS, answers, queue_of, say
 
-__all__ = ["alliance", "desks", "lonely"]  # fixtures
+__all__ = ["alliance", "apis", "lonely"]  # fixtures
 
 
-def test_a_retry_waits_for_the_end_of_a_cancellation(lonely, desks, monkeypatch):
+def test_a_retry_waits_for_the_end_of_a_cancellation(lonely, apis, monkeypatch):
     async def end_the_job(_):
-        await desks.all(lambda node: node.hears_it_end(node.first, CANCELLED))
+        await apis.all(lambda node: node.hears_it_end(node.first, CANCELLED))
 
     @played
     async def _():
-        await desks.all(lambda node: node.hears(OPERATOR, Cancelled(node.first, 0)))
+        await apis.all(lambda node: node.hears(OPERATOR, Cancelled(node.first, 0)))
         monkeypatch.setattr(commands, "asyncio", mock.Mock(wraps=asyncio, sleep=end_the_job))
         job = await commands.retry(lonely(OPERATOR).copy, "first")
         assert job.attempt == 1 and not (job.is_cancelled or job.is_over)
 
 
 @pytest.mark.parametrize("order", ["leave-out", "cancel", "retry"])
-def test_a_notice_that_another_has_overtaken_fails_its_command(lonely, desks, order):
+def test_a_notice_that_another_has_overtaken_fails_its_command(lonely, apis, order):
     async def overtake(node):
         await node.hears_it_end(node.first, "broken" if order == "cancel" else "")
         await node.hears(OPERATOR, Offer(node.first, 1, None))
@@ -54,12 +54,12 @@ def test_a_notice_that_another_has_overtaken_fails_its_command(lonely, desks, or
         run = (copy := lonely(OPERATOR).copy).config.run
         said = {"leave-out": LeftOut(run, SITE), "cancel": Cancelled(run, 0)}
         async with commands.up_to_date(copy) as contacts:
-            await desks.all(overtake)
+            await apis.all(overtake)
             with pytest.raises(FatalError, match="did not take this change"):
                 await commands.say(copy, contacts, said.get(order, Offer(run, 1, None)))
 
 
-def test_an_approval_that_is_refused_is_not_recorded(lonely, desks):
+def test_an_approval_that_is_refused_is_not_recorded(lonely, apis):
     @played
     async def _():
         copy = lonely(SITE).copy
@@ -70,7 +70,7 @@ def test_an_approval_that_is_refused_is_not_recorded(lonely, desks):
 
 
 @pytest.mark.parametrize("verb", ["retire", "drain"])
-def test_a_server_leaves_no_job_if_any_cannot_spare_it(lonely, desks, monkeypatch, verb):
+def test_a_server_leaves_no_job_if_any_cannot_spare_it(lonely, apis, monkeypatch, verb):
     async def two_jobs_begin(node):
         await node.hears_that_first_has_finished()
         jobs = [await node.hears_of_an_offer(servers) for servers in (3, 2)]
@@ -96,7 +96,7 @@ def test_a_server_leaves_no_job_if_any_cannot_spare_it(lonely, desks, monkeypatc
 
     @played
     async def _():
-        await desks.all(two_jobs_begin)
+        await apis.all(two_jobs_begin)
         with pytest.raises(BadInputError, match="on one machine"):
             await getattr(leaving, verb)(copy, "trunk-1", *more)
         assert len(copy.queue.open) == 2 and copy.staying == [*SERVERS]
@@ -116,12 +116,12 @@ def test_only_a_retry_brings_back_the_sites_that_a_revoked_key_has_left_out(rele
 
 
 @pytest.mark.parametrize("name", [OPERATOR, "another operator", "trunk-0"])
-def test_a_removal_leaves_no_start_and_no_code(lonely, desks, name):
+def test_a_removal_leaves_no_start_and_no_code(lonely, apis, name):
     @played
     async def _():
-        node = desks.nodes.get(name) or lonely(OPERATOR)
-        job = await desks.all(lambda each: each.hears_that_a_job_has_begun())
-        await desks.all(lambda each: each.hears_it_end(job.run))
+        node = apis.nodes.get(name) or lonely(OPERATOR)
+        job = await apis.all(lambda each: each.hears_that_a_job_has_begun())
+        await apis.all(lambda each: each.hears_it_end(job.run))
         lay_out(node.copy, job)
         folder = folder_of(node.copy, job)
         start, draft = (
@@ -134,25 +134,23 @@ def test_a_removal_leaves_no_start_and_no_code(lonely, desks, name):
         if name == OPERATOR:
             await commands.remove(node.copy, job.name, is_confirmed=True)
         else:
-            await desks.all(lambda each: each.hears(OPERATOR, Removed(job.run, job.attempt)))
+            await apis.all(lambda each: each.hears(OPERATOR, Removed(job.run, job.attempt)))
         if name == "another operator":
             await commands.look(node.copy, job.name)
         elif name == "trunk-0":
             await server_of(node)._see_to_duties()
             make_folder(folder.code)  # as on a disk that has come back
             with pytest.raises(DeclinedError, match="not-found"):
-                await desks.desks[name]._move_code(
-                    mock.AsyncMock(peer=OPERATOR), FetchCode(job.run)
-                )
+                await apis.apis[name]._move_code(mock.AsyncMock(peer=OPERATOR), FetchCode(job.run))
         files = (path for path in folder.root.rglob("*") if path.is_file())
         assert [path for path in files if path.read_bytes() == b"weights"] == [exported]
 
 
-def test_two_commands_cannot_leave_a_failed_job_without_sites(lonely, desks):
+def test_two_commands_cannot_leave_a_failed_job_without_sites(lonely, apis):
     @played
     async def _():
         both, copy = (SITE, "hospital-1"), lonely(OPERATOR).copy
-        await desks.all(lambda node: node.hears_it_end(node.first, "broken", both))
-        await desks.all(lambda node: node.hears(OPERATOR, LeftOut(node.first, both[1])))
+        await apis.all(lambda node: node.hears_it_end(node.first, "broken", both))
+        await apis.all(lambda node: node.hears(OPERATOR, LeftOut(node.first, both[1])))
         with pytest.raises(BadInputError, match="no site left"):
             await commands.leave_out(copy, "first", [SITE])

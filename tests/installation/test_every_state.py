@@ -13,23 +13,23 @@ import pytest
 
 from splitledger.config.folder import OPERATOR
 from splitledger.config.timing import AWAY_S, REFILL_TURN_S, SCORING_S, STOPPING_S
-from splitledger.installation import consent, duties, steward, wishes
-from splitledger.installation import server as servers
+from splitledger.jobs import consent, duties, lifecycle, reopen_requests
+from splitledger.jobs import server as servers
 from splitledger.protocol import notices
 from splitledger.protocol.alliance import Record
 from splitledger.protocol.entries import encode
 from splitledger.protocol.queue import CANCELLED
 from splitledger.protocol.snapshots import Snapshot
 from tests.installation.lonely import SITE, alliance, lonely, played, signed_by
+from tests.installation.test_lifecycle import training
 from tests.installation.test_server import server_of
-from tests.installation.test_steward import training
 
 __all__ = ["alliance", "lonely"]  # fixtures
 
 
 @pytest.fixture
 def clock(monkeypatch):
-    """Each look of a steward takes two seconds."""
+    """Each look of a lifecycle takes two seconds."""
 
     async def sleep(_):
         clock.now_s += 2
@@ -37,9 +37,9 @@ def clock(monkeypatch):
             raise TimeoutError
 
     clock = mock.Mock(now_s=0, until_s=100_000)
-    for module in duties, servers, steward, wishes:
+    for module in duties, servers, lifecycle, reopen_requests:
         monkeypatch.setattr(module, "now_s", lambda: clock.now_s)
-    monkeypatch.setattr(steward, "asyncio", mock.Mock(sleep=sleep))
+    monkeypatch.setattr(lifecycle, "asyncio", mock.Mock(sleep=sleep))
     return clock
 
 
@@ -97,7 +97,7 @@ def watch_of(copy, run, status_now):
     async def ask(*_):
         return None
 
-    return steward._Watch(copy, mock.Mock(inspect=inspect, survey=survey, ask=ask), run)
+    return lifecycle._Watch(copy, mock.Mock(inspect=inspect, survey=survey, ask=ask), run)
 
 
 @pytest.mark.parametrize("which", ["first", "later"])
@@ -128,8 +128,10 @@ def test_in_every_state_a_job_is_kept_and_can_go_on_or_end(
             assert all(duty.is_unfinished for duty in own) or SITE not in job.declined
             assert all(duty.is_closed for duty in own) or job.takes_part(SITE)
 
-    async def check_the_steward(job):
-        own = steward.Steward(at_server.copy, mock.Mock(), mock.Mock(), at_server.contacts, False)
+    async def check_the_lifecycle(job):
+        own = lifecycle.JobLifecycle(
+            at_server.copy, mock.Mock(), mock.Mock(), at_server.contacts, False
+        )
         is_due = not (job.is_open or job.is_over or job.unanswered or job.waits_until_kept)
         assert (own._next_job() is job) == is_due
         if not job.is_open:
@@ -161,7 +163,7 @@ def test_in_every_state_a_job_is_kept_and_can_go_on_or_end(
             at_site.copy.answers.plans.clear()
             for is_for_one_job in False, True:
                 check_the_nodes(queue.by_run[job.run], is_for_one_job)
-            await check_the_steward(queue.by_run[job.run])
+            await check_the_lifecycle(queue.by_run[job.run])
             count += 1
         assert count > 200
 

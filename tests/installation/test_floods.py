@@ -7,13 +7,13 @@ import pytest
 
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.errors import BadInputError
-from splitledger.installation import commands
+from splitledger.jobs import commands
 from splitledger.protocol import alliance as reader
 from splitledger.protocol.notices import Notice, Offer, Plan
 from tests.clusters import write_job
-from tests.installation.lonely import Desks, Lonelies, alliance, desks, extend, lonely, signed_by
+from tests.installation.lonely import Apis, Lonelies, alliance, apis, extend, lonely, signed_by
 
-__all__ = ["alliance", "desks", "lonely"]  # fixtures
+__all__ = ["alliance", "apis", "lonely"]  # fixtures
 
 MOST = 5
 
@@ -36,10 +36,10 @@ def test_a_flood_of_offers_never_reaches_the_disk(lonely: Lonelies, alliance: Ru
 
 
 def test_submit_refuses_a_job_for_which_the_queue_has_no_room(
-    lonely: Lonelies, alliance: RunFolder, desks: Desks, tmp_path: Path
+    lonely: Lonelies, alliance: RunFolder, apis: Apis, tmp_path: Path
 ) -> None:
     copy = lonely(OPERATOR).copy
-    asyncio.run(desks.append(*offers(alliance, MOST - 1)))
+    asyncio.run(apis.append(*offers(alliance, MOST - 1)))
     write_job(tmp_path, "studies = [64]")
     for _ in range(2):  # a command may be given again
         commands.submit(copy, tmp_path / "job.toml", "last")

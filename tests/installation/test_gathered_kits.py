@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from splitledger.audit.replay.command import Replayed, replay
 from splitledger.audit.verify.command import verify
 from splitledger.config.folder import OPERATOR, RunFolder
-from splitledger.installation.copy import Copy
+from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.protocol.alliance import Record, chain_after
 from splitledger.protocol.entries import encode
 from splitledger.protocol.notices import decode_notice
@@ -84,7 +84,7 @@ def test_an_earlier_job_passes_its_checks_without_a_drained_servers_disk(tmp_pat
 
     folder = copy("forged")
     shutil.rmtree(folder.state("trunk-2"))
-    own = Copy(folder.node_file(OPERATOR))
+    own = QueueReplica(folder.node_file(OPERATOR))
     logged = [decode_notice(record.notice) for record in own.queue.records]
     at = next(at for at, each in enumerate(logged) if getattr(each.statement, "has_left", False))
     forged = replace(logged[at], statement=replace(logged[at].statement, server="trunk-2", turn=2))

@@ -10,9 +10,9 @@ from unittest import mock
 import pytest
 
 from splitledger.concurrency import Waits
-from splitledger.installation import steward
-from splitledger.installation.desk import Desk
-from splitledger.installation.scribe import MOST_HELD, Scribe
+from splitledger.jobs import lifecycle
+from splitledger.jobs.queue_api import QueueApi
+from splitledger.jobs.queue_follower import MOST_HELD, QueueFollower
 from splitledger.protocol.alliance import Alliance
 from splitledger.protocol.entries import encode
 from splitledger.protocol.notices import Answer, Close, Kept, Offer, Open
@@ -20,7 +20,7 @@ from splitledger.protocol.turns import ARCHIVED, labelled
 from splitledger.storage.queue_log import Bookmark
 from tests.installation.lonely import SITE, Lonelies, alliance, lonely, played
 from tests.installation.served import Served
-from tests.installation.test_steward import training
+from tests.installation.test_lifecycle import training
 from tests.notices import plan
 from tests.protocol.test_queue import FIRST_ENDS, answers, queue_of, say
 
@@ -46,32 +46,34 @@ def test_a_job_gives_up_its_turn_and_goes_on_when_its_hospital_returns(tmp_path:
 def test_a_job_keeps_its_turn_unless_its_hospital_is_absent(
     lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, why: str
 ) -> None:
-    monkeypatch.setattr(steward, "LOOK_S", 0.001)
-    monkeypatch.setattr(Desk, "has_called_since", lambda *_: why == "its serve calls")
+    monkeypatch.setattr(lifecycle, "LOOK_S", 0.001)
+    monkeypatch.setattr(QueueApi, "has_called_since", lambda *_: why == "its serve calls")
 
     @played
     async def _() -> None:
         node = lonely("trunk-0")
         second = await node.hears_of_an_offer()
         await node.hears(SITE, Answer(second.run, "approved", bytes(16)))
-        watch = steward._Watch(node.copy, mock.Mock(), node.first)
+        watch = lifecycle._Watch(node.copy, mock.Mock(), node.first)
         watch.now = training(SITE)
         node.contacts.called_s["trunk-1"] = {SITE: math.inf} if "another" in why else {}
         watch.now.paused = why == "it is paused"
-        desk, close = Desk(node.copy, mock.Mock(), Waits(), bool), None
-        own = steward.Steward(
-            node.copy, mock.Mock(is_held_up_by=lambda _: False), desk, node.contacts, False
+        api, close = QueueApi(node.copy, mock.Mock(), Waits(), bool), None
+        own = lifecycle.JobLifecycle(
+            node.copy, mock.Mock(is_held_up_by=lambda _: False), api, node.contacts, False
         )
         with contextlib.suppress(TimeoutError):
             close = await asyncio.wait_for(own._until_stalled(watch, 0), 0.3 if why else 30)
         assert close == (None if why else Close(node.first, 0, gives_way=True))
 
 
-def steward_of(queue: Alliance, monkeypatch: pytest.MonkeyPatch) -> steward.Steward:
-    monkeypatch.setattr(steward, "LOOK_S", 0)
-    monkeypatch.setattr(steward.Steward, "_in_line", lambda _: queue.in_line)
+def lifecycle_of(queue: Alliance, monkeypatch: pytest.MonkeyPatch) -> lifecycle.JobLifecycle:
+    monkeypatch.setattr(lifecycle, "LOOK_S", 0)
+    monkeypatch.setattr(lifecycle.JobLifecycle, "_in_line", lambda _: queue.in_line)
     copy = mock.Mock(queue=queue, job=queue.by_run.get)
-    return steward.Steward(copy, mock.MagicMock(), mock.MagicMock(), mock.Mock(saved={}), False)
+    return lifecycle.JobLifecycle(
+        copy, mock.MagicMock(), mock.MagicMock(), mock.Mock(saved={}), False
+    )
 
 
 def lined_up(**sites: str) -> Alliance:
@@ -88,7 +90,7 @@ def lined_up(**sites: str) -> Alliance:
 def test_a_job_opens_beside_another_only_if_that_has_room_and_no_earlier_job_is_held_up(
     monkeypatch: pytest.MonkeyPatch, most_jobs: int | None, name: str | None
 ) -> None:
-    own = steward_of(queue := lined_up(one="a", large="ab", small="b", apart="c"), monkeypatch)
+    own = lifecycle_of(queue := lined_up(one="a", large="ab", small="b", apart="c"), monkeypatch)
     own._most_jobs = {queue.open[0].run: most_jobs} if most_jobs else {}
     assert getattr(own._next_job(), "name", None) == name
 
@@ -96,12 +98,12 @@ def test_a_job_opens_beside_another_only_if_that_has_room_and_no_earlier_job_is_
 def test_a_job_makes_way_for_an_earlier_one_that_was_slow_to_say_what_it_needs(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    own = steward_of(queue := lined_up(large="a", other="b"), monkeypatch)
+    own = lifecycle_of(queue := lined_up(large="a", other="b"), monkeypatch)
     say(queue, ("trunk-0", Open(run := own._next_job().run, 2, 1)))
-    own._most_jobs, own._scribe.saved = {queue.open[0].run: 1}, {}
+    own._most_jobs, own._follower.saved = {queue.open[0].run: 1}, {}
     close = asyncio.run(own._keep_telling(mock.Mock(run=run, now=None)))
     assert all(say(queue, ("trunk-0", close))) and not queue.by_run[run].runs_alone
-    assert queue.ready and not steward_of(queue, monkeypatch)._next_job()  # at any other server
+    assert queue.ready and not lifecycle_of(queue, monkeypatch)._next_job()  # at any other server
 
 
 def test_a_server_frees_a_retired_hospital_until_a_recovery_undoes_that(monkeypatch) -> None:
@@ -112,11 +114,11 @@ def test_a_server_frees_a_retired_hospital_until_a_recovery_undoes_that(monkeypa
         looks = mock.AsyncMock(side_effect=[None])
         with mock.patch("asyncio.sleep", looks), pytest.raises(StopAsyncIteration):
             asyncio.run(own._keep_telling(mock.Mock(run=queue.open[0].run, now=status)))
-        say(queue, *(("trunk-0", call.args[0]) for call in own._scribe.say.await_args_list))
+        say(queue, *(("trunk-0", call.args[0]) for call in own._follower.say.await_args_list))
         return [job.name for job in queue.ready]
 
-    own = steward_of(queue := lined_up(one="ab", other="b"), monkeypatch)
-    own._scribe.say = mock.AsyncMock()
+    own = lifecycle_of(queue := lined_up(one="ab", other="b"), monkeypatch)
+    own._follower.say = mock.AsyncMock()
     assert ready_after(0, 8, []) == []
     assert ready_after(0, 9, ["b", "trunk-1"]) == ["other"]
     assert ready_after(0, 8, []) == ["other"]  # a server that lags
@@ -126,7 +128,7 @@ def test_a_server_frees_a_retired_hospital_until_a_recovery_undoes_that(monkeypa
 def test_a_job_whose_share_of_memory_is_too_small_waits_until_it_is_alone(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    own = steward_of(queue := lined_up(one="a", other="b"), monkeypatch)
+    own = lifecycle_of(queue := lined_up(one="a", other="b"), monkeypatch)
     say(queue, ("trunk-0", Open(run := queue.ready[0].run, 2, 1)))
     close = asyncio.run(own._keep_telling(mock.Mock(run=run, now=training("b", most_jobs=1))))
     assert all(say(queue, ("trunk-0", close))) and not queue.ready
@@ -137,22 +139,24 @@ def test_a_job_whose_share_of_memory_is_too_small_waits_until_it_is_alone(
 def test_a_job_that_stores_nothing_while_another_fills_the_ledger_waits_until_it_is_kept(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    monkeypatch.setattr(steward, "folder_of", mock.Mock())
+    monkeypatch.setattr(lifecycle, "folder_of", mock.Mock())
     queue = lined_up(stranded="a", busy="b")
     say(queue, ("trunk-0", Open(queue.ready[0].run, 2, 1)))
     (stranded, busy), copy = queue.open, mock.Mock(queue=queue, job=queue.by_run.get, count=0)
-    scribe = Scribe("trunk-0", copy, mock.Mock(read=Bookmark), mock.Mock(), mock.Mock(), Waits())
-    own = steward.Steward(copy, scribe, mock.Mock(), mock.Mock(), False)
-    scribe._take(2 * MOST_HELD, [b""])  # as after a restart, when it has heard from neither job
-    assert not any(map(scribe.is_held_up_by, queue.open))
+    follower = QueueFollower(
+        "trunk-0", copy, mock.Mock(read=Bookmark), mock.Mock(), mock.Mock(), Waits()
+    )
+    own = lifecycle.JobLifecycle(copy, follower, mock.Mock(), mock.Mock(), False)
+    follower._take(2 * MOST_HELD, [b""])  # as after a restart, when it has heard from neither job
+    assert not any(map(follower.is_held_up_by, queue.open))
 
     stored = labelled(ARCHIVED, encode((busy.run, 3 * MOST_HELD - 3000)))
-    scribe._take(scribe.position, [b""] * MOST_HELD + [stored])
-    assert [*map(scribe.is_held_up_by, queue.open)] == [True, False]
-    assert not scribe.is_held_up_by(dataclasses.replace(stranded, turn=2))
+    follower._take(follower.position, [b""] * MOST_HELD + [stored])
+    assert [*map(follower.is_held_up_by, queue.open)] == [True, False]
+    assert not follower.is_held_up_by(dataclasses.replace(stranded, turn=2))
     say(queue, ("trunk-0", asyncio.run(own._until_in_the_way(stranded.run))))
     assert queue.open == [busy] and not own._in_line()
-    scribe._watched_from = scribe.position - 1  # as at a server that has just restarted
+    follower._watched_from = follower.position - 1  # as at a server that has just restarted
     assert not (own._in_line() or any(say(queue, ("trunk-1", Open(stranded.run, 1, 2)))))
     say(queue, ("trunk-0", Kept(stranded.run, 1, stranded.end)))
     assert own._in_line() == [stranded]

@@ -19,10 +19,10 @@ from splitledger.hospital.keeping import keep_model, records_of
 from splitledger.hospital.mirror import Mirror
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
-from splitledger.installation import folders
-from splitledger.installation import site as sites
-from splitledger.installation.duties import Duty
-from splitledger.installation.folders import folder_of, is_mirrored, lay_out
+from splitledger.jobs import folders
+from splitledger.jobs import site as sites
+from splitledger.jobs.duties import Duty
+from splitledger.jobs.folders import folder_of, is_mirrored, lay_out
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import encode
 from splitledger.protocol.notices import Inheritance, Offer, Plan
@@ -161,7 +161,7 @@ def test_a_repair_keeps_its_turn_only_while_it_gains_replicas(lonely: Lonelies) 
 
         def repaired_after(passed_s: float) -> list[str]:
             later_s = now_s() + passed_s
-            with mock.patch("splitledger.installation.duties.now_s", return_value=later_s):
+            with mock.patch("splitledger.jobs.duties.now_s", return_value=later_s):
                 return [each.run for each in site._to_refill()]
 
         assert repaired_after(0) == [node.first]

@@ -20,10 +20,10 @@ from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
 from splitledger.console.terminal.jobs import in_full
 from splitledger.errors import BadInputError
-from splitledger.installation import commands, consent
-from splitledger.installation import site as sites
-from splitledger.installation.contacts import Contacts
-from splitledger.installation.folders import folder_of, lay_out
+from splitledger.jobs import commands, consent
+from splitledger.jobs import site as sites
+from splitledger.jobs.contacts import Contacts
+from splitledger.jobs.folders import folder_of, lay_out
 from splitledger.monitoring import logs
 from splitledger.protocol.entries import encode
 from splitledger.protocol.notices import (

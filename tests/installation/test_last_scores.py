@@ -9,7 +9,7 @@ import pytest
 
 from splitledger.cli import jobs
 from splitledger.config.job import Job
-from splitledger.installation import commands, rulings, steward
+from splitledger.jobs import commands, lifecycle, rulings
 from splitledger.protocol.entries import StopWaiting
 from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.snapshots import Snapshot
@@ -18,14 +18,14 @@ from splitledger.protocol.snapshots import Snapshot
 def test_a_job_waits_for_the_scores_that_choose_its_best_epoch(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    monkeypatch.setattr(steward, "SCORING_S", -1)
-    monkeypatch.setattr(steward, "LOOK_S", 0)
+    monkeypatch.setattr(lifecycle, "SCORING_S", -1)
+    monkeypatch.setattr(lifecycle, "LOOK_S", 0)
     monkeypatch.setattr(rulings, "unretired", lambda _: ["hospital-0"])
     job = mock.Mock(job=Job(studies=(32,)), stays_away=lambda _: False, site_is=lambda *_: False)
     final = Snapshot(10, True, 3, [], epochs=5)
     status = SimpleNamespace(settled=True, position=7, snapshots=[final], roster=mock.Mock())
     status.may_change_best = False
-    watch = steward._Watch(mock.Mock(), mock.Mock(survey=mock.AsyncMock(return_value={})), "run")
+    watch = lifecycle._Watch(mock.Mock(), mock.Mock(survey=mock.AsyncMock(return_value={})), "run")
     assert asyncio.run(watch._may_close(job, status)) is False and "hospital-0" in watch.awaited
     final.scores["hospital-0"] = "withheld"
     assert asyncio.run(watch._may_close(job, status)) is True and not watch.awaited
@@ -34,22 +34,22 @@ def test_a_job_waits_for_the_scores_that_choose_its_best_epoch(
 def test_the_time_for_evaluating_begins_when_the_best_epoch_is_known(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    monkeypatch.setattr(steward, "LOOK_S", 0)
+    monkeypatch.setattr(lifecycle, "LOOK_S", 0)
     monkeypatch.setattr(rulings, "unretired", lambda _: ["hospital-0"])
     job = mock.Mock(job=Job(studies=(32,)), stays_away=lambda _: False, site_is=lambda *_: False)
     final = Snapshot(10, True, 3, [], epochs=5)
     status = SimpleNamespace(settled=True, position=7, snapshots=[final], roster=mock.Mock())
     status.may_change_best = False
-    watch = steward._Watch(mock.Mock(), mock.Mock(survey=mock.AsyncMock(return_value={})), "run")
+    watch = lifecycle._Watch(mock.Mock(), mock.Mock(survey=mock.AsyncMock(return_value={})), "run")
 
     def closes_at(time_s: float) -> bool:
-        monkeypatch.setattr(steward, "now_s", lambda: time_s)
+        monkeypatch.setattr(lifecycle, "now_s", lambda: time_s)
         return asyncio.run(watch._may_close(job, status))
 
     assert closes_at(0) is False
     final.scores["hospital-0"] = 0.5
-    assert closes_at(5 * steward.SCORING_S) is False
-    assert closes_at(6 * steward.SCORING_S) is True
+    assert closes_at(5 * lifecycle.SCORING_S) is False
+    assert closes_at(6 * lifecycle.SCORING_S) is True
 
 
 def test_the_hospitals_are_told_when_a_silent_one_is_awaited_no_longer(
@@ -60,10 +60,10 @@ def test_the_hospitals_are_told_when_a_silent_one_is_awaited_no_longer(
     status = mock.Mock(snapshots=[Snapshot(10, True, 3, [], epochs=5)], steps_left=0)
     patient, job.job = job.job, Job(studies=(32,), retire_after_s=86_400.0)
     copy, operator = mock.MagicMock(), mock.AsyncMock()
-    watch = steward._Watch(copy, operator, "run")
+    watch = lifecycle._Watch(copy, operator, "run")
 
     def orders_by(time_s: float) -> list[object]:
-        monkeypatch.setattr(steward, "now_s", lambda: time_s)
+        monkeypatch.setattr(lifecycle, "now_s", lambda: time_s)
         asyncio.run(watch._give_orders(job, status))
         return [call.args[1].entry for call in operator.ask.call_args_list]
 
@@ -78,11 +78,11 @@ def test_a_log_is_not_closed_while_a_late_score_could_change_its_best_epoch(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     """The hospitals share their evaluations only once the best epoch is settled."""
-    monkeypatch.setattr(steward, "LOOK_S", 0)
+    monkeypatch.setattr(lifecycle, "LOOK_S", 0)
     monkeypatch.setattr(rulings, "unretired", lambda _: ["hospital-0"])
     job = mock.Mock(job=Job(studies=(32,)), stays_away=lambda _: True)
     status = mock.Mock(position=7, snapshots=[Snapshot(10, True, 3, [], epochs=5)])
-    watch = steward._Watch(mock.Mock(), mock.Mock(survey=mock.AsyncMock(return_value={})), "run")
+    watch = lifecycle._Watch(mock.Mock(), mock.Mock(survey=mock.AsyncMock(return_value={})), "run")
     status.may_change_best = True
     assert asyncio.run(watch._may_close(job, status)) is False
     status.may_change_best = False
@@ -98,7 +98,7 @@ def test_a_finished_job_waits_for_no_server_that_was_never_added(
     status = mock.Mock(snapshots=[Snapshot(10, True, 3, [])], roster=roster, may_change_best=False)
     survey = dict.fromkeys(roster.places, status) | {unsettled: mock.Mock(settled=False)}
     operator = mock.Mock(survey=mock.AsyncMock(return_value=survey))
-    watch, job = steward._Watch(mock.Mock(), operator, "run"), mock.Mock(job=Job(studies=(32,)))
+    watch, job = lifecycle._Watch(mock.Mock(), operator, "run"), mock.Mock(job=Job(studies=(32,)))
     assert asyncio.run(watch._may_close(job, status)) is closes
 
 

@@ -5,8 +5,8 @@ import re
 import pytest
 
 from splitledger.config.folder import RunFolder
-from splitledger.installation.folders import folder_of, lay_out
-from splitledger.installation.site import Site
+from splitledger.jobs.folders import folder_of, lay_out
+from splitledger.jobs.site import Site
 from splitledger.protocol.notices import Enrolled
 from tests.installation.lonely import SITE, Lonelies, alliance, lonely, played
 

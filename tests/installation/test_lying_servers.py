@@ -14,8 +14,8 @@ from splitledger.config.files import read_toml, write_toml
 from splitledger.config.node import NodeConfig, load_node
 from splitledger.config.policy import Policy
 from splitledger.errors import FatalError
-from splitledger.installation import site as sites
-from splitledger.installation.duties import Duty
+from splitledger.jobs import site as sites
+from splitledger.jobs.duties import Duty
 from splitledger.learning import numerics
 from splitledger.outcomes import Outcome
 from splitledger.protocol.entries import Evaluation

@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from splitledger.concurrency import race
-from splitledger.installation import children, duties
+from splitledger.jobs import children, duties
 from splitledger.protocol.notices import ServerReport, SiteReport
 from tests.installation.lonely import SITE, alliance, lonely, played
 from tests.installation.test_server import server_of
@@ -61,7 +61,7 @@ def test_so_does_a_server(lonely, runs):
     async def _():
         server = server_of(node := lonely("trunk-0"))
         await node.says(ServerReport(node.first, 0, 0, "broken"))
-        server._scribe.say, server._run_once = node.says, lambda _: asyncio.Event().wait()
-        server._desk.paused = {node.first: True}
+        server._follower.say, server._run_once = node.says, lambda _: asyncio.Event().wait()
+        server._api.paused = {node.first: True}
         is_well = until(lambda: not node.copy.queue.first.server_errors)
         await race(server._do(*server._duties()), is_well)

@@ -7,7 +7,7 @@ import pytest
 
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import load_job
-from splitledger.installation import offers
+from splitledger.jobs import offers
 
 
 @pytest.mark.parametrize(

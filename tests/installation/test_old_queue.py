@@ -7,8 +7,8 @@ from unittest import mock
 import pytest
 
 from splitledger.config.folder import OPERATOR, RunFolder
-from splitledger.installation.upgrade import old_queue
-from splitledger.installation.upgrade.old_queue import Began, Ended, OldQueue, Reached
+from splitledger.jobs.upgrade import old_queue
+from splitledger.jobs.upgrade.old_queue import Began, Ended, OldQueue, Reached
 from splitledger.protocol.entries import encode
 from splitledger.protocol.notices import Answer, Cancelled, LeftOut, Offer, Plan, Removed, holder_of
 from splitledger.protocol.queue import CANCELLED

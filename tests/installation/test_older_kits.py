@@ -6,7 +6,7 @@ import pytest
 
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.errors import BadInputError
-from splitledger.installation import offers
+from splitledger.jobs import offers
 from splitledger.protocol.notices import Dismissed, Enrolled, Offer
 from tests.clusters import write_job
 from tests.installation.lonely import SERVERS, Lonelies, alliance, lonely, played

@@ -10,10 +10,10 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.store import Store
-from splitledger.installation import commands, consent, duties
-from splitledger.installation import site as sites
-from splitledger.installation.contacts import Contacts
-from splitledger.installation.duties import Duty
+from splitledger.jobs import commands, consent, duties
+from splitledger.jobs import site as sites
+from splitledger.jobs.contacts import Contacts
+from splitledger.jobs.duties import Duty
 from splitledger.outcomes import Outcome, outcome_of
 from splitledger.protocol.notices import Notice, Serving
 from splitledger.storage.queue_log import notices_in

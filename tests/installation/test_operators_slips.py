@@ -12,10 +12,10 @@ from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.errors import BadInputError, ClosedError, FatalError
-from splitledger.installation import leaving
-from splitledger.installation.contacts import Contacts
-from splitledger.installation.copy import Copy
-from splitledger.installation.folders import lay_out
+from splitledger.jobs import leaving
+from splitledger.jobs.contacts import Contacts
+from splitledger.jobs.folders import lay_out
+from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.operations import orders
 from splitledger.protocol.notices import Answer, Statement
 from splitledger.protocol.queue import NO_SITE, Queued
@@ -23,21 +23,21 @@ from splitledger.storage.files import make_folder
 from tests.installation.lonely import (
     SERVERS,
     SITE,
-    Desks,
+    Apis,
     Lonelies,
     alliance,
-    desks,
+    apis,
     lonely,
     played,
 )
 
-__all__ = ["alliance", "desks", "lonely"]  # fixtures
+__all__ = ["alliance", "apis", "lonely"]  # fixtures
 
 
 def test_a_later_job_is_found_when_the_state_folder_moves_and_moves_back(
     lonely: Lonelies, tmp_path: Path
 ) -> None:
-    def has_model(copy: Copy, job: Queued) -> bool:
+    def has_model(copy: QueueReplica, job: Queued) -> bool:
         return Path(lay_out(copy, job).state, "model").exists()
 
     @played
@@ -76,19 +76,19 @@ def test_an_order_for_a_closed_job_is_not_called_done(
         orders.give(alliance, order)
 
 
-def operators(alliance: RunFolder, home: Path) -> list[Copy]:
+def operators(alliance: RunFolder, home: Path) -> list[QueueReplica]:
     homes = (RunFolder(shutil.copytree(alliance.root, home / name)) for name in "ab")
-    return [Copy(each.node_file(OPERATOR)) for each in homes]
+    return [QueueReplica(each.node_file(OPERATOR)) for each in homes]
 
 
 @pytest.mark.parametrize("verb", ["retire", "drain"])
 def test_two_servers_that_leave_at_once_do_not_leave_one_machine(
-    alliance: RunFolder, desks: Desks, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, verb: str
+    alliance: RunFolder, apis: Apis, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, verb: str
 ) -> None:
     """Neither command speaks until both have found that they may."""
-    copies, both, spoken = operators(alliance, tmp_path), asyncio.Barrier(2), set[Copy]()
+    copies, both, spoken = operators(alliance, tmp_path), asyncio.Barrier(2), set[QueueReplica]()
 
-    async def say(copy: Copy, contacts: Contacts, statement: Statement) -> None:
+    async def say(copy: QueueReplica, contacts: Contacts, statement: Statement) -> None:
         if copy not in spoken:
             spoken.add(copy)
             await both.wait()
@@ -106,21 +106,21 @@ def test_two_servers_that_leave_at_once_do_not_leave_one_machine(
         both_commands = (command(copy, f"trunk-{n}", *more) for n, copy in enumerate(copies))
         [refusal] = filter(None, await asyncio.gather(*both_commands, return_exceptions=True))
         assert isinstance(refusal, BadInputError) and "on one machine" in str(refusal)
-        assert len((known := desks.nodes["trunk-2"].copy).staying) == 2 and not known.queue.leaving
+        assert len((known := apis.nodes["trunk-2"].copy).staying) == 2 and not known.queue.leaving
 
 
 def test_two_sides_of_a_split_network_do_not_retire_each_other(
-    alliance: RunFolder, desks: Desks, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    alliance: RunFolder, apis: Apis, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     left, right = operators(alliance, tmp_path)
     monkeypatch.setattr(leaving, "_order", mock.AsyncMock())
 
     @played
     async def _() -> None:
-        desks.down = desks.cut_off = {*SERVERS[2:]}
+        apis.down = apis.cut_off = {*SERVERS[2:]}
         for server in SERVERS[2:]:
             await leaving.retire(left, server)
-        desks.down = {*SERVERS[:2]}
+        apis.down = {*SERVERS[:2]}
         with pytest.raises(FatalError, match="nothing has changed"):
             await leaving.retire(right, "trunk-0")
         assert left.queue.gone == {*SERVERS[2:]} and not right.queue.gone
@@ -128,15 +128,15 @@ def test_two_sides_of_a_split_network_do_not_retire_each_other(
 
 @pytest.mark.parametrize("failure", ["its servers fail", NO_SITE])
 def test_an_older_kit_retries_the_first_job_for_a_hospital_that_was_admitted(
-    lonely: Lonelies, desks: Desks, failure: str
+    lonely: Lonelies, apis: Apis, failure: str
 ) -> None:
     """Only the log knows whether the job has other hospitals than those in the kit."""
 
     @played
     async def _() -> None:
         copy = lonely(OPERATOR).copy
-        await desks.all(lambda node: node.hears(SITE, Answer(node.first, "declined", bytes(16))))
-        await desks.all(lambda node: node.hears_it_end(node.first, failure, ()))
+        await apis.all(lambda node: node.hears(SITE, Answer(node.first, "declined", bytes(16))))
+        await apis.all(lambda node: node.hears_it_end(node.first, failure, ()))
         if failure == NO_SITE:
             with pytest.raises(BadInputError, match="No site takes part"):
                 await leaving.commands.retry(copy, "first")

@@ -19,8 +19,8 @@ from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
-from splitledger.installation import code, commands, consent
-from splitledger.installation.folders import folder_of, lay_out
+from splitledger.jobs import code, commands, consent
+from splitledger.jobs.folders import folder_of, lay_out
 from splitledger.protocol.messages import Done, Inspect, Message, Status
 from splitledger.protocol.notices import Answer, CodeFile, Notice, Offer, Statement, signed
 from splitledger.protocol.ports import LinkError

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.errors import BadInputError, FatalError
-from splitledger.installation import commands, offers
+from splitledger.jobs import commands, offers
 from splitledger.protocol.notices import Offer, Plan
 from tests.clusters import write_job
 from tests.installation.test_consent import FOUNDER, LATECOMER, Site, alliance, site

@@ -17,9 +17,9 @@ from splitledger.data import sides
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
-from splitledger.installation import commands, consent
-from splitledger.installation.commands import approve
-from splitledger.installation.folders import folder_of, mirror_of
+from splitledger.jobs import commands, consent
+from splitledger.jobs.commands import approve
+from splitledger.jobs.folders import folder_of, mirror_of
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Saved, encode
 from splitledger.protocol.messages import Recompute
@@ -232,7 +232,7 @@ def test_a_new_mirror_has_the_model_before_an_approval_counts(
     monkeypatch.setattr(Credentials, "is_of_a_trial", lambda _: False)
     policy = Policy(answer_automatically=True, allow_unprotected_labels=True)
     for module in "commands", "site":
-        monkeypatch.setattr(f"splitledger.installation.{module}.policy_of", lambda _: policy)
+        monkeypatch.setattr(f"splitledger.jobs.{module}.policy_of", lambda _: policy)
 
     @played
     async def _() -> None:

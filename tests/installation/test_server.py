@@ -15,11 +15,11 @@ from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.identity.certificates import Certificate
-from splitledger.installation import code, duties, folders, steward
-from splitledger.installation.copy import Copy
-from splitledger.installation.desk import Desk
-from splitledger.installation.folders import lay_out
-from splitledger.installation.server import Server
+from splitledger.jobs import code, duties, folders, lifecycle
+from splitledger.jobs.folders import lay_out
+from splitledger.jobs.queue_api import QueueApi
+from splitledger.jobs.queue_replica import QueueReplica
+from splitledger.jobs.server import Server
 from splitledger.protocol.alliance import Record
 from splitledger.protocol.entries import Add, encode
 from splitledger.protocol.generations import Generation
@@ -66,7 +66,7 @@ NO_ROOM = mock.Mock(side_effect=OSError(errno.ENOSPC, "No space left on device")
 def server_of(node: Lonely) -> Server:
     """Returns a `serve` that has heard from every other server."""
     server = Server(node.copy, node.contacts, "text", node.contacts.network)
-    server._scribe._heard = dict.fromkeys(SERVERS, QueueNews(0, 0))
+    server._follower._heard = dict.fromkeys(SERVERS, QueueNews(0, 0))
     return server
 
 
@@ -173,7 +173,7 @@ def test_a_job_is_listed_while_one_machine_holds_it_and_again_when_a_server_is_t
             return server._describe_repairs()
 
         assert not await listed_once_checked()
-        server._scribe._absent |= {"trunk-2", "trunk-3"}
+        server._follower._absent |= {"trunk-2", "trunk-3"}
         assert not await listed_once_checked()
         await dismissed(node, "trunk-1", has_left=False)
         assert "checked and repaired: first" in server._describe_repairs()
@@ -284,9 +284,9 @@ def test_a_job_that_is_left_with_one_machine_while_it_waits_takes_in_the_later_s
         job = await node.hears_it_open(job.run)
         assert (job.run, job.attempt, False) in [duty[:3] for duty in server_of(node)._duties()]
         assert "trunk-2" in lay_out(node.copy, job).servers
-        assert steward._to_add(node.copy, job, status) == Add("trunk-2", mock.ANY)
+        assert lifecycle._to_add(node.copy, job, status) == Add("trunk-2", mock.ANY)
         job = await node.hears("trunk-1", Grown(job.run, 3))
-        assert not steward._to_add(node.copy, job, status)
+        assert not lifecycle._to_add(node.copy, job, status)
         assert node.copy.runs_on(job, "trunk-3") is has_begun  # as it may then have the log
         assert node.copy.runs_on(node.copy.queue.jobs[0], "trunk-99")
         for server in "trunk-1", "trunk-2":
@@ -313,15 +313,15 @@ def test_a_wish_lasts_until_the_job_is_noted_as_whole(lonely: Lonelies) -> None:
     @played
     async def _() -> None:
         async def note_whole(duty: duties.Duty) -> None:
-            wished.append(server._wishes.granted({duty.run}))
+            wished.append(server._reopening.granted({duty.run}))
 
         server, wished = server_of(node := lonely("trunk-0")), list[set[str]]()
         await node.hears_that_first_has_finished()
-        server._wishes.note("trunk-1", node.first)
+        server._reopening.note("trunk-1", node.first)
         server._was_whole[node.first] = False
         with mock.patch.object(server, "_note_whole", note_whole):
             await server._finish(server._keeping(node.copy.job(node.first)), is_retired=False)
-        assert wished == [{node.first}] and not server._wishes.granted({node.first})
+        assert wished == [{node.first}] and not server._reopening.granted({node.first})
 
 
 @pytest.mark.parametrize("is_edited", [False, True])
@@ -382,7 +382,7 @@ def test_a_server_whose_disk_is_full_gets_room_by_a_removal_that_it_cannot_store
             await server_of(node)._delete_removed(node.copy.queue.jobs)
             assert not model.exists()
         await node.copy.save()
-        assert Copy(node.copy.node_file).job(job.run).is_removed
+        assert QueueReplica(node.copy.node_file).job(job.run).is_removed
 
 
 @pytest.mark.parametrize("signer", [OPERATOR, SITE])
@@ -399,7 +399,7 @@ def test_a_server_proposes_only_what_its_caller_has_signed_and_may_say(
         serial = holder_of(signed[caller].certificate).serial.to_bytes(20)
         reason = "not-ready" if signer == caller == OPERATOR else "forbidden"  # as it has no ledger
         with pytest.raises(DeclinedError, match=reason):
-            await server._desk.answer(mock.Mock(peer=caller, peer_serial=serial), signed[signer])
+            await server._api.answer(mock.Mock(peer=caller, peer_serial=serial), signed[signer])
 
 
 def test_a_server_waits_for_its_own_process_when_it_counts_the_copies_of_a_closed_log(
@@ -425,8 +425,8 @@ def test_a_recovery_that_comes_before_the_import_cuts_no_log_of_release_0_2_0() 
 
     @played
     async def _() -> None:
-        desk = Desk(mock.Mock(), mock.Mock(generation=recovered), Waits(), bool)
-        assert desk.generation_of(queue.by_run[A.run]).keeps(Generation(), 120)
+        api = QueueApi(mock.Mock(), mock.Mock(generation=recovered), Waits(), bool)
+        assert api.generation_of(queue.by_run[A.run]).keeps(Generation(), 120)
 
 
 def test_a_damaged_record_ends_the_copy_until_it_is_fetched_again(lonely: Lonelies) -> None:
@@ -437,11 +437,11 @@ def test_a_damaged_record_ends_the_copy_until_it_is_fetched_again(lonely: Loneli
         content = bytearray((path := node.copy.kit.queue / "00000002.record").read_bytes())
         content[-9] ^= 1
         path.write_bytes(content)
-        copy = Copy(node.copy.node_file)
+        copy = QueueReplica(node.copy.node_file)
         assert copy.count == 1
         copy.take(1, node.copy.queue.records[1:])
         await copy.save()
-        assert Copy(node.copy.node_file).chain == node.copy.chain
+        assert QueueReplica(node.copy.node_file).chain == node.copy.chain
 
 
 def test_a_server_names_the_files_of_a_removed_job_whose_owner_it_cannot_tell(lonely) -> None:

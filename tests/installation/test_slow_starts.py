@@ -7,8 +7,8 @@ from unittest import mock
 import msgspec
 import pytest
 
-from splitledger.installation import steward
-from splitledger.installation.scribe import MOST_HELD
+from splitledger.jobs import lifecycle
+from splitledger.jobs.queue_follower import MOST_HELD
 from splitledger.operations.operator import Operator
 from splitledger.storage.queue_log import Bookmark, BookmarkFile
 from splitledger.trunk import process
@@ -48,9 +48,9 @@ def test_a_server_stores_the_log_while_it_builds_the_network(lonely, monkeypatch
 def test_the_ledger_is_freed_only_of_what_two_machines_have_alike(lonely, monkeypatch, other):
     @played
     async def _():
-        node, desk = lonely("trunk-0"), mock.Mock()
+        node, api = lonely("trunk-0"), mock.Mock()
         own, theirs = (
-            mock.Mock(durable=durable, chain_hash=chain_hash, generation=desk.generation_of())
+            mock.Mock(durable=durable, chain_hash=chain_hash, generation=api.generation_of())
             for durable, chain_hash in [
                 (MOST_HELD, "alike"),
                 (10 if other == "behind" else MOST_HELD, other),
@@ -59,12 +59,12 @@ def test_the_ledger_is_freed_only_of_what_two_machines_have_alike(lonely, monkey
         survey = {"trunk-0": own, "trunk-1": None if other == "silent" else theirs}
         monkeypatch.setattr(Operator, "survey", mock.AsyncMock(return_value=survey))
         looks = mock.AsyncMock(side_effect=[None] * 3)
-        monkeypatch.setattr(steward, "asyncio", mock.Mock(sleep=looks))
-        scribe = mock.AsyncMock(position=MOST_HELD)
-        watching = steward.Steward(node.copy, scribe, desk, node.contacts, False)
+        monkeypatch.setattr(lifecycle, "asyncio", mock.Mock(sleep=looks))
+        follower = mock.AsyncMock(position=MOST_HELD)
+        watching = lifecycle.JobLifecycle(node.copy, follower, api, node.contacts, False)
         with contextlib.suppress(StopAsyncIteration):
             await watching._keep_releasing(mock.Mock(run=node.first, now=None, last=own))
-        assert scribe.release.call_count == (other == "alike")
+        assert follower.release.call_count == (other == "alike")
 
 
 @pytest.mark.drill

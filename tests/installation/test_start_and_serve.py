@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from splitledger.config.folder import RunFolder
-from splitledger.installation.commands import open_copy
+from splitledger.jobs.commands import open_copy
 from splitledger.operations import orders
 from tests.clusters import splitledger, wait_until
 from tests.installation.served import Served

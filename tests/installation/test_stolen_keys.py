@@ -8,12 +8,12 @@ import pytest
 
 from splitledger.config.folder import node_file_in
 from splitledger.errors import BadInputError
-from splitledger.installation import (
+from splitledger.jobs import (
     commands,
     leaving,
 )
-from splitledger.installation.contacts import Contacts
-from splitledger.installation.copy import Copy
+from splitledger.jobs.contacts import Contacts
+from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.protocol.notices import (
     Close,
     Finished,
@@ -40,7 +40,7 @@ def says(kit: Path, *statements: Statement) -> None:
                 while not await contacts.say(statement):
                     await asyncio.sleep(0.2)
 
-    copy = Copy(node_file_in(kit))
+    copy = QueueReplica(node_file_in(kit))
     asyncio.run(say())
 
 
@@ -91,7 +91,7 @@ def test_only_a_revoked_keys_false_end_is_taken_back(lonely: Lonelies, is_unfini
     async def _() -> None:
         await (node := lonely("trunk-1")).hears_that_first_has_finished()
         server, job = server_of(node), node.copy.queue.first
-        server._scribe.say = node.says
+        server._follower.say = node.says
         LogEnd(0, job.end, 1, is_unfinished).write(node.state)
         await server._note_whole(duty := server._keeping(job))
         await server._check(duty)

@@ -9,79 +9,77 @@ import pytest
 from splitledger import cli
 from splitledger.config.folder import OPERATOR
 from splitledger.errors import FatalError
-from splitledger.installation import commands, consent, desk
-from splitledger.installation.children import run_command
-from splitledger.installation.copy import Copy
+from splitledger.jobs import commands, consent, queue_api
+from splitledger.jobs.children import run_command
+from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.protocol.notices import Answer, Offer
 from tests.installation.lonely import (
     SERVERS,
     SITE,
-    Desks,
+    Apis,
     Lonelies,
     Lonely,
     alliance,
-    desks,
+    apis,
     lonely,
     played,
 )
 
-__all__ = ["alliance", "desks", "lonely"]  # fixtures
+__all__ = ["alliance", "apis", "lonely"]  # fixtures
 
 
 @pytest.mark.parametrize("has_approved", [True, False])
 def test_a_site_with_a_new_disk_tells_its_own_approval_from_a_thiefs(
-    lonely: Lonelies, desks: Desks, has_approved: bool
+    lonely: Lonelies, apis: Apis, has_approved: bool
 ) -> None:
     @played
     async def _() -> None:
-        copy, job = lonely(SITE).copy, await desks.all(Lonely.hears_of_an_offer)
-        await desks.all(lambda node: node.hears(SITE, Answer(job.run, "approved", b"\xff" * 16)))
+        copy, job = lonely(SITE).copy, await apis.all(Lonely.hears_of_an_offer)
+        await apis.all(lambda node: node.hears(SITE, Answer(job.run, "approved", b"\xff" * 16)))
         if has_approved:
             await commands.approve(copy, job.name, None)
         shutil.rmtree(copy.kit.queue)
-        await commands.look(copy := Copy(copy.node_file))
+        await commands.look(copy := QueueReplica(copy.node_file))
         assert (job.run in [each.run for each in consent.approved_jobs(copy)]) == has_approved
 
 
-def test_a_site_still_counts_a_job_that_the_servers_have_lost(
-    lonely: Lonelies, desks: Desks
-) -> None:
+def test_a_site_still_counts_a_job_that_the_servers_have_lost(lonely: Lonelies, apis: Apis) -> None:
     @played
     async def _() -> None:
-        copy, job = lonely(SITE).copy, await desks.all(Lonely.hears_of_an_offer)
+        copy, job = lonely(SITE).copy, await apis.all(Lonely.hears_of_an_offer)
         await commands.approve(copy, job.name, None)
-        for node in desks.nodes.values():
+        for node in apis.nodes.values():
             node.copy.take(0, node.copy.queue.records[:1])
         await commands.look(copy)
-        copy = Copy(copy.node_file)
+        copy = QueueReplica(copy.node_file)
         assert [each.name for each in copy.queue.jobs] == ["first"]
         assert [each.name for each in consent.approved_jobs(copy)] == ["first", job.name]
 
 
 def test_a_record_that_a_liar_has_made_up_confirms_no_command(
-    lonely: Lonelies, desks: Desks, monkeypatch: pytest.MonkeyPatch
+    lonely: Lonelies, apis: Apis, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr("random.sample", lambda servers, _: servers)  # so it asks the liar
 
     @played
     async def _() -> None:
-        copy, job = lonely(OPERATOR).copy, await desks.all(Lonely.hears_of_an_offer)
-        desks.lying = {"trunk-0"}
+        copy, job = lonely(OPERATOR).copy, await apis.all(Lonely.hears_of_an_offer)
+        apis.lying = {"trunk-0"}
         with pytest.raises(FatalError, match="may or may not take effect"):
             await commands.cancel(copy, job.name)
-        assert not Copy(copy.node_file).job(job.run).is_cancelled
+        assert not QueueReplica(copy.node_file).job(job.run).is_cancelled
 
 
 @pytest.mark.parametrize("command", ["leave_out", "cancel", "retry", "remove"])
 def test_no_command_goes_by_servers_that_are_cut_off_from_the_ledger(
-    lonely: Lonelies, desks: Desks, command: str, caplog: pytest.LogCaptureFixture
+    lonely: Lonelies, apis: Apis, command: str, caplog: pytest.LogCaptureFixture
 ) -> None:
     """They may lack an approval, a retry or an heir."""
 
     @played
     async def _() -> None:
-        copy, job = lonely(OPERATOR).copy, await desks.all(Lonely.hears_of_an_offer)
-        desks.cut_off, more = {*SERVERS}, {"leave_out": [[]], "remove": [True]}.get(command, [])
+        copy, job = lonely(OPERATOR).copy, await apis.all(Lonely.hears_of_an_offer)
+        apis.cut_off, more = {*SERVERS}, {"leave_out": [[]], "remove": [True]}.get(command, [])
         with pytest.raises(FatalError, match="nothing has changed"):
             await getattr(commands, command)(copy, job.name, *more)
         await commands.look(copy)
@@ -89,16 +87,16 @@ def test_no_command_goes_by_servers_that_are_cut_off_from_the_ledger(
 
 
 def test_a_long_queue_is_told_in_pages(
-    lonely: Lonelies, desks: Desks, monkeypatch: pytest.MonkeyPatch
+    lonely: Lonelies, apis: Apis, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(desk, "_PAGE_BYTES", 1)
+    monkeypatch.setattr(queue_api, "_PAGE_BYTES", 1)
 
     @played
     async def _() -> None:
         await (node := lonely(OPERATOR)).hears_that_first_has_finished()  # from a liar
-        await desks.all(Lonely.hears_that_a_job_has_begun)
+        await apis.all(Lonely.hears_that_a_job_has_begun)
         await commands.look(node.copy)
-        assert Copy(node.copy.node_file).chain == desks.nodes["trunk-0"].copy.chain
+        assert QueueReplica(node.copy.node_file).chain == apis.nodes["trunk-0"].copy.chain
 
 
 def test_a_site_that_refills_a_falsely_ended_job_trains_when_it_goes_on(lonely: Lonelies) -> None:

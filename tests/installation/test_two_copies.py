@@ -13,9 +13,9 @@ import pytest
 from splitledger.config.folder import RunFolder
 from splitledger.errors import FatalError
 from splitledger.identity.authorities import Authorities
-from splitledger.installation import duties
-from splitledger.installation import site as sites
-from splitledger.installation.contacts import Contacts
+from splitledger.jobs import duties
+from splitledger.jobs import site as sites
+from splitledger.jobs.contacts import Contacts
 from splitledger.outcomes import Outcome
 from splitledger.protocol.notices import Serving
 from splitledger.storage.queue_log import notices_in
@@ -30,7 +30,7 @@ Twins = tuple[Lonely, Lonely]
 @pytest.fixture
 def twins(alliance: RunFolder, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Twins]:
     monkeypatch.setattr(Contacts, "has_heard_all", True)
-    monkeypatch.setattr("splitledger.installation.twins.LOOK_S", 0)
+    monkeypatch.setattr("splitledger.jobs.twins.LOOK_S", 0)
     old, new = (Lonely(alliance, tmp_path / machine, SITE) for machine in ("old", "new"))
     with old.contacts, new.contacts:
         yield old, new

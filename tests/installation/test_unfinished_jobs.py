@@ -13,8 +13,8 @@ from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.hospital.keeping import keep_model, keep_unfinished, records_of
 from splitledger.hospital.state import HospitalState
-from splitledger.installation import duties
-from splitledger.installation import site as sites
+from splitledger.jobs import duties
+from splitledger.jobs import site as sites
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import encode
 from splitledger.protocol.notices import Offer, SiteReport

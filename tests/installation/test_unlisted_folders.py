@@ -12,7 +12,7 @@ import pytest
 
 from splitledger.config.folder import RunFolder
 from splitledger.config.network import NetworkChoice
-from splitledger.installation import code, keeping
+from splitledger.jobs import code, keeping
 from splitledger.learning.network.user_code import code_digest
 from splitledger.operations.orders import is_at_rest
 from tests.installation.test_consent import Site, alliance, site  # noqa: F401

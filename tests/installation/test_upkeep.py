@@ -19,11 +19,11 @@ from splitledger.hospital.history_file import HistoryWriter
 from splitledger.hospital.keeping import keep_unfinished, records_of
 from splitledger.hospital.process import links_of
 from splitledger.hospital.state import HospitalState
-from splitledger.installation import duties, keeping, rulings, steward
-from splitledger.installation import site as sites
-from splitledger.installation.contacts import Contacts
-from splitledger.installation.copy import Copy
-from splitledger.installation.folders import mirror_of
+from splitledger.jobs import duties, keeping, lifecycle, rulings
+from splitledger.jobs import site as sites
+from splitledger.jobs.contacts import Contacts
+from splitledger.jobs.folders import mirror_of
+from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.outcomes import Outcome
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Add, Filed, Part, Retired, encode
@@ -278,7 +278,7 @@ def test_a_waiting_job_whose_servers_become_one_zone_takes_in_the_others(lonely)
         await node.hears("trunk-2", ZonesNamed(node.first, Zones(of=of, named_s=9)))
         job = await node.hears_it_open(job.run)
         assert node.copy.runs_on(job, "trunk-2") and job.zoned_s == 9
-        assert steward._to_add(node.copy, job, ready()) == Add("trunk-2", mock.ANY)
+        assert lifecycle._to_add(node.copy, job, ready()) == Add("trunk-2", mock.ANY)
         [duty] = (server := server_of(node))._duties()
         assert msgspec.json.decode(server._arguments(duty)[1], type=Share).zoned_s == 9
 
@@ -288,9 +288,9 @@ def test_a_job_that_has_finished_under_start_stays_finished(lonely):
     async def _():
         node, status = lonely("trunk-0"), ready(finished=True, cancelled=False, position=30)
         status.saved, status.saved_by_hospital = 2, {SITE: 2}
-        own = steward.Steward(node.copy, mock.Mock(), mock.Mock(), node.contacts, True)
+        own = lifecycle.JobLifecycle(node.copy, mock.Mock(), mock.Mock(), node.contacts, True)
         await node.says(own._news_of_its_end(node.copy.queue.first, status))
-        queue = Copy(node.copy.node_file).queue  # as after a restart
+        queue = QueueReplica(node.copy.node_file).queue  # as after a restart
         job = queue.first
         assert (queue.state_of(job), job.saved, job.is_open) == ("finished", 2, True)
         assert not own._news_of_its_end(job, ready())  # a server that is behind

@@ -12,7 +12,7 @@ from splitledger.concurrency import Waits, race
 from splitledger.errors import FatalError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.revocations import Revocations
-from splitledger.installation.scribe import Scribe
+from splitledger.jobs.queue_follower import QueueFollower
 from splitledger.ledger import succession
 from splitledger.ledger.member import process
 from splitledger.ledger.member.rules import Found
@@ -24,7 +24,7 @@ from splitledger.protocol.release import QUEUE
 from splitledger.storage.ownership import own_records
 from splitledger.storage.queue_log import Bookmark
 from splitledger.trunk.log.archive import Archive
-from tests.installation.test_scribe import TRUE, trimmed_with, unfounded
+from tests.installation.test_queue_follower import TRUE, trimmed_with, unfounded
 from tests.simulation.queues.servers import FakeCopy
 from tests.simulation.world import Process, World
 from tests.trunk.lone import JOB, OPENING, chain_hash_of, encoded
@@ -156,9 +156,9 @@ def test_a_queue_is_not_cut_where_another_was_measured() -> None:
     generation = FIRST_GENERATION.cut_off(
         TRUE.records[-1].position - 1, 1, {QUEUE: b"another"}, {"": 0}
     )
-    scribe = Scribe("trunk-0", own, bookmarks, mock.AsyncMock(), mock.Mock(), Waits())
+    follower = QueueFollower("trunk-0", own, bookmarks, mock.AsyncMock(), mock.Mock(), Waits())
     running = Process(world := World(0), "trunk-0")
-    running.create_task(scribe.run(trimmed_with(), generation))
+    running.create_task(follower.run(trimmed_with(), generation))
     world.run(lambda: world.now_s > 5)
-    assert own.queue.records == TRUE.records and "queue is not the one" in scribe.describe()
+    assert own.queue.records == TRUE.records and "queue is not the one" in follower.describe()
     running.unwind()

@@ -59,7 +59,7 @@ SCOPES = {
     "ledger/member/member_ids.py": Scope(["tests/ledger/test_member_ids.py", SEEDS]),
     "ledger/member/rules.py": Scope(["tests/ledger/test_rules.py", SEEDS]),
     "operations/recovery.py": Scope(["tests/ledger/test_recovery_rules.py"]),
-    "installation/consent.py": Scope(["tests/installation/test_consent.py"]),
+    "jobs/consent.py": Scope(["tests/installation/test_consent.py"]),
     "trunk/aggregation/pruning.py": Scope(SERVER),
     "trunk/aggregation/rounds.py": Scope(SERVER, only=("_close_from", "_close")),
     "trunk/aggregation/snapshots.py": Scope(SERVER),

@@ -20,7 +20,7 @@ from splitledger.data.opening import open_held, open_own, open_studies
 from splitledger.data.sides import Past
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials
-from splitledger.installation import folders
+from splitledger.jobs import folders
 from splitledger.protocol.accounts import Batches
 from splitledger.results import records
 from tests.clusters import splitledger, wait_until

@@ -26,7 +26,7 @@ from splitledger.hospital.node import Hospital
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import Store
-from splitledger.installation.scribe import Scribe
+from splitledger.jobs.queue_follower import QueueFollower
 from splitledger.ledger.gateway import Gateway
 from splitledger.ledger.member import member_ids, rules
 from splitledger.ledger.member.disk import Disk
@@ -620,7 +620,7 @@ def window_misses_the_end_of_its_turn(patch: Patch) -> None:
 
 @breaks("progress", "recovery", seeds=QUEUE_SEEDS[:60])
 def ledger_is_trimmed_for_the_queue_alone(patch: Patch) -> None:
-    patch.setattr(Scribe, "_dispensable", lambda self: self.stored_to - 1)
+    patch.setattr(QueueFollower, "_dispensable", lambda self: self.stored_to - 1)
 
 
 @breaks("revocation", seeds=QUEUE_SEEDS[14:74])

@@ -12,10 +12,10 @@ from msgspec.structs import replace
 
 from splitledger.audit.disks import read_records
 from splitledger.config.folder import RunFolder
-from splitledger.installation import upgrade
-from splitledger.installation.commands import open_copy
-from splitledger.installation.upgrade import adoption, holdings
-from splitledger.installation.upgrade.old_queue import OldQueue, notice_files
+from splitledger.jobs import upgrade
+from splitledger.jobs.commands import open_copy
+from splitledger.jobs.upgrade import adoption, holdings
+from splitledger.jobs.upgrade.old_queue import OldQueue, notice_files
 from splitledger.ledger.member.backup import Backup
 from splitledger.ledger.member.disk import Disk
 from splitledger.ledger.member.rules import FIRST_EPOCH, BootstrapFrom, Copy, Found, decide

@@ -50,14 +50,16 @@ def provision(
 ) -> None:
     """Create the certificate authorities and a kit for each node. Run it again to add nodes."""
     numerics.pin()
-    from splitledger.installation.copy import Copy
+    from splitledger.jobs.queue_replica import QueueReplica
     from splitledger.operations.layout import what_it_survives
     from splitledger.operations.provision import provision, zones_in
     from splitledger.storage.queue_log import has_a_queue
 
     folder = RunFolder(root)
     is_new, before = not folder.authorities.exists(), zones_in(folder)
-    gone = Copy(folder.node_file(OPERATOR)).queue.gone if has_a_queue(folder.queue) else set()
+    gone = (
+        QueueReplica(folder.node_file(OPERATOR)).queue.gone if has_a_queue(folder.queue) else set()
+    )
     new, own = provision(alliance_file, folder, trial, gone), folder.node(OPERATOR)
     ports = sorted({split_address(address)[1] for address in own.servers.values()})
     named = ", ".join(new) if len(new) <= 3 else len(new)
@@ -181,7 +183,7 @@ def revoke(
 ) -> None:
     """For the operator: revoke a node's certificates and close its connections."""
     from splitledger.identity.credentials import Credentials
-    from splitledger.installation import commands, leaving
+    from splitledger.jobs import commands, leaving
     from splitledger.operations.operator import Operator
     from splitledger.operations.orders import is_at_rest
     from splitledger.protocol.machines import Machines
@@ -272,7 +274,7 @@ def _also_doomed(
     folder: RunFolder, node: str, authorities: "Authorities", keep_newest: bool
 ) -> "list[Certificate]":
     """The folder may be an old copy, but the queue and the servers have seen later certificates."""
-    from splitledger.installation.commands import open_copy
+    from splitledger.jobs.commands import open_copy
     from splitledger.operations.operator import Operator
     from splitledger.protocol.messages import Revoked
     from splitledger.protocol.release import QUEUE

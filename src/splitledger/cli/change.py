@@ -40,7 +40,7 @@ def pause(root: LiveRun) -> None:
 @app.command(rich_help_panel=_PANEL)
 def resume(root: LiveRun) -> None:
     """Continue training after `pause`."""
-    from splitledger.installation import stops
+    from splitledger.jobs import stops
     from splitledger.operations import orders
 
     asyncio.run(stops.repeat_if_lost(folder := RunFolder(root)))
@@ -53,7 +53,7 @@ def resume(root: LiveRun) -> None:
 @app.command(rich_help_panel=_PANEL)
 def stop(root: LiveRun) -> None:
     """End the run early, with a final snapshot and scores. This cannot be undone."""
-    from splitledger.installation import stops
+    from splitledger.jobs import stops
     from splitledger.operations import orders
 
     status = orders.give(folder := RunFolder(root), orders.stop)
@@ -100,7 +100,7 @@ def admit(
 @app.command(rich_help_panel=_PANEL)
 def retire(root: WithAuthorities, node: Annotated[str, typer.Argument(metavar="NODE")]) -> None:
     """Remove a hospital or a trunk server that will never return. This cannot be undone."""
-    from splitledger.installation import leaving
+    from splitledger.jobs import leaving
     from splitledger.operations import orders
 
     folder = RunFolder(root)
@@ -120,7 +120,7 @@ def retire(root: WithAuthorities, node: Annotated[str, typer.Argument(metavar="N
 def add_server(root: LiveRun, server: Server) -> None:
     """Add a trunk server to the run. No other node needs to be restarted."""
     from splitledger.cluster.machine import free_address
-    from splitledger.installation import leaving
+    from splitledger.jobs import leaving
     from splitledger.operations import orders
 
     folder = RunFolder(root)
@@ -146,7 +146,7 @@ def drain(
     ] = 600,
 ) -> None:
     """Move a trunk server's data to the other servers, and remove it from the run permanently."""
-    from splitledger.installation import leaving
+    from splitledger.jobs import leaving
     from splitledger.operations import orders
 
     @functools.cache
@@ -274,7 +274,7 @@ def prune(
 
 def _of_its_machine(folder: RunFolder, node: str, is_lost: bool) -> list[str]:
     """Says what else runs on the machine of a server that has left, if `node` is a server."""
-    from splitledger.installation.leaving import kit_of
+    from splitledger.jobs.leaving import kit_of
     from splitledger.operations.layout import neighbours_of
 
     if role_of(node) != "trunk" or folder.is_on_one_machine:

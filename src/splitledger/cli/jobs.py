@@ -32,7 +32,7 @@ def submit(
 ) -> None:
     """Offer a job to its sites. It starts when all have answered and are in no other job."""
     numerics.pin()
-    from splitledger.installation import commands
+    from splitledger.jobs import commands
 
     copy = commands.open_copy(root, "operator", "submit a job")
     extras.require("operator")
@@ -63,7 +63,7 @@ def jobs(
     """List the jobs and their states, or show one job's code, data and privacy settings."""
     from splitledger.console.terminal import jobs as shown
     from splitledger.console.terminal.status import describe_waiting
-    from splitledger.installation import commands
+    from splitledger.jobs import commands
 
     copy = commands.open_copy(place)
     saved, waiting = asyncio.run(commands.look(copy, name))
@@ -89,7 +89,7 @@ def approve(
     ] = None,
 ) -> None:
     """At a hospital: allow a job to run its code on this hospital's studies."""
-    from splitledger.installation import commands
+    from splitledger.jobs import commands
 
     copy = commands.open_copy(kit, "hospital", "approve a job")
     job = asyncio.run(commands.approve(copy, name, code))
@@ -100,7 +100,7 @@ def approve(
 @app.command(rich_help_panel=_PANEL)
 def decline(kit: Kit, name: Name) -> None:
     """At a hospital: refuse a job, or withdraw from an approved job. This cannot be undone."""
-    from splitledger.installation import commands
+    from splitledger.jobs import commands
 
     copy = commands.open_copy(kit, "hospital", "decline a job")
     job, site = asyncio.run(commands.decline(copy, name)), copy.config.name
@@ -117,7 +117,7 @@ def decline(kit: Kit, name: Name) -> None:
 def spent(kit: Kit, as_json: AsJson = False) -> None:
     """At a hospital: show the label privacy budget (epsilon) that its jobs have spent."""
     from splitledger.console.terminal import jobs as shown
-    from splitledger.installation import commands, consent
+    from splitledger.jobs import commands, consent
 
     copy = commands.open_copy(kit, "hospital", "ask what its jobs have spent")
     asyncio.run(commands.look(copy))
@@ -142,7 +142,7 @@ def leave_out(
     ] = None,
 ) -> None:
     """Start or continue a job without some sites. This cannot be undone."""
-    from splitledger.installation import commands
+    from splitledger.jobs import commands
 
     copy = commands.open_copy(root, "operator", "leave a site out")
     if left_out := asyncio.run(commands.leave_out(copy, name, sites or [])):
@@ -154,7 +154,7 @@ def leave_out(
 @app.command(rich_help_panel=_PANEL)
 def cancel(root: Home, name: Name) -> None:
     """End a job. A running job takes a final snapshot if it can, and then never trains again."""
-    from splitledger.installation import commands
+    from splitledger.jobs import commands
 
     job = asyncio.run(commands.cancel(commands.open_copy(root, "operator", "cancel a job"), name))
     if not job.is_over:
@@ -172,7 +172,7 @@ def cancel(root: Home, name: Name) -> None:
 @app.command(rich_help_panel=_PANEL)
 def retry(root: Home, name: Name) -> None:
     """Continue a job from its last saved step, if it has ended without a final snapshot."""
-    from splitledger.installation import commands
+    from splitledger.jobs import commands
 
     copy = commands.open_copy(root, "operator", "retry a job")
     job = asyncio.run(commands.retry(copy, name))
@@ -190,7 +190,7 @@ def remove(
     ] = False,
 ) -> None:
     """Delete a job that has ended from the trunk servers, to free disk space."""
-    from splitledger.installation import commands
+    from splitledger.jobs import commands
 
     asyncio.run(commands.remove(commands.open_copy(root, "operator", "remove a job"), name, yes))
     if yes:

@@ -60,8 +60,8 @@ def _serve(kit: Path, form: LogFormat, metrics_file: Path | None, is_for_one_job
         return ledger(kit, form)
     with _started(role, kit, form):
         numerics.pin()
-        from splitledger.installation.duties import JobEndedError
-        from splitledger.installation.serving import serve
+        from splitledger.jobs.duties import JobEndedError
+        from splitledger.jobs.serving import serve
 
         try:
             asyncio.run(serve(node_file_in(kit), form, metrics_file, is_for_one_job))
@@ -138,10 +138,10 @@ async def _run_member(kit: Path, config: NodeConfig) -> None:
     if RunFolder(job_file.parent).is_on_one_machine or load_job(job_file).versions != FIRST:
         await run_member(config)
         return
-    from splitledger.installation import upgrade
-    from splitledger.installation.copy import Copy
+    from splitledger.jobs import upgrade
+    from splitledger.jobs.queue_replica import QueueReplica
 
-    upgrade.forget_a_removed_ledger(copy := Copy(node_file_in(kit)))
+    upgrade.forget_a_removed_ledger(copy := QueueReplica(node_file_in(kit)))
     await both(run_member(config), upgrade.at_a_member(copy))
 
 
@@ -170,10 +170,10 @@ def _require_within_total(kit: Path, config: NodeConfig) -> None:
     """For the first job, which needs no approval and no `serve`. Those check every other job."""
     policy, has_queue = config.policy, RunFolder(Path(config.job).parent).queue.exists()
     if policy and policy.max_total_label_epsilon and has_queue:
-        from splitledger.installation import consent
-        from splitledger.installation.copy import Copy
+        from splitledger.jobs import consent
+        from splitledger.jobs.queue_replica import QueueReplica
 
-        copy = Copy(node_file_in(kit))
+        copy = QueueReplica(node_file_in(kit))
         consent.require_within_total(copy, copy.queue.first, policy)
 
 

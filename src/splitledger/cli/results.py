@@ -204,7 +204,7 @@ def held_out(
 ) -> None:
     """List a hospital's held-out studies and their patients as CSV. The list is patient data."""
     numerics.pin()
-    from splitledger.installation.folders import require_record
+    from splitledger.jobs.folders import require_record
     from splitledger.results.held_out import folder_for, held_out_in
 
     if (place := folder_for(place)).is_dir():
@@ -234,7 +234,7 @@ def describe(
     """Count a hospital's studies, patients and labels for a job. None of the job's code runs."""
     numerics.pin()
     from splitledger.audit.baseline import check_hospital
-    from splitledger.installation import commands
+    from splitledger.jobs import commands
     from splitledger.results import describing, places
 
     if place.is_file():
@@ -396,7 +396,7 @@ def fit(
     numerics.pin()
     from rich.console import Console
 
-    from splitledger.installation.folders import require_record
+    from splitledger.jobs.folders import require_record
     from splitledger.learning.network.approval import load_approved_job, require_code_in
     from splitledger.learning.scores import describe, summarise
     from splitledger.results import fit as fitting

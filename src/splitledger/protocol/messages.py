@@ -603,7 +603,7 @@ class StoreCode(Tagged, frozen=True):
 
 
 class AskEarlier(Tagged, frozen=True):
-    """From a server or member, about what release 0.2.0 has left: see `installation/upgrade/`."""
+    """From a server or member, about what release 0.2.0 has left: see `jobs/upgrade/`."""
 
 
 class Earlier(Tagged, frozen=True):

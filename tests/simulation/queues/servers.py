@@ -12,8 +12,8 @@ import msgspec
 
 from splitledger.concurrency import Waits, first_cause, race
 from splitledger.config.job import MEMBERS
-from splitledger.installation.desk import Desk
-from splitledger.installation.scribe import Scribe
+from splitledger.jobs.queue_api import QueueApi
+from splitledger.jobs.queue_follower import QueueFollower
 from splitledger.ledger.client import EtcdLedger
 from splitledger.protocol.alliance import Alliance, Record, chain_after
 from splitledger.protocol.generations import FIRST_GENERATION, Generation
@@ -74,7 +74,7 @@ class Server:
         self.is_full = False
         self.processes: dict[str, Process] = {}  # by run, and `serve` under `QUEUE`
         self.copy: FakeCopy | None = None
-        self.scribe: Scribe | None = None
+        self.follower: QueueFollower | None = None
         self._story, self._world, self._oracle = story, story.world, story.oracle
         self._duties: dict[str, object] = {}
         self._tasks: dict[str, asyncio.Task] = {}
@@ -92,7 +92,7 @@ class Server:
                 disk.lose_power()
         for label in [*self.processes]:
             self.kill(label)
-        self.scribe = None
+        self.follower = None
 
     def come_up(self) -> None:
         self._outages -= 1
@@ -163,14 +163,14 @@ class Server:
 
         async def answer(channel, opening) -> None:
             channel.peer_serial = serial_of(channel.peer).to_bytes(20)
-            desk._written_s = process.time()
-            await desk.answer(channel, opening)
+            api._written_s = process.time()
+            await api.answer(channel, opening)
 
         async def read() -> None:
             while True:
                 signed = self.signed
                 await race(
-                    scribe.run(self._ledger(signed.number), signed), until_later_than(signed)
+                    follower.run(self._ledger(signed.number), signed), until_later_than(signed)
                 )
 
         async def until_later_than(signed: Generation) -> None:
@@ -180,21 +180,21 @@ class Server:
         bookmarks = SimpleNamespace(
             read=self._bookmark, write=lambda mark: asyncio.to_thread(self.write, "bookmark", mark)
         )
-        self.scribe = scribe = Scribe(
+        self.follower = follower = QueueFollower(
             self.name, copy, bookmarks, hear, lambda said: notice(self.name, said), waits
         )
-        desk = Desk(copy, scribe, waits, lambda _: True)
+        api = QueueApi(copy, follower, waits, lambda _: True)
         # Only the ledger confirms a notice here, so that the oracle can see every confirmed one.
-        desk.withdrawals.hold = lambda _: asyncio.sleep(0, False)
-        await race(read(), network.serve(answer), self._see_to_duties(desk))
+        api.withdrawals.hold = lambda _: asyncio.sleep(0, False)
+        await race(read(), network.serve(answer), self._see_to_duties(api))
 
     def _bookmark(self) -> Bookmark:
         return self.files.get("bookmark", Bookmark())
 
-    async def _see_to_duties(self, desk: Desk) -> None:
+    async def _see_to_duties(self, api: QueueApi) -> None:
         while True:
             await asyncio.sleep(0.25)
-            queue, signed = self.copy.queue, self.scribe.generation
+            queue, signed = self.copy.queue, self.follower.generation
             if queue.generation == self._oracle.generation.number:
                 is_alike = self._oracle.queue.chains[self.copy.count :][:1] == [self.copy.chain]
                 self._world.require(is_alike, f"agreement: {self.name} has another queue")
@@ -209,7 +209,7 @@ class Server:
             may_start = queue.generation == signed.number or signed.is_ending
             for run in [run for run in duties if may_start and run not in self._duties]:
                 self._duties[run] = duties[run]
-                self._start_job(kept[run], desk.generation_of(kept[run]), queue.generation)
+                self._start_job(kept[run], api.generation_of(kept[run]), queue.generation)
 
     # A job's process.
 

@@ -11,7 +11,7 @@ from unittest import mock
 from splitledger.concurrency import race
 from splitledger.config.job import MEMBERS, Job
 from splitledger.errors import FatalError
-from splitledger.installation import scribe
+from splitledger.jobs import queue_follower
 from splitledger.ledger.member import process as member_process
 from splitledger.operations.operator import Operator
 from splitledger.operations.recovery import _ServedRecovery
@@ -73,7 +73,7 @@ class Story:
         with (
             members_in(self.world),
             mock.patch.multiple(reader, TRIM_ENTRIES=kept, KEPT_FOR_A_THIRD=kept),
-            mock.patch.object(scribe, "TRIM_EVERY_S", 1.0),
+            mock.patch.object(queue_follower, "TRIM_EVERY_S", 1.0),
             mock.patch.object(member_process, "LONGEST_RAFT_LOG", longest),
         ):
             try:
@@ -124,8 +124,8 @@ class Story:
         if held := [job.name for job in queue.jobs if job.turns]:
             return f"the ledger to be free of {held}"
         for server in self.servers:
-            if server.copy.chain != queue.chains[-1] or server.scribe.describe():
-                return f"the queue at {server.name}: {server.scribe.describe()}"
+            if server.copy.chain != queue.chains[-1] or server.follower.describe():
+                return f"the queue at {server.name}: {server.follower.describe()}"
             for job in queue.closed:
                 if not server.length_of(job.run) == len(oracle.logs[job.run]) == job.end:
                     return f"the log of {job.run} at {server.name}"
@@ -143,8 +143,8 @@ class Story:
         self._tasks[-1].add_done_callback(check)
 
     def _say_at(self, server: Server, statement: said.Statement) -> None:
-        if server.scribe:
-            self._run_in(server.processes[QUEUE], server.scribe.say(statement))
+        if server.follower:
+            self._run_in(server.processes[QUEUE], server.follower.say(statement))
 
     def _hand_in(self, name: str, statement: said.Statement) -> None:
         async def call() -> None:
@@ -167,7 +167,7 @@ class Story:
             await asyncio.sleep(0.5)
             server = self.chance.choice(self.servers)
             self.spread(self.oracle.generation)
-            if server.scribe and not server.copy.queue.is_founded:
+            if server.follower and not server.copy.queue.is_founded:
                 self._say_at(server, said.Imported(FIRST))
             current = [e for e in self.servers if e.signed == self.oracle.generation]
             for job in (each for each in self.oracle.queue.closed if each.turns):
@@ -203,9 +203,9 @@ class Story:
             if chance.random() < 0.08:
                 self.oracle.may_be_removed.add(job.run)
                 self._hand_in("operator", said.Removed(job.run, job.attempt))
-            for own in server.copy.queue.ready[:1] if server.scribe else ():
+            for own in server.copy.queue.ready[:1] if server.follower else ():
                 self._say_at(server, said.Open(own.run, own.attempt, own.turn + 1))
-            for own in server.copy.queue.open if server.scribe else ():
+            for own in server.copy.queue.open if server.follower else ():
                 if chance.random() < 0.12:
                     ends = {"gives_way": True}, {"failure": "broken"}, {"has_final_snapshot": True}
                     end = chance.choices(ends, [3, 2, 1])[0]

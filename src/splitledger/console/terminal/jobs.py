@@ -8,15 +8,15 @@ from typing import Any
 from splitledger.config.node import role_of
 from splitledger.config.policy import why_unprotected
 from splitledger.errors import BadInputError
-from splitledger.installation import consent
-from splitledger.installation.copy import Copy
-from splitledger.installation.folders import folder_of, policy_of
+from splitledger.jobs import consent
+from splitledger.jobs.folders import folder_of, policy_of
+from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.protocol.queue import Queued
 
 _MOST_NAMED = 8
 
 
-def as_json(copy: Copy, job: Queued, saved: dict[str, int]) -> dict[str, Any]:
+def as_json(copy: QueueReplica, job: Queued, saved: dict[str, int]) -> dict[str, Any]:
     return {
         "name": job.name,
         "state": copy.queue.state_of(job),
@@ -37,7 +37,7 @@ def as_json(copy: Copy, job: Queued, saved: dict[str, int]) -> dict[str, Any]:
     }
 
 
-def listed(copy: Copy, saved: dict[str, int]) -> Iterator[str]:
+def listed(copy: QueueReplica, saved: dict[str, int]) -> Iterator[str]:
     jobs = copy.queue.jobs
     width = max(len(job.name) for job in jobs)
     for job in jobs:
@@ -49,7 +49,7 @@ def listed(copy: Copy, saved: dict[str, int]) -> Iterator[str]:
         yield from (f"{'':<{width}}  {remark}" for remark in _remarks(job))
 
 
-def in_full(copy: Copy, job: Queued, saved: dict[str, int]) -> Iterator[str]:
+def in_full(copy: QueueReplica, job: Queued, saved: dict[str, int]) -> Iterator[str]:
     name, settings, folder = copy.config.name, job.job, folder_of(copy, job)
     state, steps = copy.queue.state_of(job), _counted(job, saved)
     yield f"Job {job.name} is {state}, with {steps} steps saved. Its run ID is {job.run}."
@@ -76,7 +76,7 @@ def in_full(copy: Copy, job: Queued, saved: dict[str, int]) -> Iterator[str]:
         yield f"To stay out:  splitledger decline {copy.kit.root} {job.name}"
 
 
-def spending(copy: Copy, jobs: list[Queued]) -> Iterator[str]:
+def spending(copy: QueueReplica, jobs: list[Queued]) -> Iterator[str]:
     if not jobs:
         yield "No job has read this site's labels."
     for finding, epsilon in consent.spent(copy, jobs).items():
@@ -114,7 +114,7 @@ def _counted(job: Queued, saved: dict[str, int]) -> str:
     return f"{'at least ' if _may_have_more(job, saved) else ''}{_steps(job, saved):,}"
 
 
-def _code(copy: Copy, job: Queued) -> Iterator[str]:
+def _code(copy: QueueReplica, job: Queued) -> Iterator[str]:
     network, plan = job.job.network, job.plan
     yield f"Network: {network.build}{f', with {network.options}' if network.options else ''}"
     if plan.code:
@@ -173,7 +173,7 @@ def _privacy(job: Queued) -> Iterator[str]:
         yield f"  That model has one window, so each site's `scans.window` must be {window}."
 
 
-def _inherited_risks(copy: Copy, job: Queued | None) -> Iterator[str]:
+def _inherited_risks(copy: QueueReplica, job: Queued | None) -> Iterator[str]:
     while job and job.plan.start and (job := copy.find(job.plan.start.run)):
         if job.job.has_known_bottom:
             yield f"  It inherits the bottoms of job {job.name}, whose start the servers know."

@@ -22,9 +22,9 @@ from splitledger.console.web.overview import Notice, Overview
 from splitledger.console.web.store import Store
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
-from splitledger.installation.contacts import Contacts
-from splitledger.installation.copy import Copy
-from splitledger.installation.folders import folder_of, lay_out
+from splitledger.jobs.contacts import Contacts
+from splitledger.jobs.folders import folder_of, lay_out
+from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.protocol.alliance import Alliance
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import RaftRole, Surroundings
@@ -54,7 +54,7 @@ class Following:
             await asyncio.sleep(math.inf)
         while True:
             try:
-                await self._follow(Copy(self.home.node_file(OPERATOR)))
+                await self._follow(QueueReplica(self.home.node_file(OPERATOR)))
             except (OSError, BadInputError, FatalError) as error:
                 log.warning("the console cannot read the queue of jobs: %s", error)
                 self._is_answered, self.serving, self.surroundings = False, {}, None
@@ -75,7 +75,7 @@ class Following:
         job = self._queue.by_run.get(run) if self._queue else None
         return bool(job and (job.is_removed or (job.is_over and position >= job.end)))
 
-    async def _follow(self, copy: Copy) -> None:
+    async def _follow(self, copy: QueueReplica) -> None:
         with Contacts(copy, copy.config.answers_egress_path) as contacts:
             while True:
                 self._take(copy)
@@ -91,7 +91,7 @@ class Following:
                     self._asked_s = math.inf
                 await asyncio.sleep(_ASK_EVERY_S if copy.is_in_use else _SEEK_EVERY_S)
 
-    def _take(self, copy: Copy) -> None:
+    def _take(self, copy: QueueReplica) -> None:
         copy.read_again()
         self._queue = copy.queue if copy.is_in_use else None
         job = _shown_job(copy.queue)

@@ -1,5 +1,5 @@
 """Finds the code that a job's `[network]` names. It is installed at each party, or comes with
-a job that the party has approved (`installation/code.py`).
+a job that the party has approved (`jobs/code.py`).
 
 A kit has its own copy of that code, and so has the folder of a `run`. A module that lies in the
 folder which `network.path` names is taken from there, even if another of its name is installed or
