@@ -28,6 +28,7 @@ from splitledger.learning.network.building import fault, network_of
 from splitledger.learning.network.check import Check, checks_of, own_checks
 from splitledger.learning.network.parts import follow_layers
 from splitledger.learning.network.user_code import code_digest
+from splitledger.memory_files import memory_file
 from splitledger.process import CHECKED_CODE, dying_with_us, usable_memory_bytes
 from splitledger.protocol.entries import TRUNK
 
@@ -119,7 +120,7 @@ class _Child:
 
     def __init__(self, work: Callable[[], object], job: Job) -> None:
         self._job, self._note = job, mmap.mmap(-1, _NOTE_BYTES)
-        self._file = os.fdopen(os.memfd_create(""), "w+b", 0)
+        self._file = os.fdopen(memory_file(""), "w+b", 0)
         self._status: int | None = None
         self._notice_s = time.monotonic() + _NOTICE_S
         die_with_us = dying_with_us()

@@ -4,7 +4,6 @@ A check may find a problem, or disbelieve the server. It may not fail in any oth
 """
 
 import contextlib
-import os
 import random
 from pathlib import Path
 
@@ -19,6 +18,7 @@ from splitledger.audit.sources.telling import ImpossibleError, Telling
 from splitledger.audit.verify.histories import check_history
 from splitledger.audit.verify.parts import check_snapshots
 from splitledger.audit.verify.promises import broken_in_a_feed, changes
+from splitledger.memory_files import memory_file
 from splitledger.protocol.entries import (
     TRUNK,
     Entry,
@@ -88,7 +88,7 @@ def _replay(log: Log, gone: set[str]) -> None:
     with contextlib.closing(_Schedule(plan, ahead=24)) as schedule:
         while (number := schedule.take()) is not None:
             schedule.needed_by(number)
-            schedule.finish(number, [os.memfd_create("") for _ in plan[number].makes])
+            schedule.finish(number, [memory_file("") for _ in plan[number].makes])
     claims.false_ones(claims.in_log(log), claims.counted(log))
 
 

@@ -24,6 +24,7 @@ from splitledger.concurrency import Signal, now_s
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError, FatalError
+from splitledger.memory_files import memory_file
 from splitledger.outcomes import DESCRIPTOR, outcome_told
 from splitledger.process import CHECKED_CODE, dying_with_us
 
@@ -68,7 +69,7 @@ class NodeProcess:
         while True:
             await self._changed.until(lambda: not (self._downs or self.is_done or self.is_gone))
             started_s, log_start = now_s(), self._log_bytes()
-            with os.fdopen(os.memfd_create("outcome"), "rb") as told:
+            with os.fdopen(memory_file("outcome"), "rb") as told:
                 status = await self._live(told.fileno())
                 kind = outcome_told(status, told.read()).kind
             if self.is_struck:

@@ -28,6 +28,7 @@ from splitledger.config.folder import STARTING_WEIGHTS
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError, ExpiredError
 from splitledger.identity.certificates import PEM, Certificate, subject
+from splitledger.memory_files import memory_file
 from splitledger.protocol.entries import Voucher
 from splitledger.protocol.signatures import Signer
 from splitledger.protocol.steps import digest, private_digest
@@ -301,7 +302,7 @@ def copied_to_memory(*paths: Path) -> Iterator[list[Path]]:
     with contextlib.ExitStack() as files:
         copies = []
         for path in paths:
-            file = files.enter_context(os.fdopen(os.memfd_create("credentials"), "wb", 0))
+            file = files.enter_context(os.fdopen(memory_file("credentials"), "wb", 0))
             file.write(path.read_bytes())
             copies.append(Path(f"/proc/self/fd/{file.fileno()}"))
         copies[-1].read_bytes()  # as OpenSSL needs a descriptor to spare

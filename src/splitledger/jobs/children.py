@@ -14,6 +14,7 @@ from collections.abc import Callable
 import psutil
 
 from splitledger.allocator import preloading_tcmalloc
+from splitledger.memory_files import memory_file
 from splitledger.outcomes import DESCRIPTOR, RESTING, Outcome, outcome_told
 from splitledger.process import dying_with_us
 
@@ -27,7 +28,7 @@ async def run_command(
 
     `rests` is called once the process has said that it takes part in a paused job.
     """
-    with os.fdopen(os.memfd_create("outcome"), "rb") as told:
+    with os.fdopen(memory_file("outcome"), "rb") as told:
         process = subprocess.Popen(  # noqa: ASYNC220
             [sys.executable, "-P", "-m", "splitledger", *map(str, arguments)],
             stdin=subprocess.DEVNULL,

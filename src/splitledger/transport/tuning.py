@@ -8,6 +8,7 @@ import time
 from splitledger.transport.routes import is_local
 
 _SO_MAX_PACING_RATE = 47  # from <asm-generic/socket.h>, as `socket` does not name it
+_TCP_NOTSENT_LOWAT = 25  # from <linux/tcp.h>, as not every Python names it
 _PACING_RATE = struct.Struct("104xQ")  # in `struct tcp_info`
 _CONGESTION = socket.IPPROTO_TCP, socket.TCP_CONGESTION
 _WINDOW_BYTES = 4 << 20
@@ -28,7 +29,7 @@ class Tuning:
     def limit_backlog(self, size_bytes: int) -> None:
         """Has the kernel take no more than this beyond what it has put on the wire."""
         if size_bytes != self._backlog_bytes and self._plain.family != socket.AF_UNIX:
-            self._plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, size_bytes)
+            self._plain.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, size_bytes)
             self._backlog_bytes = size_bytes
 
     def open_window(self) -> None:

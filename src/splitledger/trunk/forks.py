@@ -38,6 +38,7 @@ from splitledger.config.numerics import PORTABLE
 from splitledger.config.timing import LOOK_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning.adding import add_up, is_halted, served_of
+from splitledger.memory_files import memory_file
 from splitledger.monitoring.logs import started_as
 from splitledger.process import dying_with_us
 from splitledger.protocol.budget import room_bytes
@@ -333,7 +334,7 @@ class _Fork:
         """Its memory is new, since a fork that was given up may still be writing to its own."""
         self._socket, theirs = socket.socketpair()
         self.close: Callable[[], object] = weakref.finalize(self, self._socket.close)
-        with theirs, os.fdopen(os.memfd_create("shared"), "r+b") as file:
+        with theirs, os.fdopen(memory_file("shared"), "r+b") as file:
             file.truncate(shared_bytes)
             self.memory = memoryview(mmap.mmap(file.fileno(), shared_bytes))
             socket.send_fds(fork_server, [work.encode()], [theirs.fileno(), file.fileno()])

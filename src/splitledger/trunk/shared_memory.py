@@ -26,6 +26,7 @@ from pathlib import Path
 import numpy as np
 
 from splitledger.learning.layout import private_memory
+from splitledger.memory_files import memory_file
 from splitledger.protocol.budget import SMALL_BYTES
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.steps import digest
@@ -46,7 +47,7 @@ class _Mapping(mmap.mmap):
 def allocate(size_bytes: int) -> memoryview:
     """Returns new memory. A process that is out of descriptors gets private memory instead."""
     try:
-        file = os.memfd_create("trunk")
+        file = memory_file("trunk")
     except OSError:
         return private_memory(size_bytes)
     try:

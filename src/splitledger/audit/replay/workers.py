@@ -26,6 +26,7 @@ import msgspec
 from splitledger.audit.replay.tasks import Fetching, Made, Task
 from splitledger.concurrency import stop
 from splitledger.errors import FatalError
+from splitledger.memory_files import memory_file
 from splitledger.protocol.entries import encode
 
 _AHEAD_TASKS = 24  # for each worker
@@ -180,7 +181,7 @@ def _work(own: socket.socket, inherited: list[socket.socket], perform: Perform) 
 
 
 def _in_memory(value: bytes) -> int:
-    descriptor = os.memfd_create("value")
+    descriptor = memory_file("value")
     with open(descriptor, "wb", closefd=False) as file:  # as one system call moves under 2 GiB
         file.write(value)
     return descriptor

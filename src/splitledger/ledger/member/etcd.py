@@ -20,6 +20,7 @@ from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials
 from splitledger.identity.revocations import Revocations
 from splitledger.ledger.member.pace import Pace
+from splitledger.memory_files import memory_file
 from splitledger.process import dying_with_us
 
 log = logging.getLogger(__name__)
@@ -142,7 +143,7 @@ async def running(
             await revocations.until_core_differs_from(written)
             written = write_list()
 
-    with os.fdopen(os.memfd_create("revoked"), "wb") as revoked:
+    with os.fdopen(memory_file("revoked"), "wb") as revoked:
         path = f"/proc/self/fd/{revoked.fileno()}"
         settings = {**settings, "client-crl-file": path, "peer-crl-file": path}
         writing = asyncio.create_task(keep_writing(write_list()))
