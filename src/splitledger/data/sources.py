@@ -35,7 +35,7 @@ from splitledger.protocol.steps import digest
 log = logging.getLogger(__name__)
 
 _IN_THE_CACHE = np.empty(0, np.float32)  # the labels of a study that has a mask
-_WAY_OF_READING = {1: 6, 2: 7, 3: 9}  # by the arithmetic, so that no run takes another's scans
+_WAY_OF_READING = {1: 6, 2: 7, 3: 9, 4: 10}  # by the arithmetic, so that no run takes another's
 _ITEMS_READ_TWICE = 8
 _FEW_FILES = 10  # if more are missing and none is there, the folder is at fault
 IS_RANDOM = (
