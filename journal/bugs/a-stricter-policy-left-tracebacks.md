@@ -1,4 +1,4 @@
-# Open: a hospital that tightened its policy logged tracebacks as it stopped
+# A hospital that tightened its policy logged tracebacks as it stopped
 
 **Who found it.** [The check of release 0.4.0](../promises.md), in the scenario `refusals`, with seed 2039 on c7274107. It broke C1, by which no node prints a traceback.
 
@@ -7,9 +7,11 @@ stopped with the right message. The process then logged four tracebacks of the s
 The checks that the hospital sends nothing afterwards held. When its policy allowed the job again, the hospital trained on, and the job finished.
 
 **Cause.** The gate checks the policy before each message, and that includes the `Listen` that opens a lane for gradients.
-`Lanes._keep_listening` in `hospital/stripes.py` runs as a task of its own, and catches only `LinkError`. So each of the four listeners ended with
+`Lanes._keep_listening` in `hospital/stripes.py` runs as a task of its own, and caught only `LinkError`. So each of the four listeners ended with
 the gate's `AgainstPolicyError`. A listener is forgotten as soon as it ends, so nothing read that error, and asyncio logged it.
 
-**Why it is open.** It was found in the last check of the release, and no fix has been tried. A listener should hand any error to the steps that await its stripes.
+**Fix.** A listener hands any error to the steps that await its stripes, and they raise it as they would the refusal of their own messages.
+The same holds for a job that the hospital has declined, and for an egress record that cannot be written. If no step awaits a stripe, the
+error is dropped, and the hospital's next message meets the same gate. The hospital's other tasks were all awaited already.
 
-**Test.** `tests/hospital/test_refused_lanes.py`, which is expected to fail. On real nodes we saw the fault once, and did not play the scenario again. It needs a change of policy just as a step opens its lanes.
+**Test.** `tests/hospital/test_refused_lanes.py`. On real nodes we saw the fault once, as it needs a change of policy just as a step opens its lanes.

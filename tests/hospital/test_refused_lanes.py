@@ -7,11 +7,10 @@ from unittest import mock
 
 import pytest
 
-from splitledger.errors import AgainstPolicyError
+from splitledger.errors import AgainstPolicyError, BadInputError
 from splitledger.hospital.stripes import Lanes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nobody reads a listener's error.")
 def test_the_refusal_of_a_lane_is_not_left_unread():
     network = mock.Mock(dial=lambda *_: contextlib.nullcontext(mock.Mock()))
     refused, unread = mock.AsyncMock(side_effect=AgainstPolicyError), []
@@ -33,3 +32,18 @@ def test_the_refusal_of_a_lane_is_not_left_unread():
         runner.run(download())
         gc.collect()
     assert not unread
+
+
+@pytest.mark.parametrize("error", [AgainstPolicyError, BadInputError, OSError])
+def test_the_step_that_awaits_a_lane_gets_its_error(error):
+    network = mock.Mock(dial=lambda *_: contextlib.nullcontext(mock.Mock()))
+    lanes = Lanes(network, mock.AsyncMock(side_effect=error), 64)
+    striping = mock.Mock(server="trunk-0", ticket=bytes(16), stripes=2)
+
+    async def give_up():
+        for _ in range(100):  # turns of the loop
+            await asyncio.sleep(0)
+        raise AssertionError("the step has not heard of the error")
+
+    with pytest.raises(error):
+        asyncio.run(lanes.download(striping, memoryview(bytes(8)), mock.AsyncMock(), give_up))

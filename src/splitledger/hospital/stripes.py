@@ -34,7 +34,7 @@ class Striping(NamedTuple):
 
 class _Awaited(NamedTuple):
     into: memoryview
-    span: asyncio.Future[Span | LinkError]
+    span: asyncio.Future[Span | Exception]
 
 
 @dataclass
@@ -133,7 +133,10 @@ class Lanes:
             yield lane
 
     async def _keep_listening(self, striping: Striping, downlink: _Downlink, index: int) -> None:
-        """Listens on one lane, until the server ends that while no step awaits a stripe on it."""
+        """Listens on one lane, until the server ends that while no step awaits a stripe on it.
+
+        Nobody awaits this task, so the steps that await stripes get its error, whatever that is.
+        """
         try:
             while any(stripe.index == index for stripe in downlink.awaited):
                 async with self.dial(
@@ -143,7 +146,7 @@ class Lanes:
                     await self._send(lane, Listen(downlink.name, index))
                     await self._receive_stripes(lane, downlink)
             del downlink.listeners[index]
-        except LinkError as error:
+        except Exception as error:
             if self._downlinks.get(striping.server) is downlink:
                 del self._downlinks[striping.server]
             for each in downlink.awaited.values():
@@ -169,10 +172,12 @@ async def _took_s(stripes: Iterable[_Awaited], size_bytes: int) -> float:
     for stripe in stripes:
         if isinstance(span := await stripe.span, LinkError):
             raise LinkError(str(span))
+        if isinstance(span, Exception):
+            raise span
         spans.append(span)
     return arrival_s(spans, size_bytes)
 
 
-def _settle(awaited: _Awaited, span: Span | LinkError) -> None:
+def _settle(awaited: _Awaited, span: Span | Exception) -> None:
     if not awaited.span.done():
         awaited.span.set_result(span)
