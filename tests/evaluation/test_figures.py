@@ -57,6 +57,17 @@ def test_the_page_gives_a_threshold_in_full() -> None:
     assert float(shown) == result.figures["threshold_at_95"].value
 
 
+@pytest.mark.parametrize("scale", [1, 1e-5], ids=["usual", "all near 1"])
+def test_a_thresholds_interval_has_only_the_digits_that_show_its_width(scale: float) -> None:
+    predictions, labels, groups = Cohort(200, 3).findings(seed=1)
+    result = results(Findings(), 1 - (1 - predictions.astype(float)) * scale, labels, groups)["it"]
+    text = "".join(page._finding(Findings(), "it", result, []))
+    [(low, high)] = re.findall(r"Threshold at 95% specificity</td><td>\S+ \((\S+) to (\S+)\)", text)
+    _, true_low, true_high = result.figures["threshold_at_95"]
+    assert float(high) - float(low) == pytest.approx(true_high - true_low, rel=0.1)
+    assert len(low) == len(high) < 12
+
+
 def test_the_calibration_slope_is_that_of_very_sure_probabilities_too() -> None:
     chance = np.random.default_rng(0)
     odds = chance.uniform(-60, 30, (400, 1))

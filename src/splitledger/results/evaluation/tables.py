@@ -1,5 +1,6 @@
 """An evaluation as rows of text, of which the first is the heading, and as JSON."""
 
+import math
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -19,13 +20,17 @@ _MISSING = "–"
 
 
 def spelt(estimate: Estimate, in_full: bool = False) -> str:
+    """A value `in_full` can be copied. Its interval has only the digits that show its width."""
     value, low, high = estimate
     if value is None:
         return _MISSING
-    form = "" if in_full else ",.3f" if abs(value) < 10 else ",.1f"
-    if form and 0 < max(abs(each or 0) for each in estimate) < 0.01:  # as in a very large unit
+    form = ",.3f" if abs(value) < 10 else ",.1f"
+    if 0 < max(abs(each or 0) for each in estimate) < 0.01:  # as in a very large unit
         form = ".2g"
-    return f"{value:{form}}" + ("" if low is None else f" ({low:{form}} to {high:{form}})")
+    if in_full and low is not None and high is not None and 0 < high - low < 0.01 < abs(value):
+        form = f".{1 - math.floor(math.log10(high - low))}f"
+    shown = f"{value}" if in_full else f"{value:{form}}"
+    return shown + ("" if low is None else f" ({low:{form}} to {high:{form}})")
 
 
 def is_thin(result: Result) -> bool:
