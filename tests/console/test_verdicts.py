@@ -1,6 +1,8 @@
 """The console names the nodes that are down and no others, during a job and between jobs."""
 
+import asyncio
 import re
+import socket
 import subprocess
 from pathlib import Path
 
@@ -13,7 +15,9 @@ from splitledger.console.web.metrics import exposition
 from splitledger.console.web.overview import Overview
 from splitledger.protocol.entries import Mark, Pause, Retire, Score, Stop
 from splitledger.protocol.messages import Surroundings
+from splitledger.protocol.ports import LinkError
 from splitledger.protocol.sightings import Sightings
+from splitledger.transport.routes import Routes
 from tests.console.made_up import MadeUp
 from tests.console.test_overview import healths
 from tests.repository import ROOT
@@ -141,6 +145,22 @@ def test_a_member_without_a_quorum_is_told_from_one_that_is_down() -> None:
         sightings.note(name, (0, 4), at_s)
     seen = sightings.surroundings({"ledger-1": "learner"}, 100)
     assert seen.members == {"ledger-0": "leaderless", "ledger-1": "learner"}
+
+
+@pytest.mark.parametrize("others", ["follower", "leaderless"])
+def test_a_member_that_was_just_killed_is_not_called_leaderless(others: str) -> None:
+    sightings, answering = Sightings(), dict.fromkeys(["ledger-0", "ledger-1"], others)
+    for name in JOB.members:
+        sightings.note(name, (0, 4), 99)
+    assert sightings.surroundings(answering, 100).members == answering
+
+
+def test_no_firewall_is_blamed_for_a_node_of_this_machine_that_is_starting() -> None:
+    with socket.socket() as unopened:
+        unopened.bind(("127.0.0.1", 0))
+        with pytest.raises(LinkError, match="refuses") as refusal:
+            asyncio.run(Routes(None).connect(f"127.0.0.1:{unopened.getsockname()[1]}"))
+    assert "firewall" not in str(refusal.value)
 
 
 def test_the_page_makes_up_no_figure(tmp_path: Path, page: Page) -> None:

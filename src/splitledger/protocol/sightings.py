@@ -69,7 +69,12 @@ class Sightings:
         return {name: release for name, (release, at_s) in last.items() if at_s > since_s}
 
     def surroundings(self, raft_roles: Mapping[str, RaftRole], now_s: float) -> Surroundings:
-        """A member without a quorum may run no etcd, but it still calls every server."""
+        """Members without a quorum stop their etcd, but they still call every server.
+
+        While another voter's etcd still answers, a late call may be that of a member since killed.
+        """
+        if any(raft_role != "learner" for raft_role in raft_roles.values()):
+            return Surroundings(dict(raft_roles))
         since_s = now_s - 2 * (CORE_REVOCATIONS_EVERY_S + timing().silence_s)
         running = (name for name in MEMBERS if name in self._last and self._last[name][1] > since_s)
         return Surroundings({**dict.fromkeys(running, "leaderless"), **raft_roles})
