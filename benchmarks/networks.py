@@ -65,7 +65,6 @@ def job_text(asked: argparse.Namespace) -> str:
         f"studies = {studies}",
         f"batch_size = {asked.batch}",
         f"trunk_servers = {asked.servers}",
-        "disks.mirror = true",  # or the whole job's history would have to fit the disk
         f"data.held_out = {asked.batch}",
         f'network.build = "{module}:build"',
         f'network.path = "{NETWORKS}"',
@@ -255,7 +254,8 @@ def main() -> None:
     rates = {}
     with tempfile.TemporaryDirectory(dir=build) as scratch:
         (home := asked.dir or Path(scratch)).mkdir(parents=True, exist_ok=not asked.dir)
-        (job_file := home / "job.toml").write_text(job_text(asked))
+        mirrors = "disks.mirror = true\n"  # or the whole job's history would have to fit the disk
+        (job_file := home / "job.toml").write_text(mirrors + job_text(asked))
         for kind in asked.measure:
             is_ours = kind == "cluster"
             figures = on_a_cluster(asked, job_file) if is_ours else ceiling(kind, asked, job_file)

@@ -2,61 +2,107 @@
 
 Both train one bottom, trunk and head in this process with no staleness. A round's batches are
 computed side by side on the same weights, which makes it one large batch and uses several cores.
+
+A baseline follows the job's `[training]` and `[start]`, so that a tuned run meets a tuned baseline.
+Keys about machines, links and faults have nothing to act on. `unapplied` names the others that it
+leaves out, which are the price of splitting, and so a part of what the comparison is to show.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Executor, ThreadPoolExecutor
 from itertools import repeat
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from splitledger.audit.models import as_in_a_snapshot, evaluate, train_step
-from splitledger.config.job import Job
+from splitledger.config.job import Job, Privacy
 from splitledger.config.names import as_choices
-from splitledger.config.training import Training
 from splitledger.data.opening import open_studies
 from splitledger.data.sides import Past
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, FatalError
+from splitledger.learning.best_epoch import ScoredEpoch, best_epoch
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.check import check_last_batch
 from splitledger.learning.scores import summarise
-from splitledger.learning.studies import Batch, Indices, Studies
+from splitledger.learning.studies import Batch, Census, Indices, Studies
 from splitledger.learning.tensors import decode, encode
 from splitledger.learning.trunk import Trunk
-from splitledger.protocol.models import RoundFacts
+from splitledger.protocol.models import NonFiniteError, RoundFacts
 
 THREADS = 4  # more only queue for the interpreter's lock, and are slower
 
 
-def baseline(
-    job: Job, alone: str | None = None, past_of: Callable[[str], Past | None] = lambda _: None
-) -> dict[str, Any]:
-    """Trains on all sites' studies, or those of `alone`, and sums the scores up.
+class Inherited(NamedTuple):
+    """What a baseline takes from the run that `[start]` names."""
 
-    With `[start]`, each site's past decides which studies the run itself would hold out.
-    """
+    trunk: bytes | None = None
+    own_part: bytes | None = None  # one hospital's bottom and head
+    secret: bytes | None = None  # that hospital's, from which its bottom's constants are drawn
+    past_of: Callable[[str], Past | None] = lambda _: None  # which decides what a site holds out
+
+
+_NOTHING = Inherited()
+
+
+def baseline(job: Job, alone: str | None = None) -> dict[str, Any]:
+    """Trains on all sites' studies, or those of `alone`, and sums the scores up."""
+    return summarise(train_baseline(job, alone).scores)
+
+
+def train_baseline(job: Job, alone: str | None, inherited: Inherited = _NOTHING) -> ScoredEpoch:
+    """Returns the model of the last epoch, or of the best if the job keeps that."""
     check_hospital(job, alone, "--alone")
     names = [alone] if alone else job.hospitals
-    sites = {name: open_studies(job, name, past_of(name)) for name in names}
+    sites = {name: open_studies(job, name, inherited.past_of(name)) for name in names}
     sizes = [sites[name].training_count or job.studies_of(name) for name in names]
-    central = _for_a_pool(_unsplit(job), sum(sizes))
-    trunk = Trunk(central)
+    central = _for_a_pool(_unsplit(job, alone), sum(sizes))
+    trunk, secret = (
+        Trunk(central, inherited.trunk),
+        inherited.secret or mock_secret(job, "baseline"),
+    )
 
     def model_of(studies: Studies) -> BottomAndHead:
-        return BottomAndHead(central, central.hospitals[0], mock_secret(job, "baseline"), studies)
+        return BottomAndHead(central, central.hospitals[0], secret, studies, inherited.own_part)
 
-    with ThreadPoolExecutor(THREADS) as threads:
-        pooled = model_of(_pool([*sites.values()], sizes))
-        state, served = train(central, pooled, trunk, threads)
+    pooled, models = model_of(_pool([*sites.values()], sizes)), [*map(model_of, sites.values())]
+
+    def scored(number: int, state: bytes, served: bytes) -> ScoredEpoch:
         # Its batches mix the sites, so one set of statistics is what it has learned with.
         state, statistics = as_in_a_snapshot(pooled, state, trunk, served)
         rest = repeat(state), repeat(trunk), repeat(served), repeat(statistics)
-        scores = threads.map(evaluate, map(model_of, sites.values()), *rest)
-        return summarise(dict(zip(names, scores, strict=True)))
+        scores = dict(zip(names, threads.map(evaluate, models, *rest), strict=True))
+        return ScoredEpoch(number, state, served, statistics, scores)
+
+    with ThreadPoolExecutor(THREADS) as threads:
+        ended = train(central, pooled, trunk, threads)
+        wanted = (each for each in ended if job.training.keeps_best or each[0] == job.epochs)
+        try:
+            return best_epoch((scored(*each) for each in wanted), job.training.patience)
+        except NonFiniteError as error:
+            raise FatalError(
+                f"The baseline has diverged: {error}. Lower the job's learning rates."
+            ) from None
+
+
+def unapplied(job: Job, alone: str | None) -> list[str]:
+    """Says which of the job's keys a baseline leaves out, although they change what is learned."""
+    unsplit, said = _unsplit(job, alone), []
+    if job.network.one_model != unsplit.network.one_model:
+        said.append("`network.one_model` is not applied: the baseline trains the bottom too.")
+    if job.network.cut not in (None, "float32", "sparse"):
+        said.append("`network.cut` is not applied: nothing is sent, so nothing is rounded.")
+    if job.numerics.trunk == "bfloat16":
+        said.append("`numerics.trunk` is not applied: it chooses the kernels of trunk servers.")
+    return said + unapplied_privacy(job.privacy, unsplit.privacy)
+
+
+def unapplied_privacy(asked: Privacy, applied: Privacy) -> list[str]:
+    keys = (key for key in asked.__struct_fields__ if getattr(asked, key) != getattr(applied, key))
+    return [f"`privacy.{key}` is not applied: nothing leaves the hospital." for key in keys]
 
 
 def check_hospital(job: Job, name: str | None, option: str) -> None:
@@ -71,10 +117,12 @@ def mock_secret(job: Job, name: str) -> bytes:
 
 
 def central_job(job: Job, studies: int) -> Job:
-    """Like `job` at one site, but without its training or privacy settings."""
-    steps = job.epochs * math.ceil(studies / job.batch_size)
-    # With no ledger to wait for, a short job does best with rounds smaller than the cluster's.
-    training = Training(round_steps=max(1, min(32, steps // 1500)))
+    """Like `job` at one site, without the keys about machines."""
+    steps, training = job.epochs * math.ceil(studies / job.batch_size), job.training
+    round_steps = training.round_steps
+    if round_steps in (None, job.chosen.round_steps):
+        # With no ledger to wait for, a short job does best with rounds smaller than the cluster's.
+        round_steps = max(1, min(32, steps // 1500))
     return Job(
         studies=(studies,),
         seed=job.seed,
@@ -82,14 +130,24 @@ def central_job(job: Job, studies: int) -> Job:
         batch_size=job.batch_size,
         network=job.network,
         data=job.data,
-        training=training,
+        privacy=job.privacy,
+        training=replace(training, round_steps=round_steps, staleness_steps=None),
         versions=job.versions,
     )
 
 
-def _unsplit(job: Job) -> Job:
-    """Leaves out what only splitting asks for: a frozen, public bottom, and rounding at the cut."""
-    network = replace(job.network, cut="float32", one_model=False)
+def _unsplit(job: Job, alone: str | None) -> Job:
+    """Leaves out what only splitting asks for: a frozen, public bottom, and rounding at the cut.
+
+    Pooled studies have left their hospitals, so they keep the job's noise. One that trains alone
+    has nobody to hide its studies from, and noise would flatter the alliance.
+    """
+    job = replace(job, network=replace(job.network, cut="float32"))
+    if alone:
+        job = replace(job, privacy=Privacy(common_start=job.privacy.common_start))
+    if job.start:  # the weights of one model fit only one model
+        return job
+    network = replace(job.network, one_model=False)
     return replace(job, network=network, data=replace(job.data, window=None))
 
 
@@ -113,11 +171,21 @@ def _pool(sites: list[Studies], sizes: list[int]) -> Studies:
         parts = [sites[at].training(indices[owners == at] - starts[at]) for at in np.unique(owners)]
         return Batch(*map(np.concatenate, zip(*parts, strict=True)))
 
-    return Studies(sites[0].findings, read, sites[0].held_out, held_out_count=0)
+    def census() -> Census:
+        own = [site.census() for site in sites if site.census]
+        firsts = zip(own, starts.tolist(), strict=False)
+        ranks = {first + at: rank for each, first in firsts for at, rank in each.ranks.items()}
+        return Census(sum(sizes), np.sum([each.missing for each in own], 0).tolist(), ranks)
+
+    first = sites[0]
+    return Studies(first.findings, read, first.held_out, 0, census=first.census and census)
 
 
-def train(job: Job, model: BottomAndHead, trunk: Trunk, threads: Executor) -> tuple[bytes, bytes]:
-    """Returns the final state of bottom and head, and the final trunk."""
+def train(
+    job: Job, model: BottomAndHead, trunk: Trunk, threads: Executor
+) -> Iterator[tuple[int, bytes, bytes]]:
+    """Yields the epochs done, the bottom and head, and the trunk, after a round that ends one."""
+    epoch_steps = job.total_steps // job.epochs
     private, shared = model.initial_state(), trunk.initial_state()
     starts = range(0, job.total_steps, job.round_steps)
     for number, first in enumerate(starts, start=1):
@@ -131,4 +199,7 @@ def train(job: Job, model: BottomAndHead, trunk: Trunk, threads: Executor) -> tu
         model.update(tensors, decode(mean), rules)
         private = encode(tensors)
         shared = trunk.advance(shared, total, RoundFacts(number, steps, steps, 0.0, progress))
-    return private, trunk.served(shared)
+        if trunk.is_spoilt(shared):
+            raise NonFiniteError("a weight of the trunk is not finite")
+        if (epochs := batches.stop // epoch_steps) > first // epoch_steps:
+            yield epochs, private, trunk.served(shared)

@@ -14,6 +14,7 @@ import typer
 from splitledger import extras
 from splitledger.cli.arguments import AsJson, prints_aside
 from splitledger.config.folder import RunFolder
+from splitledger.config.idle_keys import refuse_idle_keys
 from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.config.scans import Scans, scans_named
@@ -398,6 +399,7 @@ def fit(
 
     from splitledger.jobs.folders import require_record
     from splitledger.learning.network.approval import load_approved_job, require_code_in
+    from splitledger.learning.network.traits import traits_of
     from splitledger.learning.scores import describe, summarise
     from splitledger.results import fit as fitting
     from splitledger.results.records import pictures_behind
@@ -410,6 +412,7 @@ def fit(
             "model with `splitledger export DIR --out model.pt2`, and use `splitledger calibrate`."
         )
     with prints_aside(), Console(stderr=True).status("reading the scans") as status:
+        refuse_idle_keys(job, folder.job_file if source.is_dir() else source, traits_of(job))
         part = fitting.trunk_in(trunk, job) if trunk else fitting.last_trunk(source)
         require_record(home := source if source.is_dir() else source.parent)
         own, trained = (

@@ -28,6 +28,7 @@ from splitledger.cluster.scans import check_scans
 from splitledger.config.chosen import chosen_for_run
 from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.config.idle_keys import refuse_idle_keys
 from splitledger.config.job import Job, difference, load_job
 from splitledger.config.names import EVERY_HOSPITAL
 from splitledger.config.network import STAND_IN
@@ -39,6 +40,7 @@ from splitledger.data.opening import check_data, findings_of
 from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import write_private
+from splitledger.learning.network.traits import traits_of
 from splitledger.learning.network.user_code import code_digest, copy_code, folder_of, is_copied
 from splitledger.ledger.member.etcd import find_etcd
 from splitledger.operations.provision import node_config, write_node_file, zones_for
@@ -142,6 +144,7 @@ def _warn(job: Job) -> None:
 
 def _check_job(job: Job, job_file: Path) -> None:
     find_etcd()
+    refuse_idle_keys(job, job_file, traits_of(job))
     check_data(job)
     # Last, as these wait for PyTorch to load.
     from splitledger.learning.trunk import sizes_of

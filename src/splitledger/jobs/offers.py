@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from splitledger.config.alliance import server_machine
 from splitledger.config.files import as_toml
+from splitledger.config.idle_keys import refuse_other_scans
 from splitledger.config.job import Job, Start, load_job, require_same_outputs
 from splitledger.config.names import as_choices
 from splitledger.config.network import STAND_IN
@@ -50,6 +51,7 @@ def read_job(copy: QueueReplica, path: Path, name: str, draft: Path) -> tuple[Jo
         )
     job = _with_servers(copy, path, name, load_job(path).with_versions(None))
     _check_fit(copy, path, job)
+    refuse_other_scans(job, path, load_job(Path(copy.config.job)).scans)
     # A command that is repeated must offer the same job, though the servers have changed since.
     earlier = next((each.job.chosen for each in copy.named(name)), None)
     machine = None if earlier else copy.config.server_machine or server_machine()

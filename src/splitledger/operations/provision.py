@@ -21,6 +21,7 @@ from splitledger.config.alliance import Alliance, load_alliance
 from splitledger.config.chosen import Machine
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.config.idle_keys import Traits, refuse_idle_keys, refuse_keys_of_one_machine
 from splitledger.config.job import Job, difference
 from splitledger.config.network import STAND_IN
 from splitledger.config.node import Member, NodeConfig, role_of, split_address
@@ -33,6 +34,7 @@ from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import CORE_ROLES, Credentials
 from splitledger.identity.new_kits import RISKS_IN_SCANS
+from splitledger.learning.network.traits import traits_of
 from splitledger.learning.network.user_code import code_digest, copy_code, folder_of
 from splitledger.operations.layout import check_layout
 from splitledger.operations.sizing import as_begun, in_words, sized
@@ -167,7 +169,9 @@ def tried(job: Job, path: Path, machine: Machine | None, is_new: bool) -> Job:
 
     It chooses the settings that the job leaves out for the servers' `machine`, if one is given.
     """
+    refuse_keys_of_one_machine(job, path)
     if job.network.build == STAND_IN:
+        refuse_idle_keys(job, path, traits_of(job))
         return job
     from splitledger.crashes import in_child
     from splitledger.learning.network.lacking_files import listing_files, require_files_listed
@@ -178,6 +182,7 @@ def tried(job: Job, path: Path, machine: Machine | None, is_new: bool) -> Job:
     try:
         job = in_child(listing_files, job)
     except BadInputError as error:  # this machine need not have all that the code imports
+        refuse_idle_keys(job, path, Traits())
         log.warning(
             "%s\nThe kits may therefore lack files that the network reads. `splitledger preflight "
             "KIT` checks that. Nor can `trunk_memory_mib`, `in_flight` and "
@@ -189,6 +194,7 @@ def tried(job: Job, path: Path, machine: Machine | None, is_new: bool) -> Job:
         in_child(require_files_listed, job)
     except BadInputError as error:
         raise BadInputError(f"{path}: {error}") from None
+    refuse_idle_keys(job, path, traits_of(job))
     if machine:
         job = sized(job, path, machine, is_shared=False, is_new=is_new)
         if is_new and (chosen := in_words(job)):

@@ -9,14 +9,14 @@ At the end the bottom and the head are settled, as those of a snapshot are.
 
 import itertools
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from msgspec.structs import replace
 from safetensors import SafetensorError
 
 from splitledger.audit import disks
-from splitledger.audit.baseline import mock_secret
+from splitledger.audit.baseline import mock_secret, unapplied_privacy
 from splitledger.audit.log import read_facts
 from splitledger.audit.models import as_in_a_snapshot, evaluate
 from splitledger.audit.snapshots import load_part
@@ -28,9 +28,10 @@ from splitledger.data.opening import findings_of, open_own
 from splitledger.data.sides import Past, Sides
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import optimisers, own_statistics
+from splitledger.learning.best_epoch import ScoredEpoch, best_epoch
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
-from splitledger.learning.tensors import decode, from_wire, pull_back, to_wire
+from splitledger.learning.tensors import Tensors, decode, from_wire, pull_back, to_wire
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import TRUNK
 from splitledger.protocol.models import NonFiniteError, Scores
@@ -107,6 +108,8 @@ def fit(
         training=replace(training, round_steps=1, staleness_steps=None),
         versions=NEWEST,  # even for an old trunk, which never sees a scan or a label
     )
+    for note in unapplied_privacy(job.privacy, alone.privacy):
+        log.warning("note: %s", note)
     unused = (f"hospital-{number}" for number in itertools.count(len(job.studies)))
     name = next(name for name in unused if name not in job.planned)  # which was not in the run
     own = open_own(replace(alone, studies={name: _ANY_STUDIES}), name, Past(inherited=trained))
@@ -117,8 +120,28 @@ def fit(
     alone, secret = replace(alone, studies=(studies.training_count,)), mock_secret(job, "fit")
     site, trunk = BottomAndHead(alone, _SITE, secret, studies), Trunk(alone)
     network, served = network_of(alone), trunk.served(trunk_part)
-    state, frozen = site.initial_state(), decode(served)
-    for step in range(steps := alone.total_steps):
+
+    def scored(number: int, state: bytes) -> ScoredEpoch:
+        state, statistics = as_in_a_snapshot(site, state, trunk, served)
+        scores = evaluate(site, state, trunk, served, statistics)
+        return ScoredEpoch(number, state, served, statistics, {_SITE: scores})
+
+    ended = enumerate(_train(alone, site, decode(served), tell), start=1)
+    wanted = (each for each in ended if training.keeps_best or each[0] == epochs)
+    best = best_epoch(itertools.starmap(scored, wanted), training.patience)
+    if training.keeps_best:
+        log.warning("The best epoch was %d, of at most %d.", best.number, epochs)
+    origin = {"fitted_to_trunk": digest(trunk_part).hex()}
+    model = OwnModel(alone, secret, studies.findings, network, best.own_part, origin)
+    return model, own_statistics.in_place(trunk_part, best.statistics), best.scores[_SITE]
+
+
+def _train(
+    job: Job, site: BottomAndHead, frozen: Tensors, tell: Callable[[str], None]
+) -> Iterator[bytes]:
+    """Yields the bottom and the head after each epoch."""
+    network, state = network_of(job), site.initial_state()
+    for step in range(steps := job.total_steps):
         try:
             outer = site.begin(state, step)
             received = network.wire.unpack(outer.activations).requires_grad_()
@@ -132,8 +155,5 @@ def fit(
         except NonFiniteError as error:
             raise FatalError(f"In step {step}, {error}. Check the scans' scale.") from None
         tell(f"step {step + 1:,} of {steps:,}")
-    origin = {"fitted_to_trunk": digest(trunk_part).hex()}
-    state, statistics = as_in_a_snapshot(site, state, trunk, served)
-    model = OwnModel(alone, secret, studies.findings, network, state, origin)
-    scores = evaluate(site, state, trunk, served, statistics)
-    return model, own_statistics.in_place(trunk_part, statistics), scores
+        if (step + 1) % job.batches_of(_SITE) == 0:
+            yield state

@@ -119,13 +119,13 @@ def rehearse(job: Job, name: str | None, steps: int) -> Victim:
     job = counted(job, name, studies)
     count = min(job.studies_of(name), steps * job.batch_size)
     epochs = min(job.epochs, steps * job.batch_size // count)
-    alone = replace(central_job(replace(job, epochs=epochs), count), privacy=job.privacy)
+    alone = central_job(replace(job, epochs=epochs), count)
     # Drawn from all, since a site's list may be sorted by finding.
     drawn = draws.permutation(job.studies_of(name), "rehearsal")
     some = dataclasses.replace(studies, training=lambda numbers: studies.training(drawn[numbers]))
     victim = Victim(alone, alone.hospitals[0], mock_secret(job, name), some)
     with ThreadPoolExecutor(THREADS) as threads:
-        train(alone, victim, Trunk(alone), threads)
+        collections.deque(train(alone, victim, Trunk(alone), threads), maxlen=0)
     return victim
 
 

@@ -16,6 +16,7 @@ import torch
 from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves
 
+from splitledger.config.idle_keys import refuse_idle_training
 from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN, NetworkChoice
 from splitledger.config.versions import SECOND
@@ -41,6 +42,7 @@ from splitledger.learning.network.remembering import kept_by_loss
 from splitledger.learning.network.shared_draws import require_no_shared_draw
 from splitledger.learning.network.sizes import require_same_calls
 from splitledger.learning.network.stateless import kept_by_forward
+from splitledger.learning.network.traits import traits_of
 from splitledger.learning.studies import Floats
 from splitledger.learning.tensors import Tensors, decode, encode
 from splitledger.protocol.entries import TRUNK
@@ -79,6 +81,7 @@ def checks_of(job: Job, findings: int | None = None, node: str = "") -> list[Che
     if job.network.build == STAND_IN:
         return []  # the tests have checked it, and a node should start quickly
     _check_files(job.network)
+    refuse_idle_training(job, traits_of(job, findings))
     fewest = _last_batch(job, node)
     secret_bottom = functools.cache(functools.partial(network.secret_bottom, b"made up"))
     whole = functools.cache(functools.partial(as_cut, job.network, network.setting))
