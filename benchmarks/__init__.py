@@ -1,1 +1,1 @@
-"""Measures splitledger and its references side by side. See docs/how-to/benchmarks.md."""
+"""Measures splitledger and its references side by side. See README.md beside this file."""

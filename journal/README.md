@@ -1,15 +1,29 @@
 # Journal
 
-One file for each key decision. Each opens with the problem and the decision, and goes on to the options
-that lost, their numbers, and what we got wrong. Begin with [the starting design](design.md);
-[the glossary](../docs/reference/glossary.md) has the words, and [another page](older-words.md) has those that are no longer used.
+Each file here records one decision: the problem, the options with their numbers, and what we got wrong. These twelve decisions explain today's design.
 
-A journal is history: its figures and commands are of the commits that it names, and [the
-docs](../docs/index.md) have this version's. Most options that were built can be had with `git checkout`.
-Where one was only a trial, or only reasoned through, the file says so.
+| Read | We chose | Because |
+|---|---|---|
+| [The starting design](design.md) | A step is first computed, then decided, and only then applied. | A crash before the decision has nothing to corrupt, and a crash after it loses nothing. |
+| [Deciding](deciding.md) | etcd only puts entries in order, and one pure function decides each step. | All servers then agree without asking each other, and the rules can be simulated. |
+| [Sealed leases](sealed-leases.md) | A step needs two entries, `Save` and `Seal`. | With one entry, a paused server saved a step 130 s late. |
+| [Committed is final](finality.md) | The ledger has four members, and none votes with the disk that it finds. | Plain etcd can lose a committed entry when a member returns with an old disk. |
+| [Counting by zone](zones.md) | Nothing is confirmed until it is on disks in two zones. | Three copies in one data centre are lost together. |
+| [One log](one-log.md) | One ledger orders all jobs and their queue. | A second store for the queue had caused 143 of 403 bugs. |
+| [One coordinator](coordinator.md) | One server, named in the log, schedules steps and closes rounds. | Servers that each worked out their own duties could disagree. |
+| [Mirrors and pruning](disks.md) | A hospital computes lost steps again, or signs away the steps that it has mirrored. | Its weights may not leave the hospital, so nobody else can keep a copy. |
+| [The update rule](update-rule.md) | The trunk learns with Muon and a look-ahead. | Its gradients arrive late, which harms Adam more. |
+| [Reading](reading.md) | Activations count as patient data, and only labels get [a guarantee](label-protection.md). | Scans can be reconstructed, and [noise does not prevent that](leakage.md). |
+| [Versions](versions.md) | The wire, the rules and the arithmetic each have a number. | A stored job must give the same bits under every later release. |
+| [Simulation](simulation.md) | The real nodes run on virtual time, with seeded faults. | Any failure can be repeated exactly. |
 
-The first commit that did the main job from start to finish is 61d4055, which the benchmarks call
-`first-working`. Later versions are measured against it.
+## All decisions
+
+A journal is history: its figures and commands are of the commits that it names, and [the docs](../docs/index.md) have this version's. Most options that were
+built can be had with `git checkout`. Where one was only a trial, or only reasoned through, the file says so. [The glossary](../docs/reference/glossary.md) has
+today's words, and [another page](older-words.md) has the others.
+
+The first commit that did the main job from start to finish is 61d4055, which the benchmarks call `first-working`. Later versions are measured against it.
 
 Other pages have [the targets that we missed](missed-targets.md), [how long the commands take](command-times.md) and
 [the audit of release 0.2](audit-of-0.2.md). The testers, reviewers and newcomers whom the journal mentions were language models.
@@ -165,6 +179,7 @@ Other pages have [the targets that we missed](missed-targets.md), [how long the 
 | [One verify, one replay](one-check.md) | one judge over three sources | one way to compute for all three |
 | [One engine for replay](one-engine.md) | the same tasks for a folder, an operator and a hospital | a hospital's own loop |
 | [Documentation](documentation.md) | a test types the pages into shells | generated pages |
+| [A short manual](short-manual.md) | pages for their readers, and a reference that is generated from the code | a sentence for every exception |
 | [Three readers' questions](readers.md) | thirty questions, written before the pages were read | trusting the writers |
 | [The docs' site](docs-site.md) | Sphinx with MyST, given the whole repository | Zensical; MkDocs |
 | [One gate](one-gate.md) | a verdict for each message, from the present policy | restarting from `serve`; the operator's word on the bottom |
@@ -173,6 +188,6 @@ Other pages have [the targets that we missed](missed-targets.md), [how long the 
 | [Fewer concepts in the servers](fewer-concepts.md) | a file for each gradient; one order of servers; the field's words | slots; removing `drain`, feeds or the memory budget |
 | [Simplifying for 0.1](simplifying.md) | short modules, held to the same bits | fewer lines |
 
-[Earlier results](earlier-results.md) has the figures of release 0.1, [the results on the way to 0.2](results-before-0.2.md) those of later commits, and [earlier figures](earlier-figures.md) has those that the guides once gave.
+[Earlier results](earlier-results.md) has the figures of release 0.1, [the results on the way to 0.2](results-before-0.2.md) and [to 0.5](results-before-0.5.md) those of later commits, and [earlier figures](earlier-figures.md) has those that the guides once gave.
 [Bugs](bugs.md) has each bug that was found before e50d3e7: its symptom, its cause and its mend. Each later bug has
 [a file of its own](bugs/README.md).

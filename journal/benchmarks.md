@@ -4,7 +4,7 @@
 But it is easy to write a slow reference without meaning to, and then the ratio flatters us.
 
 **The decision.** Each reference runs in the fastest way that we could find for it, even where that makes
-us miss a target (bb6f215, d51f0d4). [The method](../docs/how-to/benchmarks.md) says what each one is; this file
+us miss a target (bb6f215, d51f0d4). [The method](../benchmarks/README.md) says what each one is; this file
 says how it came to be so.
 
 Unless said otherwise, a figure is one run on a quiet virtual machine with 32 cores, with 40 hospitals

@@ -63,7 +63,7 @@ A lease can run out if a server suddenly gets four times slower. One did, on a m
 ## Ten minutes on 32 cores
 
 `python -m benchmarks.networks resnet50` ran once more, on such a Zen 3, with 80e98ab before it was rebased. It had the same settings, and was not replayed.
-[The measurements](../docs/reference/measurements.md#large-networks) have its rate. The passes alone made 51.6 studies a second before the run and
+[The measurements](results-before-0.5.md#large-networks) have its rate. The passes alone made 51.6 studies a second before the run and
 57.4 after it, so the share is 95% or 85.1%. They were timed for only one pass each, and the benchmark now times a minute.
 
 | | |
@@ -157,7 +157,7 @@ One machine cannot answer this question: do 16 servers stay busy when the gradie
 coordinator? And how long does a round then take, which bounds an epoch on larger servers?
 
 `benchmarks.apart` ran once, for five minutes and not ten, on the code from before [the one log](one-log.md). It was neither verified nor replayed. An earlier attempt never
-trained: its kits had no mirrors, so the servers rightly refused the history. [The measurements](../docs/reference/measurements.md#large-networks) have the rates. **Both targets are missed.**
+trained: its kits had no mirrors, so the servers rightly refused the history. [The measurements](results-before-0.5.md#large-networks) have the rates. **Both targets are missed.**
 
 | threads a pass, alone on these servers | 1 | 2 | 8 |
 |---|---|---|---|

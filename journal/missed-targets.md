@@ -4,14 +4,14 @@ We set these targets for this release or an earlier release, and did not reach t
 
 | Target | Result |
 |---|---|
-| ResNet-50 on 16 servers, and ViT-B/16 on one machine, reach 85% of their passes alone. | ResNet-50 reaches [68%](../docs/reference/measurements.md#large-networks). ViT-B/16 reaches [64%](busy-cores.md#vit-b16): 7.6 of 11.8 studies a second, over 518 s on 32 cores of a virtual AMD Zen 3. That job had only 590 steps, 2 trunk servers and 3 hospitals, so that it fitted a disk of 78 GiB. |
+| ResNet-50 on 16 servers, and ViT-B/16 on one machine, reach 85% of their passes alone. | ResNet-50 reaches [68%](results-before-0.5.md#large-networks). ViT-B/16 reaches [64%](busy-cores.md#vit-b16): 7.6 of 11.8 studies a second, over 518 s on 32 cores of a virtual AMD Zen 3. That job had only 590 steps, 2 trunk servers and 3 hospitals, so that it fitted a disk of 78 GiB. |
 | An epoch of the main job with ResNet-50 takes 25 minutes on 16 servers of 64 cores. | We project [76 minutes](busy-cores.md#sixteen-separate-servers), because the rounds are too slow. |
 | Without its pass, a step costs the servers 4 ms of processor time for each MB of weights. | It costs [5 to 14 ms](gradients.md#a-running-subtotal), depending on the machine. |
-| ResNet-18 and a ViT at 8 hospitals come within 0.01 AUROC of pooled training. | ResNet-18 is [0.014 lower, and the ViT 0.013 to 0.026 lower](../docs/reference/measurements.md#real-networks). |
-| The main job takes at most 5 minutes on fast links, and no healthy hospital waits over 4 s while machines fail. | It took [16 min 46 s, and the longest gap was 5.4 s](../docs/reference/measurements.md#the-main-job-on-separate-machines). |
-| The largest hospital makes 6.8 steps a second at 1 Gbit/s and 20 ms, and 6.0 at 80 ms. | [Only some runs do](../docs/reference/measurements.md#the-largest-hospital-on-long-links). |
-| The largest hospital makes 19 steps a second at 4.6 Gbit/s, and 28 with 8 steps in flight. | It makes [12 to 15, and 14 to 16](../docs/reference/measurements.md#the-largest-hospital-on-long-links). |
-| The main job takes at most 5% longer on 8 trunk servers than on 16. | An older commit took [29% longer](results-before-0.2.md#the-main-job-on-separate-machines). In [a quarter of the job](../docs/reference/measurements.md#a-quarter-of-the-main-job-compared-with-release-02), the largest hospital is on average 14% slower with half the servers. |
+| ResNet-18 and a ViT at 8 hospitals come within 0.01 AUROC of pooled training. | ResNet-18 is [0.014 lower, and the ViT 0.013 to 0.026 lower](results-before-0.5.md#real-networks). |
+| The main job takes at most 5 minutes on fast links, and no healthy hospital waits over 4 s while machines fail. | It took [16 min 46 s, and the longest gap was 5.4 s](results-before-0.5.md#the-main-job-on-separate-machines). |
+| The largest hospital makes 6.8 steps a second at 1 Gbit/s and 20 ms, and 6.0 at 80 ms. | [Only some runs do](results-before-0.5.md#the-largest-hospital-on-long-links). |
+| The largest hospital makes 19 steps a second at 4.6 Gbit/s, and 28 with 8 steps in flight. | It makes [12 to 15, and 14 to 16](results-before-0.5.md#the-largest-hospital-on-long-links). |
+| The main job takes at most 5% longer on 8 trunk servers than on 16. | An older commit took [29% longer](results-before-0.2.md#the-main-job-on-separate-machines). In [a quarter of the job](results-before-0.5.md#a-quarter-of-the-main-job-compared-with-release-02), the largest hospital is on average 14% slower with half the servers. |
 | Without three of its modules in C, splitledger keeps 90% of its earlier speed on one machine. | It keeps [80% to 85%](results-before-0.2.md#against-0090297). |
 | After all nodes lose power, steps are saved again within 5 s. | With 9 nodes, that takes 4 to 5 s. With 59 nodes on one busy machine, it takes [7 to 13 s](resuming.md). |
 | A hospital that sends very slowly delays no other hospital by more than 2 s. | This holds, also for several such hospitals, unless [many become slow at the same moment](../docs/reference/known-issues.md#known-issues). With two servers that have memory for two steps each, three hospitals on 10 Mbit/s lengthened the longest gap of a fourth from 0.5 s to 1.1 s. |
@@ -28,11 +28,11 @@ We set these targets for this release or an earlier release, and did not reach t
 | A run replays on a processor of another make. | We have shown this for earlier versions, but not for this release. |
 | 100,000 new seeds of [the simulation](../docs/explanation/testing.md) pass. | On commit fdac1dd, 100,156 of 100,160 passed. [The other four](bugs.md#four-seeds-that-fail-on-fdac1dd) have been mended since, and the sweep has not been repeated. |
 | The source is shorter than the 28,500 lines that it had before the new ledger. | It has about 51,000 lines, because of the features and fixes that were added since. |
-| With any one slow node or partial cut, healthy hospitals keep 80% of their speed. | One of three strikes with a thin link at a server [kept 63%](../docs/reference/measurements.md#what-a-fault-costs). Some splits of the servers into two groups [stop training](../docs/explanation/protocol.md#the-coordinator). |
+| With any one slow node or partial cut, healthy hospitals keep 80% of their speed. | One of three strikes with a thin link at a server [kept 63%](results-before-0.5.md#what-a-fault-costs). Some splits of the servers into two groups [stop training](../docs/explanation/protocol.md#the-coordinator). |
 | With the one ledger, the source is 1,500 lines shorter. | It is about 1,550 lines longer. [The decision](one-log.md) says why. |
 | A lost zone costs a gap of at most 10 s, and leaves 60% of the speed. | This holds for a zone that crashes, pauses, is cut off or is destroyed. With thin links in a whole zone, three strikes [kept 33%, 67% and 96%](slow-nodes.md#strikes-on-a-quiet-machine), and the longest gap was 7.6 s. |
-| The main job makes 1.5 times the steps a second of release 0.2 on one machine, or twice as many with AVX-512. | It makes [1.24 to 1.35 times as many](../docs/reference/measurements.md#compared-with-release-02-on-one-machine) without AVX-512. With AVX-512, an earlier commit made [1.41 times as many](processor-time.md). |
-| One model with BatchNorm has a calibration error of at most 0.05 at an unseen site. | The error is [0.063](../docs/reference/measurements.md#one-model-at-an-unseen-site). |
+| The main job makes 1.5 times the steps a second of release 0.2 on one machine, or twice as many with AVX-512. | It makes [1.24 to 1.35 times as many](results-before-0.5.md#compared-with-release-02-on-one-machine) without AVX-512. With AVX-512, an earlier commit made [1.41 times as many](processor-time.md). |
+| One model with BatchNorm has a calibration error of at most 0.05 at an unseen site. | The error is [0.063](results-before-0.5.md#one-model-at-an-unseen-site). |
 | The glossary has about 40 terms. | It had [53](fewer-concepts.md#the-count) at the last count, and has gained some since. |
 | Every difficulty that a newcomer met is fixed. | [Four are left](first-use.md#left-as-it-is). |
 

@@ -4,7 +4,7 @@
 outside site, and a site without labels got no model. Averaging bottoms and heads would make weights leave the hospitals.
 
 **The decision.** With `network.one_model`, the bottom is public and frozen, and the network's head joins the trunk. A hospital keeps
-its labels, its loss and the offsets of its settlements. [The measurements](../docs/reference/measurements.md#one-model-at-an-unseen-site)
+its labels, its loss and the offsets of its settlements. [The measurements](results-before-0.5.md#one-model-at-an-unseen-site)
 have the result on the test split.
 
 The choices below were made in one process with simulated staleness, on two sets of studies. Commit efd86c68 has switches for the designs that lost.

@@ -88,5 +88,5 @@ On the validation split, with seeds 0, 10 and 11, DINOv2 was 0.010 below pooled 
 
 We expected the adapters' rates to matter most, and they did not matter at all. The chosen rule slows only the matrix that gives the logits,
 so a decoder keeps its rate. Seeds differ by up to 0.018, so the gain of 0.006 is not certain, and the shorter momentum gained nothing by itself.
-[On the test split](../docs/reference/measurements.md#pretrained-networks), all three networks now meet the target on average over five
+[On the test split](results-before-0.5.md#pretrained-networks), all three networks now meet the target on average over five
 seeds, DINOv2 only just.

@@ -55,7 +55,7 @@ although it had gained rooms, stragglers and the one ledger. But 90df1a5 made 11
 | longest gap at a hospital, s | 6.5, 3.0, 2.4 | 1.5, 1.4, 1.7 |
 | CPU ms a step | 255, 251, 251 | 193, 192, 203 |
 
-[The last comparison](../docs/reference/measurements.md#compared-with-release-02-on-one-machine), of 84af23a2, gave 1.35 times by the medians, and 1.31 in the quietest pair.
+[The last comparison](results-before-0.5.md#compared-with-release-02-on-one-machine), of 84af23a2, gave 1.35 times by the medians, and 1.31 in the quietest pair.
 In its first pair the virtual cores waited 119 and 133 s in all for the host, in the second 15 and 1 s, and in the third 2 and 1 s.
 Four fixes to the ledger's members and client came after that commit, and we did not repeat the comparison with them. With those fixes, 827c5ced made
 114, 139 and 141 steps a second on another machine of that kind, where 84af23a2 had made 115, 138 and 142.

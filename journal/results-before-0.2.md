@@ -90,7 +90,7 @@ The hospital left that server after 1.9 to 6.6 s. From the 10th to the 15th seco
 ## Compared with other frameworks
 
 One hospital with 180,000 studies trained on a machine with 4 cores, against one server machine with 4 cores, over a link with 20 ms added.
-[The frameworks](../docs/how-to/benchmarks.md#compare-frameworks-on-separate-machines) carried whole payloads and stored nothing. We tried [many settings](benchmarks.md#on-a-long-link) for them.
+[The frameworks](../benchmarks/README.md#compare-frameworks-on-separate-machines) carried whole payloads and stored nothing. We tried [many settings](benchmarks.md#on-a-long-link) for them.
 The table gives each one's three best runs at 1 Gbit/s, of 18 s each, and all three of its runs at 100 Mbit/s, of 133 s each.
 
 | steps a second | 1 Gbit/s | 100 Mbit/s |
@@ -204,7 +204,7 @@ make bench BENCH="splitledger:0.1 splitledger bare unsplit torch-rpc flare --ste
 These figures are of aed3ac0, with release 0.1 (d777db3) run from a checkout of its own. There were 40 uneven hospitals
 and 16 servers, on a virtual machine with 32 cores (AMD EPYC) that ran nothing else. The contestants ran in turn,
 three times over. Each ratio is taken within a turn, and given as a median and a range.
-[The method](../docs/how-to/benchmarks.md) says what each contestant is.
+[The method](../benchmarks/README.md) says what each contestant is.
 
 - A "whole job" here is 7,000 steps in the main job's proportions, and not its 100,000.
 - `unsplit` is plain PyTorch, without [our quicker filter gradients and matrix products](arithmetic.md).
@@ -307,7 +307,7 @@ aggregator takes a trunk of this size on such machines.
 
 ## Real networks against PyTorch's DDP
 
-[`benchmarks.networks`](../docs/how-to/benchmarks.md#measure-real-networks) ran on one virtual machine with 32 cores of an AMD Zen 3, with 8 hospitals and all other nodes on those cores.
+[`benchmarks.networks`](../benchmarks/README.md#measure-real-networks) ran on one virtual machine with 32 cores of an AMD Zen 3, with 8 hospitals and all other nodes on those cores.
 That processor has no AVX-512, so its native kernels are the same width as the portable ones. DDP had 32 ranks with PyTorch's own kernels. The cluster was timed over 128 steps.
 The table gives studies a second in each of three turns. The machine's host took processor time away in all of them. In the first turn, the three runs of
 DenseNet-121 on the cluster did not finish within the 170 s that we allowed with their start, so we measured DenseNet-121 again for the second table.
@@ -431,7 +431,7 @@ ViT. The ViT's figure for seed 1 is over seven sites, since [a score was lost](b
 | beyond the fault model, a clear error | If every trunk disk is, the run waits and says why. |
 | replay on a second make of processor | With release 0.1 and with 0090297, but not with this version. |
 | the same bits as plain PyTorch | In a process with our numerics, whose matrix products are oneDNN's. With SGD. With Adam only once PyTorch is given a correctly rounded square root. |
-| on PneumoniaMNIST, past the published 0.944 | On no seed of three: [0.941, 0.933 and 0.938](../docs/explanation/learning.md#accuracy-on-real-chest-x-rays). The bar of 0.93 is met. |
+| on PneumoniaMNIST, past the published 0.944 | On no seed of three: [0.941, 0.933 and 0.938](earlier-figures.md#pneumoniamnist). The bar of 0.93 is met. |
 | the smallest site gains 0.05 over training alone | Met at equal epochs. Against ten epochs alone it [gains 0.04](earlier-figures.md#the-main-job-simulated) on two seeds of three. |
 | at ε = 2 the smallest site beats training alone | On the whole main job and a quarter of it, simulated. [Not on a tenth](../docs/explanation/privacy.md#can-labels-be-inferred), nor on PneumoniaMNIST. |
 | at ε = 2 the main job loses 0.012 at most | On two seeds of three, simulated: 0.010, 0.013 and 0.009. |

@@ -48,7 +48,7 @@ notice a lost coordinator. It now starts one, for the download. One task for the
 
 ## What still binds
 
-[The measurements](../docs/reference/measurements.md#hospitals-that-turn-slow-together) have the result. A quick site looks like the others until its
+[The measurements](results-before-0.5.md#hospitals-that-turn-slow-together) have the result. A quick site looks like the others until its
 step has run. So its gap is bounded only if a server tries slow sites as fast as it used to serve quick ones. A slow download is the hardest, as
 it shows only after the whole pass: 40 of those added more than 2 s with 3 of 20 seeds on a budget of two passes, and 100 did with 1 of 3 seeds
 on a budget of nine. With [one room](bugs/slow-hospitals-add-up-at-servers-of-one-room.md) the server cannot keep up.

@@ -111,7 +111,7 @@ The last two rows below are each from only 10 s, while the machine was busier st
 
 ## Strikes on a quiet machine
 
-We then made [each strike three times on 827c5ced](../docs/reference/measurements.md#what-a-fault-costs), on 32 cores of a Zen 3. The calm speed was 28 steps a second, and no fault
+We then made [each strike three times on 827c5ced](results-before-0.5.md#what-a-fault-costs), on 32 cores of a Zen 3. The calm speed was 28 steps a second, and no fault
 kept 99%. A server with a slow disk kept 99%, and not 62%. Three of the 141 strikes had a gap over 5 s or kept under 80%, all with thin links. The fault lasted for the first 10 s.
 
 | thin link at | run | gap | speed | elections | steps saved in each second from the fault's start |

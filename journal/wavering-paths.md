@@ -6,7 +6,7 @@ where an earlier commit had made 9. On 200 Mbit/s with CUBIC and 0.1% loss it ma
 **The decision.** A hospital keeps its warm lanes until 32 steps in a row have been slow. Slow payloads space probes out, but no longer
 stop them. All but the thinnest links get stripes. Two rules that gained nothing are deleted.
 
-[The measurements](../docs/reference/measurements.md#the-largest-hospital-on-long-links) have the results, and
+[The measurements](results-before-0.5.md#the-largest-hospital-on-long-links) have the results, and
 [the whole job](whole-job-apart.md) has an entry of its own. **Both targets on the fast path are still missed.**
 
 **The question for separate machines** was where the steps were lost. The emulated link of one machine has a steady speed, and loses none.

@@ -5,7 +5,7 @@ healthy hospital.
 
 **The epoch took 16 min 46 s, so the aim is missed by far.** That is also slower than release 0.2 was on links of 1 Gbit/s, on other machines. But [in turn on the same machines](#against-release-02-in-turn), a quarter of the job is quicker than with 0.2.
 The faults added 8% until the last step, and 11% until the last score. The longest gap was 5.4 s with them and 5.5 s without. The AUROC and every promise held.
-[The measurements](../docs/reference/measurements.md#the-main-job-on-separate-machines) have the table.
+[The measurements](results-before-0.5.md#the-main-job-on-separate-machines) have the table.
 
 **The question for separate machines** was what binds the whole job. One machine has neither the cores nor the links for it.
 
@@ -64,7 +64,7 @@ Only the third has since been mended.
 ## Against release 0.2, in turn
 
 **The question for separate machines** was whether this release is slower than 0.2 with many hospitals, and whether small changes mend 3, 4 and 5 above. Only separate machines give each server a link of its own.
-We ran a quarter of the job on each of three sets of 18 machines. [The measurements](../docs/reference/measurements.md#a-quarter-of-the-main-job-compared-with-release-02) have the method and every run.
+We ran a quarter of the job on each of three sets of 18 machines. [The measurements](results-before-0.5.md#a-quarter-of-the-main-job-compared-with-release-02) have the method and every run.
 
 **It is not slower at that size.** By the medians, the total rose by 16% at 1 Gbit/s and by 17% with no limit. The largest hospital gained 9% and 23%. At 1 Gbit/s it lost two of six pairs, by 4% and 2%,
 so that gain is within the noise. A cost that appears only with 16 servers or 40 hospitals would not show here.

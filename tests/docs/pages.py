@@ -11,7 +11,9 @@ from pathlib import Path
 
 from tests.repository import ROOT
 
-GUIDES = sorted([*ROOT.glob("*.md"), *ROOT.glob("deploy/*.md"), *ROOT.glob("docs/**/*.md")])
+_PLACES = ("*.md", "benchmarks/*.md", "deploy/*.md", "docs/**/*.md", "spec/*.md")
+_ON_TESTS = ("tests/mutants/README.md", "tests/simulation/README.md")
+GUIDES = sorted(page for place in (*_PLACES, *_ON_TESTS) for page in ROOT.glob(place))
 
 _PIECE = re.compile(
     r"^#+ (?P<heading>[^\n]+)"

@@ -23,7 +23,7 @@ from tests.docs.pages import GUIDES, blocks, headings, prose
 from tests.repository import ROOT
 
 REFERENCE = ROOT / "docs/reference"
-PAGES = [*GUIDES, *ROOT.glob("journal/**/*.md"), *ROOT.glob("tests/**/*.md")]
+PAGES = sorted({*GUIDES, *ROOT.glob("journal/**/*.md"), *ROOT.glob("tests/**/*.md")})
 each_guide = pytest.mark.parametrize("page", GUIDES, ids=lambda page: str(page.relative_to(ROOT)))
 
 
@@ -147,6 +147,9 @@ def test_settings_are_those_of_some_file(page: Path) -> None:
         table = tomllib.loads(block.text)
         if "hosts" in table:
             msgspec.convert(table, Alliance)
+        elif isinstance(table.get("zones"), dict):
+            hosts = {node: node for nodes in table["zones"].values() for node in nodes}
+            msgspec.convert({"job": "", "hosts": hosts} | table, Alliance)
         elif table.keys() <= set(NodeConfig.__struct_fields__):
             msgspec.convert(node | table, NodeConfig)
         else:
@@ -177,6 +180,19 @@ def test_the_index_has_every_page() -> None:
     index = (ROOT / "docs/index.md").read_text()
     pages = {str(page.relative_to(ROOT / "docs")) for page in ROOT.glob("docs/**/*.md")}
     assert not {name for name in pages - {"index.md"} if f"]({name}" not in index}
+
+
+def test_only_the_page_on_upgrading_names_old_releases() -> None:
+    pages = [ROOT / "README.md", *ROOT.glob("docs/**/*.md")]
+    naming = re.compile(r"[Rr]elease 0\.\d|(?<![\d.])0\.\d\.\d+(?![\d.]\d)")
+    assert [page.name for page in pages if naming.search(prose(page))] == ["upgrading.md"]
+
+
+def test_pages_that_the_code_names_exist() -> None:
+    files = (path for top in ("src", "deploy", "examples") for path in (ROOT / top).rglob("*.*"))
+    texts = (path.read_text() for path in files if path.suffix in (".py", ".toml", ".yml"))
+    named = {name for text in texts for name in re.findall(r"docs/[\w/-]+\.md", text)}
+    assert named and not {name for name in named if not (ROOT / name).exists()}
 
 
 def test_links_lead_somewhere() -> None:

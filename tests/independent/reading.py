@@ -1,4 +1,4 @@
-"""A second reading of the log, from the table of entries in docs/explanation/protocol.md."""
+"""A second reading of the log, from the table of entries in spec/entries.md."""
 
 import math
 from collections import Counter, defaultdict

@@ -1,1 +1,1 @@
-"""Mutation testing of the code that bears on safety. See docs/explanation/testing.md."""
+"""Mutation testing of the code that bears on safety. See README.md beside this file."""
