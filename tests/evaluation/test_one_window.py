@@ -52,7 +52,8 @@ def test_a_hospital_must_mean_to_have_another_window(job_file: Path, window) -> 
     scans = replace((job := load_job(job_file)).scans, window=window)
     with pytest.raises(BadInputError, match=r"`window = \[0, 3000\]`.*allow_other_window"):
         open_own(replace(job, scans=scans), "hospital-0")
-    open_own(replace(job, scans=replace(scans, allow_other_window=True)), "hospital-0")
+    meant = replace(scans, window=window or "own", allow_other_window=True)  # as they have 16 bits
+    open_own(replace(job, scans=meant), "hospital-0")
 
 
 def test_a_window_that_only_the_hospitals_have_is_refused(job_file: Path) -> None:

@@ -9,13 +9,10 @@ import pydicom
 import pytest
 from PIL import Image, ImageOps
 
-from splitledger import Findings
 from splitledger.config.job import Data, Job
 from splitledger.config.scans import Scans
-from splitledger.data import hidden_ct, images
+from splitledger.data import images
 from splitledger.data.decoders import attempt
-from splitledger.data.own_studies import OwnStudies
-from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
 from splitledger.results.describing import describe
 from tests.scans.test_volumes import BODY, SHAPE, WINDOW, write_nifti, write_series
@@ -139,10 +136,10 @@ def test_one_pixel_does_not_set_every_shade(tmp_path, name):
             Image.fromarray(stored).save(tmp_path / name)
         return tmp_path / name
 
-    assert images.read_scan(written(STORED), shape).std() > 1
+    assert images.read_scan(written(STORED), shape, "own").std() > 1
     (marked := STORED.copy())[0, 0] = 65535
     with pytest.raises(BadInputError, match="a few extreme pixels"):
-        images.read_scan(written(marked), shape)
+        images.read_scan(written(marked), shape, "own")
     assert images.read_scan(tmp_path / name, shape, (600.0, 4095.0)).std() > 1
 
 
@@ -155,79 +152,7 @@ def test_a_marker_is_told_from_a_tracer(tmp_path, marker):
         images.read_scan(saved(x_ray(marked), tmp_path / "a.dcm"), FLAT)
     spot = 30_000 * np.exp(-((np.indices((256, 256)) - 99) ** 2).sum(0) / 18)
     Image.fromarray(np.uint16(np.tile(STORED // 8, (8, 8)) + spot)).save(tmp_path / "pet.png")
-    assert images.read_scan(tmp_path / "pet.png", FLAT).shape == FLAT
-
-
-def site_of_volumes(home, tissues, outside, **keys):
-    for number, tissue in enumerate(tissues):
-        (body := np.where(BODY % 3, tissue + number, outside))[0, 0] = np.linspace(0, 4 * tissue, 8)
-        write_nifti(home / f"{number}.nii", body)
-    rows = "".join(f"\n{number}.nii,{number + 1},1" for number in range(len(tissues)))
-    (home / "labels.csv").write_text(f"file,patient,mass{rows}")
-    job, wanted = Job(studies=(4,)), Wanted(["mass"], Findings(), SHAPE)
-    return OwnStudies(job, "hospital-0", Scans(folder=str(home), **keys), wanted)
-
-
-@pytest.mark.parametrize(("tissue", "outside"), [(1064, 24), (30, 0)], ids=["offset", "cropped"])
-def test_ct_without_negative_values_needs_a_window(tmp_path, tissue, outside):
-    with pytest.raises(BadInputError, match=r"look like CT .* `scans.window`"):
-        site_of_volumes(tmp_path, [tissue] * 5, outside)
-    assert site_of_volumes(tmp_path, [tissue] * 5, outside, window="stretch").training
-    assert site_of_volumes(tmp_path, [tissue, 300, 600, 1800, 2500], outside).training  # as in MRI
-
-
-def test_a_site_without_studies_is_told_so(tmp_path):
-    with pytest.raises(BadInputError, match="no study to train on"):
-        site_of_volumes(tmp_path, [], 0)
-
-
-def site_of_ct(home, convert, brightest=(1200, 1300, 3071, 1250, 1400)):
-    """Each has air, lung, fat, muscle and some bone, in shares of its own."""
-    for number, top in enumerate(brightest):
-        chance = np.random.default_rng(number)
-        shares = chance.dirichlet([40, 15, 15, 25, 3])
-        units = chance.choice([-1000, -850, -100, 45, 500], (16, 32, 32), p=shares)
-        (units := units + chance.normal(0, 15, units.shape))[0, 0] = np.linspace(0, top, 32)
-        image = nibabel.Nifti1Image(np.float32(convert(units, number)).T, np.eye(4))
-        nibabel.save(image, home / f"{number}.nii")
-    rows = "".join(f"\n{number}.nii,{number + 1},1" for number in range(len(brightest)))
-    (home / "labels.csv").write_text(f"file,patient,mass{rows}")
-    job, wanted = Job(studies=(4,)), Wanted(["mass"], Findings(), SHAPE)
-    return OwnStudies(job, "hospital-0", Scans(folder=str(home)), wanted)
-
-
-@pytest.mark.parametrize(("shift", "scale"), [(1024, 4095), (0, 1000), (480, 510), (2000, 0.2)])
-def test_ct_in_any_one_unit_needs_a_window(tmp_path, shift, scale):
-    with pytest.raises(BadInputError, match=r"look like CT .* `scans.window`"):
-        site_of_ct(tmp_path, lambda units, _: (units + shift) / scale)
-
-
-def test_mri_of_one_scanner_is_not_taken_for_ct():
-    path = Path(nibabel.__file__).parent / "tests/data/example4d.nii.gz"
-    brain = nibabel.load(path).get_fdata()[..., 0]
-    scans = (np.where(brain == brain.max(), brain * top, brain) for top in (1, 1.1, 1.3))
-    assert not hidden_ct.would_be_spoilt([*map(hidden_ct.levels_of, scans)])
-    real = pydicom.dcmread(Path(pydicom.__file__).parent / "data/test_files/CT_small.dcm")
-    assert hidden_ct.levels_of(real.pixel_array / 4095).may_be_scaled_ct
-
-
-TOO_NOISY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like MRI.")
-
-
-@pytest.mark.parametrize("noise", [30, 100, pytest.param(200, marks=TOO_NOISY)])
-def test_noise_does_not_hide_ct(noise):
-    units = np.repeat([-1000, -850, -100, 45, 400, 1100], [6000, 2000, 3000, 3500, 600, 20])
-    units = units + np.random.default_rng(0).normal(0, noise, units.shape)
-    assert hidden_ct.levels_of((units + 1024) / 4095).may_be_scaled_ct
-
-
-@pytest.mark.parametrize(
-    "convert",
-    [lambda units, _: units.clip(-1000, 1000) / 1000, lambda units, n: (units + 1100) * (n + 3)],
-    ids=["clipped alike", "a gain for each, as in MRI"],
-)
-def test_scans_that_a_stretch_does_not_spoil_need_no_window(tmp_path, convert):
-    assert site_of_ct(tmp_path, convert).training
+    assert images.read_scan(tmp_path / "pet.png", FLAT, "own").shape == FLAT
 
 
 def test_a_spare_frame_is_the_problem_of_its_own_file(tmp_path):
@@ -240,7 +165,7 @@ def test_channels_may_lie_on_the_fifth_axis(tmp_path):
     for axes in (1, 2), (1, 1, 2):
         image = nibabel.Nifti1Image(values.reshape(32, 32, *axes), np.eye(4))
         nibabel.save(image, tmp_path / "a.nii")
-        read.append(images.read_scan(tmp_path / "a.nii", (2, 32, 32)))
+        read.append(images.read_scan(tmp_path / "a.nii", (2, 32, 32), "stretch"))
     np.testing.assert_array_equal(*read)
 
 

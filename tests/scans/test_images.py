@@ -23,8 +23,8 @@ PICTURE = np.add.outer(np.linspace(0, 0.7, 60), np.linspace(0, 0.3, 90))
 BYTES = np.rint(255 * PICTURE).astype(np.uint8)
 
 
-def assert_is_picture(path: Path) -> None:
-    scan, rows = read_scan(path, GREY), (np.arange(32) + 0.5) / 32
+def assert_is_picture(path: Path, window=None) -> None:
+    scan, rows = read_scan(path, GREY, window), (np.arange(32) + 0.5) / 32
     assert scan.dtype == np.float32
     np.testing.assert_allclose((scan[0] + 2) / 4, np.add.outer(0.7 * rows, 0.3 * rows), atol=0.025)
 
@@ -51,7 +51,7 @@ def test_every_mode(tmp_path: Path, name: str) -> None:
 
 def test_twelve_bits_in_a_png_of_sixteen(tmp_path: Path) -> None:
     Image.fromarray(np.rint(4095 * PICTURE).astype(np.uint16)).save(tmp_path / "scan.png")
-    assert_is_picture(tmp_path / "scan.png")
+    assert_is_picture(tmp_path / "scan.png", "stretch")
 
 
 def test_what_is_transparent_is_black(tmp_path: Path) -> None:
@@ -121,7 +121,7 @@ def write_deep_png(path: Path, *planes: np.ndarray) -> Path:
 @pytest.mark.parametrize(("colours", "alphas"), [(3, 0), (3, 1), (1, 1)])
 def test_twelve_bits_in_a_png_with_several_channels(tmp_path, colours: int, alphas: int) -> None:
     planes = [4095 * PICTURE] * colours + [np.full(PICTURE.shape, 65535)] * alphas
-    assert_is_picture(write_deep_png(tmp_path / "scan.png", *planes))
+    assert_is_picture(write_deep_png(tmp_path / "scan.png", *planes), "stretch")
 
 
 def test_a_tiff_of_which_only_a_part_would_be_read_is_refused(tmp_path: Path) -> None:

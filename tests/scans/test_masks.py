@@ -95,7 +95,7 @@ def test_a_mask_of_floats_may_be_saved_with_its_scans_header(tmp_path: Path) -> 
     mask = nibabel.Nifti1Image(truth.astype(float), scan.affine, scan.header)
     nibabel.save(mask, tmp_path / "mask.nii")
     paths = tmp_path / "a.nii", tmp_path / "mask.nii"
-    both = images.read_with_mask(*paths, (1, 4, 4, 4), None, lambda values: values)
+    both = images.read_with_mask(*paths, (1, 4, 4, 4), "stretch", lambda values: values)
     assert set(both[1].flat) == {0, 1, 2}
 
 
@@ -105,7 +105,7 @@ def test_a_map_of_small_values_is_not_rounded(tmp_path: Path, stored_as: type) -
     nibabel.save(
         nibabel.Nifti1Image(density, np.eye(4), dtype=stored_as), path := tmp_path / "a.nii"
     )
-    both = images.read_with_mask(path, path, (1, 4, 4, 4), None, lambda values: values)
+    both = images.read_with_mask(path, path, (1, 4, 4, 4), "stretch", lambda values: values)
     assert both[1].sum() == pytest.approx(density.sum(), rel=1e-3)
 
 

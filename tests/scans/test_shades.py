@@ -12,7 +12,7 @@ from pydicom.data import get_testdata_file
 
 from splitledger.config.job import Data, Job
 from splitledger.config.scans import Scans
-from splitledger.config.versions import FIRST, NEWEST
+from splitledger.config.versions import FIRST, NEWEST, THIRD
 from splitledger.data import sides
 from splitledger.data.images import read_scan
 from splitledger.data.opening import as_trained
@@ -142,7 +142,7 @@ def test_where_viewers_disagree_the_cause_is_named(tmp_path: Path, tags, words: 
         {"WindowCenter": 128, "WindowWidth": 256},
         {"WindowCenter": 20000, "WindowWidth": 256},
         {"WindowCenter": 32768, "WindowWidth": 65536},
-        {"WindowCenter": 128, "WindowWidth": 256, "Modality": "CT"},
+        {"WindowCenter": 128, "WindowWidth": 256, "Modality": "MR"},
         {"VOILUTSequence": table(np.arange(256), 8)},
         {"VOILUTSequence": table(np.zeros(4096), 12)},
     ],
@@ -184,7 +184,12 @@ def test_an_x_ray_that_a_white_marker_would_darken_is_refused(tmp_path: Path, ta
 @pytest.mark.parametrize("name", ["RG3_UNCR", "MR2_UNCR", "693_UNCR", "vlut_04", "mlut_18"])
 def test_a_sound_real_file_is_read_as_it_always_was(name: str) -> None:
     path = Path(get_testdata_file(f"{name}.dcm"))
-    assert shades_of(path).tobytes() == shades_of(path, None, FIRST.arithmetic).tobytes()
+    first, third = (shades_of(path, None, each.arithmetic) for each in (FIRST, THIRD))
+    assert first.tobytes() == third.tobytes()
+    if name == "RG3_UNCR":  # whose PatientOrientation is R\F
+        np.testing.assert_allclose(shades_of(path), first[:, ::-1], atol=1e-5)
+    elif name != "693_UNCR":  # which is CT
+        assert shades_of(path).tobytes() == first.tobytes()
 
 
 def test_a_sites_window_that_misses_every_pixel_is_refused(tmp_path: Path) -> None:
@@ -200,28 +205,29 @@ CT = BODY * 10 - 1000
 
 
 @pytest.mark.parametrize("make", [write_series, write_nifti])
-def test_ct_needs_a_window_unless_the_site_asks_for_a_stretch(tmp_path: Path, make) -> None:
+def test_a_stored_job_needs_a_window_for_ct_or_a_stretch(tmp_path: Path, make) -> None:
     path = make(tmp_path / ("ct" if make is write_series else "ct.nii"), CT)
     with pytest.raises(BadInputError, match=r"CT scan.* such as \[-1000, 400\].*\"stretch\""):
-        read_scan(path, SHAPE)
+        read_scan(path, SHAPE, None, THIRD.arithmetic)
     for reading in [("stretch",), (None, FIRST.arithmetic)]:
         scan = read_scan(path, SHAPE, *reading)[0]
         np.testing.assert_allclose(scan, 4 * BODY / BODY.max() - 2, atol=1e-5)
 
 
-def test_one_slice_of_ct_needs_a_window_too(tmp_path: Path) -> None:
+def test_a_stored_job_needs_a_window_for_one_slice_of_ct_too(tmp_path: Path) -> None:
     Image.fromarray(np.float32(DRAWN - 1024)).save(tmp_path / "a.tif")
     for path in tmp_path / "a.tif", Path(get_testdata_file("CT_small.dcm")):
         with pytest.raises(BadInputError, match="CT scan"):
-            shades_of(path)
+            shades_of(path, None, THIRD.arithmetic)
 
 
-def test_ct_with_its_own_window_and_mri_without_one_are_read(tmp_path: Path) -> None:
+def test_a_stored_job_reads_ct_by_its_header_and_stretches_mri(tmp_path: Path) -> None:
     ct = write_series(tmp_path / "ct", CT, WindowCenter=0.5, WindowWidth=2001)
-    np.testing.assert_allclose(read_scan(ct, SHAPE)[0], CT / 500, atol=1e-5)
+    as_learned = None, THIRD.arithmetic, True
+    np.testing.assert_allclose(read_scan(ct, SHAPE, *as_learned)[0], CT / 500, atol=1e-5)
     scores = np.float32((BODY - BODY.mean()) / BODY.std())
     nibabel.save(nibabel.Nifti1Image(scores.T, np.eye(4)), tmp_path / "mri.nii")
-    assert np.ptp(read_scan(tmp_path / "mri.nii", SHAPE)) == 4
+    assert np.ptp(read_scan(tmp_path / "mri.nii", SHAPE, *as_learned)) == 4
 
 
 def dark_site(home: Path, **keys: object) -> Scans:

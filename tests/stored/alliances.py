@@ -51,6 +51,8 @@ class Alliance(contextlib.ExitStack):
             path = self.kit(name) / "config" / f"{name}.toml"
             path.write_text(path.read_text().replace("0.0.0.0", host))
         self.take_free_ports()
+        if self.asker.program == Asker(self.home).program:  # no earlier release knows that window
+            self._set("scans", window="own")
 
     def take_free_ports(self) -> None:
         self._change_ports(dict(zip(map(str, _PORTS), self._ports, strict=True)))
@@ -95,13 +97,17 @@ class Alliance(contextlib.ExitStack):
 
     def allow_unprotected_labels(self) -> None:
         """Takes the changelog's steps for a job with `[start]` and unprotected labels."""
+        self._set("scans", window="own")
         self.set_policy(allow_unprotected_labels=True, has_backup=True)
 
     def set_policy(self, **keys: object) -> None:
+        self._set("policy", **keys)
+
+    def _set(self, table: str, **keys: object) -> None:
         for site in SITES:
             path = self.kit(site) / "config" / f"{site}.toml"
             config = tomllib.loads(path.read_text())
-            config.setdefault("policy", {}).update(keys)
+            config.setdefault(table, {}).update(keys)
             (draft := path.with_suffix(".draft")).write_text(tomli_w.dumps(config))
             draft.replace(path)  # as a running hospital may read the file at any moment
 

@@ -20,7 +20,7 @@ PATHS = ("folder", "labels", "path", "cache")
 
 Meaning = Literal["unknown", "absent", "present"]
 Choice = str | bool | int | float
-Window = tuple[float, float] | Literal["stretch"] | None
+Window = tuple[float, float] | Literal["stretch", "own"] | None
 Choices = Choice | Annotated[tuple[Choice, ...], Meta(min_length=1)]
 
 
@@ -53,8 +53,11 @@ class Scans(Section, frozen=True, kw_only=True):
     # error. Turn it on if the folder is meant to hold only a part of the table. See
     # journal/bugs/passing-error-dropped-studies.md.
     skip_missing_files: bool = False
-    # The values that are black and white. "stretch" takes each scan's own lowest and highest, so
-    # it overrules wrong headers and lets CT pass without a window. See journal/pictures.md.
+    # The values that are black and white, in every file. "stretch" takes each scan's own lowest and
+    # highest. Without it, DICOM CT runs from -1000 to 1000 HU, PET and nuclear scans are stretched,
+    # other DICOM has its header's window, and a file of 8 bits runs from 0 to 255. NIfTI, TIFF or
+    # PNG of over 8 bits needs it, unless all the site's scans run between the same two values.
+    # "own" stretches only those, for a site that mixes formats. See journal/physical-units.md.
     window: Window = None
     # Lets the site train a job with one model although the job has another window. It is off
     # because the exported model reads every scan with the job's. Turn it on if this site's window

@@ -16,8 +16,13 @@ _FAINT = 0.1  # of the range from black to white. Twelve bits in a window of six
 _FAT_HU, _SHARE_BELOW_FAT = -100, 0.01
 _SHADES, _WIDE_GAP, _STRAY_SHARE = 100, 0.75, 0.001  # so few pixels lie so far from all others
 _MARKERS_SHARE = 0.05  # of an X-ray, at most
-PIXELS_LOOKED_AT = 100_000
+_PIXELS_LOOKED_AT = 100_000
 _NEARLY_ALL = 0.5, 99.5  # percentiles
+
+NAME_A_WINDOW = (
+    "Set `scans.window` to the values of black and white, such as [-1000, 400] for CT in "
+    'Hounsfield units. For scans without a fixed unit, such as MRI, set it to "stretch".'
+)
 
 
 def require_visible(
@@ -25,7 +30,7 @@ def require_visible(
 ) -> None:
     """Refuses a file whose header, or an X-ray whose extremes, leave nearly one shade."""
     darkest, brightest = float(values.min()), float(values.max())
-    step = values.size // PIXELS_LOOKED_AT | 1  # odd, so that it keeps to no column
+    step = values.size // _PIXELS_LOOKED_AT | 1  # odd, so that it keeps to no column
     values, shown = values.ravel()[::step], shown.ravel()[::step]
     # The extremes are often a border or lettering, which show even if the patient does not.
     if (is_between := (darkest < values) & (values < brightest)).any():
@@ -53,7 +58,7 @@ def require_visible(
 
 def require_fair_stretch(shown: NDArray[Any], may_be_x_ray: bool) -> None:
     """Refuses a stretched scan in which a marker or a dead pixel has set every other shade."""
-    values = shown.ravel()[:: shown.size // PIXELS_LOOKED_AT | 1]
+    values = shown.ravel()[:: shown.size // _PIXELS_LOOKED_AT | 1]
     between = values[(values > 0) & (values < 1)]
     if not between.size or between.min() == between.max():
         return
@@ -91,7 +96,7 @@ def require_within(values: NDArray[Any], window: tuple[float, float], is_flat: b
 def require_fitting(values: NDArray[Any], window: Window, is_flat: bool) -> None:
     """Checks the window for a file that does not say which kind of scan it holds.
 
-    CT is known by its negative numbers: air and fat lie below -100 Hounsfield units.
+    Before arithmetic 4, CT was known by its negative numbers: air and fat lie below -100 HU.
     """
     if isinstance(window, tuple):
         require_within(values, window, is_flat)

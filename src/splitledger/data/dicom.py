@@ -1,4 +1,4 @@
-"""Reads DICOM as a viewer shows it: a picture, a cine loop in one file, or a series in a folder."""
+"""Reads DICOM: a picture, a cine loop, or a volume as a series in a folder or an enhanced file."""
 
 import itertools
 import re
@@ -13,23 +13,21 @@ from numpy.typing import NDArray
 from pydicom.pixels.utils import pixel_array
 
 from splitledger.config.scans import Window
-from splitledger.data import dicom_shades
+from splitledger.data import dicom_places, dicom_shades
 from splitledger.data.decoders import raise_if_passing, unreadable, why
-from splitledger.data.pictures import Picture, evenly, placed
+from splitledger.data.dicom_places import DIRECTIONS, POSITION, is_placed, name_of
+from splitledger.data.pictures import Picture, evenly
 from splitledger.errors import BadInputError
 
-_SAME_PLACE_MM = 0.01
-_WIDEST_GAP = 1.5  # times the narrowest, between the slices of a series that lacks none
 _PREAMBLE_BYTES = 128
-_POSITION, _DIRECTIONS, _SPACING = "ImagePositionPatient", "ImageOrientationPatient", "PixelSpacing"
-_COUNTS = {_POSITION: 3, _DIRECTIONS: 6, _SPACING: 2}
 _OF_SLICES = "CT", "MR", "PT"  # modalities whose every picture has a place in the patient
 _PLACES_OF_FRAMES = "SliceVector", "SliceLocationVector", "GridFrameOffsetVector"
 
 _GROUPS = (  # in which an enhanced file keeps what any other has at its top level
     *("PixelValueTransformationSequence", "FrameVOILUTSequence", "PixelMeasuresSequence"),
-    *("PlanePositionSequence", "PlaneOrientationSequence"),
+    *("PlanePositionSequence", "PlaneOrientationSequence", "PatientOrientationInFrameSequence"),
 )
+_SHARED, _PER_FRAME = "SharedFunctionalGroupsSequence", "PerFrameFunctionalGroupsSequence"
 
 # Real files break the standard in small ways, and each would be remarked on.
 warnings.filterwarnings("ignore", module="pydicom")
@@ -83,20 +81,53 @@ def patient_id(path: Path) -> str:
 def read_file(path: Path, frames: int, window: Window, arithmetic: int, mends: bool) -> Picture:
     """Of a clip it takes so many frames, evenly. To average them would blur what moves."""
     study = _read(path, mends)
+    if arithmetic >= 4 and _frames(study) > 1:
+        if volume := _volume_in(study, window, arithmetic):
+            return volume
+        _lift(study, study.get(_SHARED) or ())
     if arithmetic >= 2:
         dicom_shades.mend(study, path.name)
     if _frames(study) > 1:
         _require_clip(study, arithmetic)
     stored = _stored(study, frames, mends)
     picture = dicom_shades.shown([(stored, study)], window, arithmetic)
-    if arithmetic >= 3 and not _has(study, _POSITION):  # its directions alone say how to turn it
+    if arithmetic >= 3 and not dicom_places.has(
+        study, POSITION
+    ):  # its directions alone say how to turn it
         study.ImagePositionPatient = [0, 0, 0]
-    plane = _affine(study, np.zeros(3)) if _frames(study) == 1 and _is_placed(study) else None
-    return picture._replace(size=(_frames(study), study.Rows, study.Columns), plane=plane)
+    if _frames(study) == 1 and is_placed(study):
+        picture = picture._replace(plane=dicom_places.affine_of(study, np.zeros(3)))
+    turn = dicom_places.turn_of(study) if arithmetic >= 4 else None
+    return picture._replace(size=(_frames(study), study.Rows, study.Columns), turn=turn)
 
 
-def read_series(folder: Path, frames: int, window: Window, arithmetic: int, mends: bool) -> Picture:
+def _volume_in(study: pydicom.Dataset, window: Window, arithmetic: int) -> Picture | None:
+    """Reads an enhanced file as the series of its frames. Returns None unless they are slices."""
+    if len(study.get(_PER_FRAME) or ()) != _frames(study):
+        return None
+    slices = []
+    for number, groups in enumerate(study[_PER_FRAME].value, start=1):
+        slices.append(each := pydicom.Dataset())
+        each.update(study)
+        each.set_original_encoding(*study.original_encoding)
+        _lift(each, [*(study.get(_SHARED) or ()), groups])
+        each.add_new("InstanceNumber", "IS", number)
+        each.filename = f"frame {number}"
+    _require_same_tags(slices)
+    for each in slices:
+        dicom_shades.mend(each, name_of(each))
+    if (affine := dicom_places.sort_by_position(slices, must_be_even=True)) is None:
+        return None
+    every = _stored(study, _frames(study), mends=True)
+    stored = [(every[each.InstanceNumber - 1][None], each) for each in slices]
+    return dicom_shades.shown(stored, window, arithmetic).upright(affine)
+
+
+def read_series(
+    folder: Path, frames: int, window: Window, arithmetic: int, is_new: bool
+) -> Picture:
     """Slices are ordered by their positions. If all have the same, they are a clip's frames."""
+    mends = arithmetic >= 3 or is_new
     paths = files_in(folder)
     # A slice that is lost at either end of a series leaves no gap, so nothing else would notice.
     for path in broken_among(sorted(folder.iterdir()), paths) if arithmetic >= 2 else ():
@@ -104,22 +135,24 @@ def read_series(folder: Path, frames: int, window: Window, arithmetic: int, mend
             f"{path.name} lies among its slices, but is empty or is not DICOM. Export the "
             "whole series again. If that file is no slice, take it out of the folder."
         )
-    slices = [_read(path, mends) for path in paths]
+    slices: list[pydicom.Dataset] = [_read(path, mends) for path in paths]
     if mends:
         _require_same_tags(slices)
     for each in slices if arithmetic >= 2 else ():
-        dicom_shades.mend(each, _name(each))
+        dicom_shades.mend(each, name_of(each))
     _require_one_series(slices)
-    affine = _sort_by_position(slices)
+    affine = dicom_places.sort_by_position(slices, must_be_even=arithmetic >= 4 or is_new)
     size = (len(slices), slices[0].Rows, slices[0].Columns)
     if affine is None:
         if mends:
             _require_one_place(slices)
-        _sort_by_number(slices)
+        dicom_places.sort_by_number(slices)
         slices = [slices[frame] for frame in evenly(frames, len(slices))]
     stored = [(_stored(each, 1, mends), each) for each in slices]
     picture = dicom_shades.shown(stored, window, arithmetic)._replace(size=size)
-    return picture if affine is None else picture.upright(affine)
+    if affine is not None:
+        return picture.upright(affine)
+    return picture._replace(turn=dicom_places.turn_of(slices[0]) if arithmetic >= 4 else None)
 
 
 def _read(path: Path, mends: bool) -> pydicom.FileDataset:
@@ -136,18 +169,18 @@ def _read(path: Path, mends: bool) -> pydicom.FileDataset:
             pydicom.uid.ExplicitVRBigEndian if is_big else pydicom.uid.ImplicitVRLittleEndian
         )
     if _frames(study) == 1:
-        _lift_groups(study)
+        _lift(study, [*(study.get(_SHARED) or ()), *(study.get(_PER_FRAME) or ())])
     return study
 
 
 def _require_clip(study: pydicom.Dataset, arithmetic: int) -> None:
     """Refuses a file whose frames may lie side by side, and not follow each other in time."""
-    is_enhanced = "Enhanced" in pydicom.uid.UID(study.get("SOPClassUID") or "").name
+    is_enhanced = "Enhanced" in dicom_shades.kind_of(study)
     may_be_slices = (
         study.get("SpacingBetweenSlices") or dicom_shades.modality_of(study) in _OF_SLICES
     )
     is_timed = study.get("FrameTime") or study.get("FrameTimeVector")
-    if is_enhanced or "PerFrameFunctionalGroupsSequence" in study:
+    if is_enhanced or _PER_FRAME in study:
         kind = "an enhanced multi-frame file"
     elif arithmetic >= 3 and (
         (may_be_slices and not is_timed)
@@ -162,11 +195,10 @@ def _require_clip(study: pydicom.Dataset, arithmetic: int) -> None:
     )
 
 
-def _lift_groups(study: pydicom.Dataset) -> None:
-    for name in ("SharedFunctionalGroupsSequence", "PerFrameFunctionalGroupsSequence"):
-        for groups in study.get(name) or ():
-            for group in filter(None, map(groups.get, _GROUPS)):
-                study.update(group[0])
+def _lift(study: pydicom.Dataset, functional_groups: Iterable[pydicom.Dataset]) -> None:
+    for groups in functional_groups:
+        for group in filter(None, map(groups.get, _GROUPS)):
+            study.update(group[0])
 
 
 def _header(path: Path, tag: str) -> pydicom.Dataset:
@@ -205,7 +237,7 @@ def _decoded(study: pydicom.Dataset, frames: int) -> NDArray[Any]:
     return stored[None]
 
 
-# The order of a series.
+# What belongs to a series.
 
 
 def broken_among(paths: Iterable[Path], scans: Collection[Path]) -> Iterator[Path]:
@@ -235,7 +267,7 @@ def _is_blank(path: Path) -> bool:
         return not any(file.read(_PREAMBLE_BYTES))
 
 
-def _require_one_series(slices: list[pydicom.FileDataset]) -> None:
+def _require_one_series(slices: list[pydicom.Dataset]) -> None:
     fix = "Give each series a folder of its own, and name that folder."
     if len(slices) < 2:
         raise BadInputError(
@@ -246,106 +278,43 @@ def _require_one_series(slices: list[pydicom.FileDataset]) -> None:
     for each in slices:
         if _frames(each) > 1:
             raise BadInputError(
-                f"{_name(each)} is a clip by itself. Name that file, and not its folder."
+                f"{name_of(each)} is a clip by itself. Name that file, and not its folder."
             )
         facing = [
-            _numbers(own, _DIRECTIONS) if own.get(_DIRECTIONS) else np.zeros(6)
+            dicom_places.numbers(own, DIRECTIONS) if own.get(DIRECTIONS) else np.zeros(6)
             for own in (each, slices[0])
         ]
         is_as_large = (each.Rows, each.Columns) == (slices[0].Rows, slices[0].Columns)
         if not (is_as_large and np.allclose(facing[0], facing[1], atol=0.01)):
             raise BadInputError(
-                f"{_name(each)} and {_name(slices[0])} differ in size or direction. Take the file "
-                "that does not belong, such as a localiser, out of the folder."
+                f"{name_of(each)} and {name_of(slices[0])} differ in size or direction. Take the "
+                "file that does not belong, such as a localiser, out of the folder."
             )
 
 
-def _require_same_tags(slices: list[pydicom.FileDataset]) -> None:
+def _require_same_tags(slices: list[pydicom.Dataset]) -> None:
     """Refuses a series in which a slice has lost its rescale, and so would be in another unit."""
     for tag, default in ("RescaleSlope", 1), ("RescaleIntercept", 0):
         lacking = [each for each in slices if each.get(tag) in (None, "")]
         if lacking and any(each.get(tag) not in (None, "", default) for each in slices):
             raise BadInputError(
-                f"{_name(lacking[0])} lacks the {tag} that other slices have. Export the whole "
+                f"{name_of(lacking[0])} lacks the {tag} that other slices have. Export the whole "
                 "series again, or take that file out of the folder if it does not belong."
             )
 
 
-def _require_one_place(slices: list[pydicom.FileDataset]) -> None:
+def _require_one_place(slices: list[pydicom.Dataset]) -> None:
     """Refuses to take a volume for a clip. Its numbers may run from the head or from the feet."""
-    if not (lacking := [each for each in slices if not _is_placed(each)]):
+    if not (lacking := [each for each in slices if not is_placed(each)]):
         return
     places = (
         {str(each.get(tag)) for each in slices if each.get(tag) is not None}
-        for tag in (_POSITION, "SliceLocation")
+        for tag in (POSITION, "SliceLocation")
     )
     count = max(map(len, places))
     if count > 1 or (not count and dicom_shades.modality_of(slices[0]) in _OF_SLICES):
-        tag = _DIRECTIONS if _has(lacking[0], _POSITION) else _POSITION
+        tag = DIRECTIONS if dicom_places.has(lacking[0], POSITION) else POSITION
         raise BadInputError(
-            f"{_name(lacking[0])} lacks its {tag}, so the position of the slices in the patient "
+            f"{name_of(lacking[0])} lacks its {tag}, so the position of the slices in the patient "
             "is not known. Export the whole series again with that tag, or convert it to NIfTI."
         )
-
-
-def _sort_by_position(slices: list[pydicom.FileDataset]) -> NDArray[Any] | None:
-    """Returns where the volume lies, or None if the files do not make one."""
-    if not all(map(_is_placed, slices)):
-        return None
-    across, down = _numbers(slices[0], _DIRECTIONS).reshape(2, 3)
-    normal = np.cross(across, down)
-    slices.sort(key=lambda each: float(_numbers(each, _POSITION) @ normal))
-    corners = np.array([_numbers(each, _POSITION) for each in slices])
-    gaps_mm = np.diff(corners @ normal)
-    if gaps_mm.max() < _SAME_PLACE_MM:
-        return None
-    if gaps_mm.min() < _SAME_PLACE_MM:
-        raise BadInputError(
-            f"{_pair(slices, gaps_mm.argmin())} have the same position. Remove the copy, or keep "
-            "one phase or echo in the folder."
-        )
-    if gaps_mm.max() > _WIDEST_GAP * gaps_mm.min():
-        raise BadInputError(
-            f"a slice is missing between {_pair(slices, gaps_mm.argmax())}, which are "
-            f"{gaps_mm.max():.3g} mm apart where others are {gaps_mm.min():.3g} mm. Export the "
-            "whole series again, or leave the study out."
-        )
-    return _affine(slices[0], (corners[-1] - corners[0]) / len(gaps_mm))
-
-
-def _is_placed(study: pydicom.Dataset) -> bool:
-    return _has(study, _POSITION) and _has(study, _DIRECTIONS)
-
-
-def _has(study: pydicom.Dataset, tag: str) -> bool:
-    return tag in study and _COUNTS[tag] == study[tag].VM
-
-
-def _numbers(study: pydicom.Dataset, tag: str) -> NDArray[Any]:
-    return dicom_shades.numbers(study, tag, _COUNTS[tag])
-
-
-def _affine(first: pydicom.Dataset, step: NDArray[Any]) -> NDArray[Any]:
-    across, down = _numbers(first, _DIRECTIONS).reshape(2, 3)
-    row_mm, column_mm = np.broadcast_to(_numbers(first, _SPACING) if first.get(_SPACING) else 1, 2)
-    corner = _numbers(first, _POSITION)
-    return placed(step, down * row_mm, across * column_mm, corner)
-
-
-def _sort_by_number(slices: list[pydicom.FileDataset]) -> None:
-    fix = "Export the whole series again, or leave the study out."
-    if any(each.get("InstanceNumber") is None for each in slices):
-        raise BadInputError(f"its files have neither positions nor numbers to order them. {fix}")
-    slices.sort(key=lambda each: int(each.InstanceNumber))
-    steps = np.diff([int(each.InstanceNumber) for each in slices])
-    if (steps != 1).any():
-        pair = _pair(slices, (steps != 1).argmax())
-        raise BadInputError(f"a frame is missing or repeated between {pair}. {fix}")
-
-
-def _pair(slices: list[pydicom.FileDataset], first: np.intp) -> str:
-    return f"{_name(slices[first])} and {_name(slices[first + 1])}"
-
-
-def _name(study: pydicom.FileDataset) -> str:
-    return Path(str(study.filename)).name

@@ -3,6 +3,9 @@
 The numbers are rescaled to the modality's unit, and then shown through a window or a table. Real
 headers are often wrong. Where only one picture can have been meant, `mend` corrects the header.
 Where viewers would disagree, or the header leaves next to nothing to see, the file is refused.
+
+CT and scans of a tracer are measurements. Their window is only how somebody chose to look at them,
+so their values alone decide their shades. See journal/physical-units.md.
 """
 
 from collections.abc import Sequence
@@ -25,6 +28,10 @@ _OPTIONAL = (
     *("ImagePositionPatient", "ImageOrientationPatient"),
 )
 _OF_TRACERS = "PT", "NM"
+_KINDS_OF_TRACERS = "Positron Emission Tomography", "PET Image", "Nuclear Medicine"
+_OF_A_WINDOW = "WindowCenter", "WindowWidth", "VOILUTFunction", "VOILUTSequence"
+_AIR_TO_BONE_HU = -1000.0, 1000.0
+_MOST_ABOVE_BONE = 0.01  # of the pixels of a CT that may have lost its intercept
 _SHAPE_OF = {"MONOCHROME1": "INVERSE", "MONOCHROME2": "IDENTITY"}
 
 
@@ -108,17 +115,23 @@ def shown(
 ) -> Picture:
     """Returns shades from 0 to 1, with the channels first, for each file's stored pixels.
 
-    All use the middle file's window, or a tissue would change its shade from slice to slice.
+    All have one window, or a tissue would change its shade from slice to slice. If the files'
+    windows differ, none is used. Before arithmetic 4 the middle file's was.
     """
     values = np.concatenate([rescaled(*each) for each in frames])
     _, study = frames[len(frames) // 2]
+    if arithmetic >= 4 and any(_is_measured(each) for _, each in frames):
+        return _by_value(values.astype(np.float32, copy=False), frames, window)
     kind, bits = study.PhotometricInterpretation, study.BitsStored
     if kind == "PALETTE COLOR":
         values, bits = _coloured(values, study), 8
     if values.ndim == 4:
         coloured = Picture.of(np.moveaxis(shades(values, bits, window), -1, 0))
         return coloured._replace(is_stretched=bits > 8 and not window)
-    grey = None if window else _by_its_own_window(values, study, arithmetic)
+    has_one_window = arithmetic < 4 or all(
+        each.get(tag) == study.get(tag) for _, each in frames for tag in _OF_A_WINDOW
+    )
+    grey = _by_its_own_window(values, study, arithmetic) if has_one_window and not window else None
     if grey is None and bits <= 8:
         window = window or _whole_range(study)
     is_stretched = grey is None and not window and modality_of(study) not in _OF_TRACERS
@@ -131,6 +144,53 @@ def shown(
     return picture._replace(
         is_stretched=is_stretched, is_tomogram=modality_of(study) in ("CT", "MR")
     )
+
+
+def _is_measured(study: pydicom.Dataset) -> bool:
+    """A screenshot of a CT is not: it is in colour, or has 8 bits and no rescale."""
+    if study.PhotometricInterpretation not in _SHAPE_OF:
+        return False
+    if _is_ct(study):
+        return study.BitsStored > 8 or _whole_range(study) != (0, 2**study.BitsStored - 1)
+    is_of_a_tracer = any(kind in kind_of(study) for kind in _KINDS_OF_TRACERS)
+    return is_of_a_tracer or modality_of(study) in _OF_TRACERS
+
+
+def _is_ct(study: pydicom.Dataset) -> bool:
+    return modality_of(study) == "CT" or _unit_of(study) == "HU"
+
+
+def _unit_of(study: pydicom.Dataset) -> str:
+    tables = study.get("ModalityLUTSequence")
+    given = tables[0].get("ModalityLUTType") if tables else study.get("RescaleType")
+    return str(given or "").strip().upper()
+
+
+def _by_value(
+    values: NDArray[Any], frames: Sequence[tuple[NDArray[Any], pydicom.Dataset]], window: Window
+) -> Picture:
+    """A tracer's activity depends on its dose, so that no one window suits it. It is stretched."""
+    is_real = ~np.concatenate([padding(*each) for each in frames])
+    real = values[is_real] if is_real.any() and not is_real.all() else values
+    if not window and any(_is_ct(study) for _, study in frames):
+        _require_hounsfield(real, [study for _, study in frames])
+        window = _AIR_TO_BONE_HU
+    if isinstance(window, tuple):
+        contrast.require_within(real, window, is_flat=len(values) == 1)
+    else:
+        window = float(real.min()), float(real.max())
+    return Picture.of(windowed(values, window)[None])
+
+
+def _require_hounsfield(values: NDArray[Any], studies: Sequence[pydicom.Dataset]) -> None:
+    """By the standard, a CT that names no unit is in Hounsfield's."""
+    if others := {_unit_of(each) for each in studies} - {"", "HU"}:
+        cause = f"its header gives its unit as {min(others)}, and not as HU"
+    elif values.min() >= 0 and np.mean(values > _AIR_TO_BONE_HU[1]) > _MOST_ABOVE_BONE:
+        cause = f"its values, from {values.min():g} to {values.max():g}, seem to have an offset"
+    else:
+        return
+    raise BadInputError(f"it is a CT scan, but {cause}. {contrast.NAME_A_WINDOW}")
 
 
 def _checked(
@@ -161,8 +221,11 @@ def _checked(
 
 
 def modality_of(study: pydicom.Dataset) -> str:
-    is_ct = "CT Image Storage" in pydicom.uid.UID(study.get("SOPClassUID") or "").name
-    return "CT" if is_ct else str(study.get("Modality") or "")
+    return "CT" if "CT Image Storage" in kind_of(study) else str(study.get("Modality") or "")
+
+
+def kind_of(study: pydicom.Dataset) -> str:
+    return pydicom.uid.UID(study.get("SOPClassUID") or "").name
 
 
 def _by_its_own_window(

@@ -35,8 +35,9 @@ def is_picture(path: Path) -> bool:
 
 
 def deep_values(path: Path) -> NDArray[Any] | None:
-    """Returns the stored numbers, if they have more than 8 bits."""
-    return _open(path)[1]
+    """Returns the stored numbers without any transparency, if they have more than 8 bits."""
+    deep = _open(path)[1]
+    return None if deep is None else deep[..., :3]
 
 
 def read(path: Path, window: Window, arithmetic: int, mends: bool) -> Picture:
@@ -48,7 +49,7 @@ def read(path: Path, window: Window, arithmetic: int, mends: bool) -> Picture:
     else:
         values = deep
     bits = 8 if deep is None else 16
-    if arithmetic >= 2:
+    if arithmetic >= 2 and (window or arithmetic < 4):
         contrast.require_fitting(values[..., :3], window, is_flat=True)
     shown = shades(values[..., :3], bits, window)
     if values.shape[-1] == 4:

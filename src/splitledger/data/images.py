@@ -1,9 +1,9 @@
 """Turns a study's files into a scan: upright, as a viewer shows it, from -2 to 2.
 
-A file of more than 8 bits has no scale of its own, unless it is DICOM and has a window. It is
-stretched from its darkest pixel to its brightest, unless the hospital names a window, which it must
-for CT. The picture is then resized to the network's input, without keeping its proportions. It is
-grey unless the network takes three channels and the file has colour.
+The hospital's window says which values are black and white. Without one, a DICOM file's header
+decides, as `dicom_shades.py` says, and a file of 8 bits runs from 0 to 255. Any other file does not
+say what it measures, and is refused. The picture is then resized to the network's input, without
+keeping its proportions. It is grey unless the network takes three channels and the file has colour.
 
 `arithmetic` is the run's version of it. A run must read its files in one way from start to end.
 A *new* scan, which a finished model only scores, is turned and shaded as that model has learned.
@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 
 from splitledger.config.scans import Window
 from splitledger.config.versions import NEWEST
-from splitledger.data import channels, contrast, dicom, flat, hidden_ct, nifti, suffixes
+from splitledger.data import channels, contrast, dicom, flat, nifti, suffixes
 from splitledger.data.decoders import raise_if_passing
 from splitledger.data.pictures import Picture, Turn, prepared, resized, sampled, spelt, windowed
 from splitledger.errors import BadInputError
@@ -158,41 +158,53 @@ def has_separate_channels(path: Path) -> bool:
     return nifti.is_nifti(path) and nifti.channels_in(path) > 1
 
 
-def unknown_levels(path: Path) -> list[hidden_ct.Levels]:
-    """Of each channel of a file that can be read, is stretched, and does not say what it holds."""
+def bare_range(path: Path) -> Floats:
+    """Returns each channel's darkest and brightest value, or no row if the file has a scale."""
     if nifti.is_nifti(path):
         picture = nifti.read(path)
-        return (
-            [] if nifti.whole_range(path, picture) else [*map(hidden_ct.levels_of, picture.values)]
-        )
-    deep = None if path.is_dir() or dicom.may_be_dicom(path) else flat.deep_values(path)
-    return [] if deep is None else [hidden_ct.levels_of(deep)]
+        bare = [] if nifti.whole_range(path, picture) else [*picture.values]
+    else:
+        deep = None if _is_dicom(path) else flat.deep_values(path)
+        bare = [] if deep is None else [deep]
+    return np.array([(each.min(), each.max()) for each in bare], np.float32)
 
 
 def _upright(picture: Picture, arithmetic: int) -> Turn:
     """Returns how a flat picture is turned for the network. A volume has been turned already."""
     if arithmetic >= 3 and picture.is_bare:  # back, as its affine served only to fit a mask to it
         return Turn(flips_rows=True, flips_columns=True)
-    return Turn.upright(picture.plane) if arithmetic >= 2 and picture.plane is not None else Turn()
+    if picture.turn is None and arithmetic >= 2 and picture.plane is not None:
+        return Turn.nearest(picture.plane[:3, 1:3].T)
+    return picture.turn or Turn()
 
 
 def _read(path: Path, shape: Shape, window: Window, arithmetic: int, is_new: bool) -> Picture:
     """From 0 to 1, with the channels and the kind of size that the network takes."""
     frames, mends = shape[1] if len(shape) == 4 else 1, arithmetic >= 3 or is_new
-    is_dicom = not nifti.is_nifti(path) and (path.is_dir() or dicom.may_be_dicom(path))
-    if is_dicom:
-        read = dicom.read_series if path.is_dir() else dicom.read_file
-        picture = read(path, frames, window, arithmetic, mends)
+    is_dicom, given = _is_dicom(path), None if window == "own" else window
+    if is_dicom and path.is_dir():
+        picture = dicom.read_series(path, frames, given, arithmetic, is_new)
+    elif is_dicom:
+        picture = dicom.read_file(path, frames, given, arithmetic, mends)
     elif nifti.is_nifti(path):
-        picture = _read_nifti(path, shape, window, arithmetic)
+        picture = _read_nifti(path, shape, given, arithmetic)
     else:
-        picture = flat.read(path, window, arithmetic, mends)
+        picture = flat.read(path, given, arithmetic, mends)
     _require_shape(picture, shape, arithmetic)
+    if arithmetic >= 4 and picture.is_stretched and not (is_dicom or window):
+        raise BadInputError(
+            f"it has over 8 bits, and does not say in which unit. {contrast.NAME_A_WINDOW} To "
+            'stretch only such files, among others, set it to "own".'
+        )
     if mends and picture.is_stretched:
         # Only NIfTI's channels are stretched one by one.
         for values in picture.values if nifti.is_nifti(path) else [picture.values]:
             contrast.require_fair_stretch(values, frames == 1 and not picture.is_tomogram)
     return picture
+
+
+def _is_dicom(path: Path) -> bool:
+    return not nifti.is_nifti(path) and (path.is_dir() or dicom.may_be_dicom(path))
 
 
 def _require_shape(picture: Picture, shape: Shape, arithmetic: int) -> None:
@@ -226,7 +238,7 @@ def _read_nifti(path: Path, shape: Shape, window: Window, arithmetic: int) -> Pi
     if arithmetic >= 2:
         if is_flat:
             nifti.require_known_top(path)
-        for channel in picture.values:
+        for channel in picture.values if window or arithmetic < 4 else ():
             contrast.require_fitting(channel, window, is_flat)
     values = np.stack([windowed(each, window) for each in picture.values])
     return picture._replace(values=values, is_stretched=not window)

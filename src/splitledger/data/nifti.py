@@ -18,6 +18,13 @@ from splitledger.errors import BadInputError
 
 # NIfTI's x and y run the other way from DICOM's. Its axes are columns, rows and then slices.
 _MIRROR, _REVERSED = np.diag([-1.0, -1.0, 1.0, 1.0]), [2, 1, 0, 3]
+# Programs differ in the form by which they place a file, so a mask needs all of these. The rest of
+# a header is about the scan's values, or may name its patient.
+_OF_THE_GRID = (
+    *("qform_code", "quatern_b", "quatern_c", "quatern_d", "qoffset_x", "qoffset_y", "qoffset_z"),
+    *("sform_code", "srow_x", "srow_y", "srow_z", "pixdim", "xyzt_units", "dim_info"),
+)
+_SQUARE = 1e-4  # the cosine between two axes that are at right angles but for rounding
 
 
 def is_nifti(path: Path) -> bool:
@@ -95,16 +102,24 @@ def whole_range(path: Path, picture: Picture) -> Window:
 
 
 def write(path: Path, values: NDArray[Any], affine: NDArray[Any] | None, source: Path) -> None:
-    """`values` and `affine` are a `Picture`'s. They are stored in the order of a NIfTI `source`."""
+    """`values` and `affine` are a `Picture`'s. They are stored on the grid of a NIfTI `source`."""
     nibabel = _nibabel()
     placed = _MIRROR if affine is None else _MIRROR @ affine[:, _REVERSED]
     image = nibabel.Nifti1Image(values.T, placed)
     if is_nifti(source):
-        original = _load(source).affine
+        scan = _load(source)
         if affine is not None:
             # From grid to grid. An oblique grid has no one nearest orientation in the patient.
-            image = image.as_reoriented(nibabel.io_orientation(np.linalg.inv(original) @ placed))
-        image = nibabel.Nifti1Image(np.asarray(image.dataobj), original)
+            image = image.as_reoriented(nibabel.io_orientation(np.linalg.inv(scan.affine) @ placed))
+        image = type(scan)(np.asarray(image.dataobj), None)
+        for field in _OF_THE_GRID:
+            image.header[field] = scan.header[field]
+    elif affine is not None:
+        image.header.set_xyzt_units("mm")
+        image.set_sform(placed, "scanner")
+        steps = placed[:3, :3] / np.linalg.norm(placed[:3, :3], axis=0)
+        if np.allclose(steps.T @ steps, np.eye(3), atol=_SQUARE):  # a qform cannot hold a tilt
+            image.set_qform(placed, "scanner")
     nibabel.save(image, path)
 
 

@@ -15,10 +15,9 @@ from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.scans import Scans
-from splitledger.data import channels, contrast, hidden_ct, patients, sources, split
+from splitledger.data import channels, common_window, patients, sources, split
 from splitledger.data.cache import Cache, Known
 from splitledger.data.decoders import attempt, from_decoders, raise_if_passing, why
-from splitledger.data.pictures import evenly
 from splitledger.data.repeatable import require_repeatable
 from splitledger.data.sides import Past, Sides
 from splitledger.data.sources import Study
@@ -33,7 +32,6 @@ log = logging.getLogger(__name__)
 _SAY_EVERY_S = 10
 _OVERRULE = "If headers or paths do not tell patients apart, add a column `patient` to the labels."
 _MOST_PROBLEMS_LISTED = 100
-_TRIED_FOR_CT = 11
 _TRAINS_ON = (
     "To refuse this job would tell the operator something about the labels. So each label that is "
     "not understood counts as unknown, in training and in the scores."
@@ -58,12 +56,17 @@ class OwnStudies:
         wanted = wanted.of(job)
         self._job, self._hospital, self._wanted = job, hospital, wanted
         self._cache = Cache(scans.cache)
-        self._window = (scans.window or ()) if scans.folder else None
         own, inherited, secret = past or Past()
         is_first = wanted.arithmetic >= 3 and own == Sides()
         if is_first and scans.dataset:
             require_repeatable(scans, hospital, wanted)
-        self._scans, listing = scans, sources.list_studies(scans, hospital, wanted)
+        listing = sources.list_studies(scans, hospital, wanted)
+        # The one model of a job reads scans with the job's window, and not with any site's own.
+        may_have_own = wanted.arithmetic >= 4 and not job.network.one_model
+        if may_have_own and (window := common_window.of(scans, listing, own)):
+            scans = replace(scans, window=window)
+            listing = sources.list_studies(scans, hospital, wanted)
+        self._scans, self.window = scans, scans.window
         self.origin, listed, problems, self.names, *_ = listing
         self._is_watched, self._doubts = is_watched, list[str]()
         try:
@@ -78,8 +81,6 @@ class OwnStudies:
         if problems:
             heading = f"{self.origin}: {len(problems):,} of {hospital}'s studies cannot be used."
             raise BadInputError("\n  ".join([heading, *some_of(problems, scans)]))
-        if is_first and not scans.window:
-            self._check_for_ct(listed)
         self._listed, self._past = listed, Past(own.keyed(secret), inherited.keyed(secret), secret)
         self._takes_nameless = scans.one_study_per_patient
         if wanted.arithmetic >= 2 and (nameless := self.patients_warning()):
@@ -135,7 +136,8 @@ class OwnStudies:
             return first + further + np.array(study.variables, np.float32).tobytes()
 
         scored = digest(b"".join(sorted(map(content, self.held_out))))
-        return replace(self._relations.sides(self._division), scored=scored, window=self._window)
+        window = (self.window or ()) if self._scans.folder else None
+        return replace(self._relations.sides(self._division), scored=scored, window=window)
 
     def require_untrained(self) -> None:
         """The hospital may have moved studies to the other side since it noted them."""
@@ -273,17 +275,6 @@ class OwnStudies:
                 said_s = time.monotonic()
                 # A warning, so that `preflight` and `run`, which keep no log, show it too.
                 log.warning("read %d of %d scans", len(self.known), total)
-
-    def _check_for_ct(self, listed: list[Study]) -> None:
-        tried = [listed[place] for place in evenly(min(_TRIED_FOR_CT, len(listed)), len(listed))]
-        levels = {study.name: study.unknown_levels() for study in tried}
-        for channel in range(max(map(len, levels.values()), default=0)):
-            found = {name: each[channel] for name, each in levels.items() if each[channel:]}
-            if 2 * len(found) > len(levels) and hidden_ct.would_be_spoilt([*found.values()]):
-                raise contrast.needs_window(
-                    f"{self.origin}: most scans, such as {min(found)}, look like CT that was "
-                    "shifted, rescaled or cropped to the brain. Such a scan would be stretched"
-                )
 
     def _check_overlap(self, is_folder: bool) -> None:
         if overlaps := list(self._relations.overlaps(self._division)):

@@ -44,9 +44,8 @@ class Turn(NamedTuple):
         return cls(orientation > 4, orientation in (3, 4, 6, 7), orientation in (2, 3, 7, 8))
 
     @classmethod
-    def upright(cls, plane: NDArray[Any]) -> "Turn":
-        """Returns the turn that brings a picture in this plane nearest to a usual view."""
-        steps = plane[:3, 1:3].T
+    def nearest(cls, steps: NDArray[Any], views: NDArray[Any] = _DOWN_AND_ACROSS) -> "Turn":
+        """Returns the turn that brings a picture's steps, down and across, nearest to a view's."""
         lengths = np.linalg.norm(steps, axis=1, keepdims=True)
         if not (np.isfinite(lengths) & (lengths > 0)).all():  # such a header says nothing
             return cls()
@@ -54,7 +53,7 @@ class Turn(NamedTuple):
         def fit(turn: Turn) -> float:
             directions = steps / lengths * np.where(turn[1:], -1, 1)[:, None]
             turned = directions[::-1] if turn.is_swapped else directions
-            return round(float((_DOWN_AND_ACROSS * turned).sum((1, 2)).max()), 4)
+            return round(float((views * turned).sum((1, 2)).max()), 4)
 
         return max(cls.every(), key=fit)
 
@@ -72,6 +71,7 @@ class Picture(NamedTuple):
     # From a slice, row and column to millimetres in DICOM's coordinates, as a 4×4 matrix.
     affine: NDArray[Any] | None = None
     plane: NDArray[Any] | None = None  # the same for a flat picture, whose values are as stored
+    turn: Turn | None = None  # to its usual view, where its `plane` does not decide that
     is_bare: bool = False  # its affine is the identity, as a script writes a bare array
     is_stretched: bool = False  # from its darkest pixel to its brightest, for want of a window
     is_tomogram: bool = False  # as its header says, so it may show only noise and a bright spot

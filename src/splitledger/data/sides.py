@@ -37,7 +37,7 @@ class Sides(msgspec.Struct, frozen=True):
     scored: bytes = b""  # and of the hospital's own held-out pictures, with their labels
     judged: bytes = b""  # what `scored` was when it first shared a score towards the best epoch
     # The `scans.window` that its files were read with: empty for none, and None if it read no file.
-    window: tuple[float, ...] | Literal["stretch"] | None = None
+    window: tuple[float, ...] | Literal["stretch", "own"] | None = None
 
     @staticmethod
     def name_mark(name: str) -> Mark:

@@ -19,7 +19,6 @@ from splitledger.config.scans import Scans
 from splitledger.data import channels, dicom, identifiers, images, patients, pictures, variables
 from splitledger.data.decoders import Decode, decoded, raise_if_passing, why
 from splitledger.data.doubts import Doubts
-from splitledger.data.hidden_ct import Levels
 from splitledger.data.names import Names
 from splitledger.data.own_datasets import datasets, field_of
 from splitledger.data.scan_folder import Found, ScanFolder
@@ -65,7 +64,7 @@ class Study(NamedTuple):
     further: tuple["Study", ...] = ()  # its views after the first, which the fields above describe
     variables: tuple[float, ...] = ()  # as `variables.values_of` gives them
     as_listed: bytes | None = None  # the digest that decoding an item must give again
-    unknown_levels: Callable[[], list[Levels]] = list
+    bare_range: Decode = lambda: np.empty(0, np.float32)  # see `images.bare_range`
 
     @property
     def views(self) -> tuple["Study", ...]:
@@ -280,7 +279,7 @@ def _study_in(
         functools.partial(dicom.patient_id, path),
         functools.partial(_digest_file, path),
         has_separate_channels=functools.partial(images.has_separate_channels, path),
-        unknown_levels=functools.partial(images.unknown_levels, path),
+        bare_range=functools.partial(images.bare_range, path),
         subgroups=tuple(row[column] for column in table.subgroup_columns),
         variables=table.variables(row),
     )

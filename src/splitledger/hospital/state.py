@@ -40,7 +40,7 @@ class HospitalState(msgspec.Struct):
     trained: int = 0  # what its applied steps have read, as the exclusive or of their stamps
     held_out: bytes = b""  # the digest of the studies on which its snapshots have been scored
     # As in `Sides`, but this copy is mirrored.
-    window: tuple[float, ...] | Literal["stretch"] | None = None
+    window: tuple[float, ...] | Literal["stretch", "own"] | None = None
     parts: dict[int, bytes] = {}  # the digests of its parts, by snapshot
     unfiled: list[int] = []  # snapshots whose part is written, but not yet in the log
     versions: dict[int, int] = {}  # of the trunk, by snapshot, once the trunk's part is filed

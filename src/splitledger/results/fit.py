@@ -113,6 +113,8 @@ def fit(
     unused = (f"hospital-{number}" for number in itertools.count(len(job.studies)))
     name = next(name for name in unused if name not in job.planned)  # which was not in the run
     own = open_own(replace(alone, studies={name: _ANY_STUDIES}), name, Past(inherited=trained))
+    if own.window and alone.scans:  # which the site may have left to its scans' common range
+        alone = replace(alone, scans=replace(alone.scans, window=own.window))
     for warning in own.warnings():
         log.warning("Warning: %s", warning)
     studies = own.studies()
