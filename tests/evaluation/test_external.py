@@ -100,7 +100,7 @@ def test_the_figures_are_those_of_the_written_predictions(home: Path, tmp_path: 
     assert "sensitivity" not in found["mass"]["others"] and found["mass"]["positives"] == 30
     is_woman = np.array([int(patient[1:]) % 4 < 2 for patient in rows["patient"]])
     women, *_ = (by_sex := effusion["by"]["sex"]).values()
-    assert [*by_sex] == ["F", "M", "unknown"]
+    assert [*by_sex] == ["F", "M", "N/A"]
     assert women["auroc"] == pytest.approx(roc_auc_score(truth[is_woman], scores[is_woman]))
 
 
@@ -196,6 +196,19 @@ def test_a_table_chooses_the_scans_to_score(home: Path, tmp_path: Path) -> None:
     chosen = predict.in_files([men], model)
     assert len(chosen) == STUDIES // 4
     np.testing.assert_equal(chosen["4.png"](), read_scans(model.path, home / "scans/4.png")[0])
+
+
+@pytest.mark.parametrize("word", ["-", "NA", "non-diagnostic", "pending", "?", "unknown"])
+def test_only_empty_cells_join_the_subgroup_of_the_unknown(home, tmp_path, word) -> None:
+    """The second row of a file leaves the cell empty."""
+    rows = [f"{n}.png,p{n},{n % 2},1,{['+', word, word, ''][n % 4]}" for n in range(16)]
+    rows += ["1.png,p1,1,,"]
+    (labels := tmp_path / "a.csv").write_text("\n".join(["file,patient,effusion,mass,pcr", *rows]))
+    tested = measured(ExportedModel(home / "model.pt2"), home / "scans", "pcr", labels=labels)
+    sizes = {
+        n: sum(each["effusion"].counts.values()) for n, each in tested.subgroups["pcr"].items()
+    }
+    assert sizes == {"+": 4, word: 8, "unknown (empty)" if word == "unknown" else "unknown": 4}
 
 
 def test_ranges_include_their_lower_end() -> None:

@@ -32,7 +32,11 @@ def small_site(home: Path, studies: int = 9, **scans: object) -> Job:
     rows = [f"{number}.png,{number % 2},{'' if number < 5 else 1}" for number in range(10)]
     (folder / "labels.csv").write_text("\n".join(["file,effusion,mass", *rows]))
     where = Scans(
-        folder=str(folder), cache=str(home / "cache"), one_study_per_patient=True, **scans
+        folder=str(folder),
+        cache=str(home / "cache"),
+        one_study_per_patient=True,
+        one_answer=FINDINGS,
+        **scans,
     )
     return Job(studies=(studies,), data=Data(findings=FINDINGS), scans=where)
 

@@ -112,7 +112,7 @@ def test_a_kit_without_any_record_asks_whether_it_is_new(tmp_path, monkeypatch, 
         has_joined=False, find=lambda _: Mock(is_first=True, ended=None, plan=Mock(start=None))
     )
     monkeypatch.setattr(RunFolder, "lone_node", lambda _: config)
-    monkeypatch.setattr(folders, "Copy", lambda _: copy)
+    monkeypatch.setattr(folders, "QueueReplica", lambda _: copy)
     monkeypatch.setattr(folders, "_has_joined", lambda _: False)
     monkeypatch.setattr(records, "is_in_the_log", lambda _: has_joined, raising=False)
     with pytest.raises(BadInputError, match="has no record") if has_joined else nullcontext():

@@ -132,7 +132,7 @@ def test_predict_uses_the_window_that_trained_the_model(tmp_path: Path, then) ->
 
 def items(hospital: str) -> list[tuple[np.ndarray, list[int]]]:
     numbers = range(hospital == "before", 100)
-    return [(np.random.default_rng(n).normal(size=(16, 16)), [0, 1]) for n in numbers]
+    return [(np.random.default_rng(n).normal(size=(16, 16)), [0, n % 2]) for n in numbers]
 
 
 def test_an_item_is_known_again_at_another_place_and_size(tmp_path: Path) -> None:
@@ -155,7 +155,12 @@ def test_copies_do_not_shrink_the_held_out_share(tmp_path: Path, has_patients: b
         rows.append(f"{number}.png,1,{number if has_patients else ''}")
     (tmp_path / "labels.csv").write_text("\n".join(rows))
     scans, wanted = (
-        Scans(folder=str(tmp_path), held_out_share=0.2, one_study_per_patient=True),
+        Scans(
+            folder=str(tmp_path),
+            held_out_share=0.2,
+            one_study_per_patient=True,
+            one_answer=("mass",),
+        ),
         Wanted(["mass"], Findings(), GREY),
     )
     own = OwnStudies(small_site(tmp_path), "hospital-0", scans, wanted)
@@ -191,7 +196,12 @@ def test_a_placeholder_that_links_most_patients_does_not_hold_them_all_out(tmp_p
         shutil.copy(tmp_path / "100.png", tmp_path / f"blank-{number}.png")
     job, scans = (
         small_site(tmp_path),
-        Scans(folder=str(tmp_path), held_out_share=0.3, one_study_per_patient=True),
+        Scans(
+            folder=str(tmp_path),
+            held_out_share=0.3,
+            one_study_per_patient=True,
+            one_answer=("mass",),
+        ),
     )
     for site in range(10):
         rows = [f"{number}.png,1,{site}-{number}" for number in range(100)]

@@ -43,7 +43,7 @@ def site(home: Path, ids: list[str], headers: list[str] | None = None, first: in
     rows = ["file,patient,mass"]
     for number, patient in enumerate(ids, first):
         write_study(home, number, headers[number - first] if headers else "")
-        rows.append(f"{number:03}.dcm,{patient},1")
+        rows.append(f"{number:03}.dcm,{patient},{number % 2}")
     (home / "labels.csv").write_text("\n".join(rows))
     return job_on(home)
 

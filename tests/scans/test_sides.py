@@ -33,7 +33,9 @@ def write_scans(folder: Path, numbers: range, held_out: range | None = None) -> 
     rows = [f"file,effusion,mass,{'held_out' if held_out else 'ward'}"]
     for number in numbers:
         write_study(folder, number, f"P{number}")
-        rows.append(f"{number:03}.dcm,{number % 2},1,{int(number in (held_out or ()))}")
+        rows.append(
+            f"{number:03}.dcm,{number % 2},{number // 2 % 2},{int(number in (held_out or ()))}"
+        )
     (folder / "labels.csv").write_text("\n".join(rows))
 
 
@@ -111,7 +113,7 @@ def test_an_overruled_id_that_patients_share_links_nobody(tmp_path: Path) -> Non
 
 
 def items(hospital: str) -> list[tuple[np.ndarray, list[int]]]:
-    return [(np.full((8, 8), n), [1]) for n in range(0 if hospital == NAME else 7, 150)]
+    return [(np.full((8, 8), n), [n % 2]) for n in range(0 if hospital == NAME else 7, 150)]
 
 
 def test_an_items_side_does_not_depend_on_its_number(tmp_path: Path) -> None:

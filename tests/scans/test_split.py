@@ -97,7 +97,7 @@ def test_about_the_share_is_held_out(tmp_path: Path, share: float) -> None:
 
 
 def many(hospital: str) -> list[dict[str, object]]:
-    return [{"image": np.full((2, 2), n), "label": [0, 1], "patient": n} for n in range(1000)]
+    return [{"image": np.full((2, 2), n), "label": [0, n % 2], "patient": n} for n in range(1000)]
 
 
 def twice(hospital: str) -> tuple[object, object]:

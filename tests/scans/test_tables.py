@@ -276,7 +276,7 @@ def test_a_bad_item_is_given_its_fix(task: str, fields: dict, words: str) -> Non
 def test_an_empty_list_of_findings_means_what_the_hospital_says(tmp_path: Path) -> None:
     table = "file,findings\n0.png,Mass\n1.png,\n2.png,NA"
     for blank, meaning in (("unknown", NAN), ("absent", 0)):
-        labels = labels_of(site(tmp_path, table, ("mass",), blank=blank))
+        labels = labels_of(site(tmp_path, table, ("mass",), blank=blank, one_answer=("mass",)))
         np.testing.assert_array_equal(labels, [[1], [meaning], [meaning]])
 
 

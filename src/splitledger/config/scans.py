@@ -47,7 +47,10 @@ class Scans(Section, frozen=True, kw_only=True):
     one_study_per_patient: bool = False
     only: dict[str, Choices] | None = None  # by column, what a row must have there to be read
     uncertain: Meaning | dict[str, Meaning] = "unknown"  # what a label of -1 means, or by finding
-    blank: Literal["unknown", "absent"] = "unknown"  # and an empty one
+    blank: Meaning | dict[str, Meaning] = "unknown"  # and an empty one, likewise
+    # Findings that truly have only positives here, or only negatives beside many unknown labels.
+    # Any other such finding is refused, as its other answer has probably been read as unknown.
+    one_answer: tuple[str, ...] = ()
     # Leaves out the rows whose files are missing, so that the table needs no editing. The gain was
     # not measured. It is off because a wrong path would then drop studies instead of being an
     # error. Turn it on if the folder is meant to hold only a part of the table. See
@@ -73,10 +76,11 @@ class Scans(Section, frozen=True, kw_only=True):
 
     def uncertain_of(self, finding: str) -> Meaning:
         """Returns what a label of -1 means for this finding."""
-        if isinstance(self.uncertain, str):
-            return self.uncertain
-        by_name = {plain(name): meaning for name, meaning in self.uncertain.items()}
-        return by_name.get(plain(finding), "unknown")
+        return _meaning_of(finding, self.uncertain)
+
+    def blank_of(self, finding: str) -> Meaning:
+        """Returns what an empty cell means for this finding."""
+        return _meaning_of(finding, self.blank)
 
     def within(self, folder: Path) -> "Scans":
         """With its paths taken as relative to `folder`."""
@@ -92,6 +96,12 @@ class Scans(Section, frozen=True, kw_only=True):
     def with_paths(self, change: Callable[[str], str]) -> "Scans":
         given = {field: getattr(self, field) for field in PATHS}
         return replace(self, **{field: change(path) for field, path in given.items() if path})
+
+
+def _meaning_of(finding: str, given: Meaning | dict[str, Meaning]) -> Meaning:
+    if isinstance(given, str):
+        return given
+    return {plain(name): meaning for name, meaning in given.items()}.get(plain(finding), "unknown")
 
 
 def line_for(key: str, value: str | list[str]) -> str:

@@ -72,7 +72,8 @@ class Names:
         if is_blank or (unread and self._are_classes):
             if is_uncertain:
                 return [MEANINGS[self._scans.uncertain_of(each)] for each in self._findings]
-            return [MEANINGS["unknown" if unread else self._scans.blank]] * len(self._findings)
+            meanings = ("unknown" if unread else self._scans.blank_of(f) for f in self._findings)
+            return [MEANINGS[each] for each in meanings]
         self._met |= names
         named = set(map(plain, names))
         otherwise = math.nan if unread and not self._is_read_anyway(names, unread) else 0.0

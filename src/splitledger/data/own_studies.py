@@ -14,8 +14,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from splitledger.config.job import Job
-from splitledger.config.scans import Scans
-from splitledger.data import channels, common_window, patients, sources, split
+from splitledger.config.scans import Scans, line_for
+from splitledger.data import answers, channels, common_window, patients, sources, split
 from splitledger.data.cache import Cache, Known
 from splitledger.data.decoders import attempt, from_decoders, raise_if_passing, why
 from splitledger.data.repeatable import require_repeatable
@@ -32,9 +32,9 @@ log = logging.getLogger(__name__)
 _SAY_EVERY_S = 10
 _OVERRULE = "If headers or paths do not tell patients apart, add a column `patient` to the labels."
 _MOST_PROBLEMS_LISTED = 100
-_TRAINS_ON = (
-    "To refuse this job would tell the operator something about the labels. So each label that is "
-    "not understood counts as unknown, in training and in the scores."
+_TRAINS_ON = "To refuse this job would tell the operator something about the labels."
+_AS_UNKNOWN = (
+    "So each label that is not understood counts as unknown, in training and in the scores."
 )
 
 
@@ -92,6 +92,11 @@ class OwnStudies:
         self._check_unseen(self._past.inherited)
         self._check_sides()
         self._check_label_names()
+        if is_first:
+            try:
+                answers.require_both(self.origin, self.training, wanted, scans)
+            except BadInputError as error:
+                self._refuse_unless_watched(error, "So it is trained on them as they are.")
 
     def studies(self) -> Studies:
         return Studies(
@@ -150,7 +155,18 @@ class OwnStudies:
 
     def warnings(self) -> list[str]:
         usual = *self._doubts, self.patients_warning(), self.names_warning()
-        return [*filter(None, usual), *self._division_warnings()]
+        return [*filter(None, usual), *self._answer_warnings(), *self._division_warnings()]
+
+    def _answer_warnings(self) -> Iterator[str]:
+        lone = answers.lone_answers(self.training, self._wanted, self._scans)
+        said = [e for e in lone if not (e.is_doubtful or e.finding in self.names.unnamed)]
+        if said:
+            accepted = [*self._scans.one_answer, *(each.finding for each in said)]
+            yield (
+                f"{self.origin}: among {self._hospital}'s studies to train on, "
+                f"{'; '.join(map(str, said))}. Its labels cannot teach the other answer. If that "
+                f"is right, put `{line_for('one_answer', accepted)}` under `[scans]`."
+            )
 
     def _division_warnings(self) -> Iterator[str]:
         if linked := self._relations.linking_most():
@@ -227,10 +243,10 @@ class OwnStudies:
             )
             self._refuse_unless_watched(BadInputError("\n  ".join([heading, *sorted(problems)])))
 
-    def _refuse_unless_watched(self, for_its_labels: BadInputError) -> None:
+    def _refuse_unless_watched(self, for_its_labels: BadInputError, so: str = _AS_UNKNOWN) -> None:
         if not (self._is_watched and self._wanted.is_protected):
             raise for_its_labels
-        self._doubts.append(f"{_TRAINS_ON} {for_its_labels}")
+        self._doubts.append(f"{_TRAINS_ON} {so} {for_its_labels}")
 
     def _check_label_names(self) -> None:
         """The noise goes by names or by places, and either way some labels could change places."""

@@ -80,10 +80,11 @@ class Table:
             for column in self._own_columns:
                 said = ((row[column], row[whose]) for row in self._cells)
                 identifiers.require_no_serial_numbers(self.path, column, said, scans)
-        if findings and isinstance(scans.uncertain, dict) and not self._names_column:
-            # A node file serves many jobs, so it may name findings that this job does not have.
-            for name in (name for name in scans.uncertain if not self._sheet.find([name])):
-                raise self._sheet.lacks(f"`{name}`", "Change `scans.uncertain`.")
+        for key, given in ("uncertain", scans.uncertain), ("blank", scans.blank):
+            if findings and isinstance(given, dict) and not self._names_column:
+                # A node file serves many jobs, so it may name findings that this job does not have.
+                for name in (name for name in given if not self._sheet.find([name])):
+                    raise self._sheet.lacks(f"`{name}`", f"Change `scans.{key}`.")
         self.subgroup_columns = [self._sheet.find([column]) for column in by]
         if "" in self.subgroup_columns:
             raise self._sheet.lacks(f"`{by[self.subgroup_columns.index('')]}`", "Change `--by`.")
@@ -251,6 +252,7 @@ class Table:
                 return self._is_marked(cell) is not False
             # One protected label must decide nothing about the labels of other studies.
             is_absent = cells.truth(cell) == 0 or says_no_finding(cell)
+            is_absent &= "present" not in map(self._scans.blank_of, self._findings)
             return is_protected or bool(self._said([{column: cell}], column) and not is_absent)
 
         for column in (*sides, *(self._label_columns() if is_misread else ())):
@@ -299,11 +301,17 @@ class Table:
         """A word for no value, such as `-`, may be one of the job's own classes or categories."""
         if not (cells.is_blank(cell, 2) or self._is_unread(cell)):
             return True
+        if column in self.subgroup_columns and column in self._only_for_subgroups:
+            return bool(cell)
         own = [*self._findings] if column == self._names_column and self._arithmetic >= 3 else []
         for name, variable in self._packing.variables.items():
             if self._variable_columns[name] == column and self._wanted.arithmetic >= 3:
                 own += map(str, variable)
         return bool(cell) and any(cells.match(cell, each) == cells.Match.TEXT for each in own)
+
+    @functools.cached_property
+    def _only_for_subgroups(self) -> set[str]:
+        return {*self._spare()} - {self._study_column, *self._variable_columns.values()}
 
     def _is_unread(self, cell: str) -> bool:
         return cells.is_unread(cell, self._scans.unread, self._arithmetic)
@@ -324,7 +332,7 @@ class Table:
         if self._is_unread(cell):
             return math.nan
         if cells.is_blank(cell, 2):  # for arithmetic 1 too, which refused the words it did not know
-            return MEANINGS[self._scans.blank] if is_yes_or_no else math.nan
+            return MEANINGS[self._scans.blank_of(column)] if is_yes_or_no else math.nan
         if is_yes_or_no:
             if (truth := cells.truth(cell)) is not None:
                 return MEANINGS[self._scans.uncertain_of(column)] if truth < 0 else truth

@@ -13,7 +13,7 @@ import numpy as np
 from splitledger.config.job import Job
 from splitledger.config.network import range_of
 from splitledger.config.scans import Scans
-from splitledger.data import patients, sources, variables
+from splitledger.data import answers, patients, sources, variables
 from splitledger.data.own_studies import require_understood, some_of
 from splitledger.data.tables import YES_OR_NO
 from splitledger.data.wanted import Wanted
@@ -72,14 +72,17 @@ def require_labels_understood(job: Job, name: str, scans: Scans | None) -> None:
     refusals = []
     for task in Findings(), _ANY_NUMBERS:
         try:
-            listing = sources.list_folder(scans.of(name), _wanted(job, task))
+            listing = sources.list_folder(scans.of(name), wanted := _wanted(job, task))
         except (BadInputError, OSError):
             continue  # no label has caused that, so the node may refuse it
         try:
             require_understood(listing, scans)
-            return
         except BadInputError as refusal:
             refusals.append(refusal)
+        else:
+            training = [study for study in listing.studies if not study.is_held_out]
+            answers.require_both(listing.origin, training, wanted, scans)
+            return
     if refusals:
         raise refusals[0]
 

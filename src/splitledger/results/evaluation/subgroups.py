@@ -17,6 +17,7 @@ UNKNOWN = "unknown"
 _MOST_SUBGROUPS = 50
 
 _Key = tuple[float, str]
+_EMPTY: _Key = math.inf, "\U0010ffff"  # which sorts last
 
 
 class Grouping(NamedTuple):
@@ -46,12 +47,15 @@ class Grouping(NamedTuple):
                 f"`--by {self.column}` would make {len(found):,} subgroups, and the most is "
                 f"{_MOST_SUBGROUPS}. Divide numbers into ranges, as in `--by {self.column}:40,65`."
             )
+        if _EMPTY in names and [*names.values()].count(UNKNOWN) > 1:  # a cell has that very word
+            names[_EMPTY] = f"{UNKNOWN} (empty)"
         return {names[key]: np.array(found[key]) for key in sorted(found)}
 
     def _subgroup_of(self, cell: str, marks: str) -> tuple[_Key, str]:
         """Returns a key, which all spellings of a value share and by which it sorts, and a name."""
-        if cells.is_blank(cell, 2):
-            return (math.inf, "\U0010ffff"), UNKNOWN
+        # Among categories, `-` or `NA` may be a result or a region. No range has such a number.
+        if not cells.folded(cell) or (self.cuts and cells.is_blank(cell, 2)):
+            return _EMPTY, UNKNOWN
         number = None if cells.is_ambiguous(cell, marks) else cells.number(cell)
         if number is None or not math.isfinite(number):
             if self.cuts:
