@@ -14,3 +14,6 @@ it with PyTorch or as ONNX still gets float32.
 file now gives what the user's own model and `sigmoid` give in plain PyTorch. With float64, `torch.allclose` and `binary_cross_entropy`
 raise an error beside a float32 tensor, and a second output would break every caller that unpacks one. That would break far more
 programs than the ties harm.
+
+**Since 0.5.0,** `export --logits` writes a file that ends with the logits, in any of the three forms. `predict`, `evaluate` and `calibrate` take
+such a `.pt2` file as they take any other. `tests/learning/test_exports_as_predicted.py` shows both.

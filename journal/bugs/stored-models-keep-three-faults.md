@@ -1,4 +1,4 @@
-# Open in part: a model of 0.3.0 or earlier kept three faults in `predict`
+# A model of 0.3.0 or earlier kept three faults in `predict`
 
 **Found by** a review of the known gaps. New jobs have none of these faults.
 
@@ -18,10 +18,10 @@ The numbers may run from the head or from the feet, so such a new scan is now re
 cannot be given more of them. Its training and its held-out studies are read as before.
 `test_an_earlier_model_is_given_no_volume_that_may_be_upside_down` in `tests/scans/test_doubtful_pictures.py` shows it.
 
-## Open: [norm layers add up large volumes inexactly](../norms.md)
+## Fixed: [norm layers add up large volumes inexactly](../norms.md)
 
 BatchNorm scores with stored statistics, so only GroupNorm is affected. For maps that are constant but for a quarter, its output is off by 0.7% at
-8 × 64³, by 2.6% at 16 × 128³, and by 0.3% at 32 × 512². The weights and the offsets were fitted to those sums, so `predict` computes what was trained and evaluated. An export has exact sums.
+8 × 64³, by 2.6% at 16 × 128³, and by 0.3% at 32 × 512². The weights and the offsets were fitted to those sums, so `predict` computes what was trained and evaluated. An export had exact sums.
 
 Exact sums in `predict` would have to be exact at the trunk servers too, whose same pass makes the settlements that a stored job must replay to the bit.
-We did not build a second kind of pass. `test_a_stored_model_with_a_large_group_norm_scores_as_its_export` in `tests/learning/test_drift.py` is expected to fail.
+We did not build a second kind of pass. [The export now makes the same sums](an-old-group-norm-differed-from-its-export.md) instead.

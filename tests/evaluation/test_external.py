@@ -136,6 +136,16 @@ def test_a_tiny_protected_site_predicts_no_finding_that_it_has_never_labelled(
     scores = torch.export.load(model).module()(torch.zeros(2, *about_of(model).input_shape))
     assert scores[:, 0].isfinite().all() and scores[:, 1].isnan().all()
 
+    (more := tmp_path / "more.toml").write_text(f'{job.read_text()}[start]\nrun = "run"\n')
+    splitledger("run", more, "--dir", later := tmp_path / "later")
+    shutil.rmtree(run)
+    assert not any(table_of(splitledger("predict", later, scans).stdout)["mass"])
+    export = "export", later, "--logits", "--out", model
+    assert "has no label for mass" in splitledger(*export, status=2).stderr
+    assert "gives the logits" in splitledger(*export, "--reveal-unlabelled").stdout
+    logits = torch.export.load(model).module()(torch.zeros(2, *about_of(model).input_shape))
+    assert logits[:, 0].isfinite().all() and logits[:, 1].isnan().all()
+
 
 def test_a_hospital_is_described_without_the_job_s_code(home: Path) -> None:
     (job := home / "other.toml").write_text(f'{JOB}[network]\nbuild = "unread:build"\npath = "."')

@@ -24,13 +24,15 @@ from tests.independent.reading import Decided, Reading, Round
 STUDY_VALUES = 32 * 64 * 64  # at the first cut
 
 
-def _without_zeros(activations, gradient) -> tuple[bytes, bytes]:
+def _without_zeros(activations, gradient, full: int) -> tuple[bytes, bytes]:
     """Each study's bitmap and the values that it marks; and the gradient of just those values."""
     values, slopes = (np.frombuffer(each, np.uint32) for each in (activations, gradient))
     studies = values.reshape(-1, STUDY_VALUES)
-    pieces = ((np.packbits(each != 0, bitorder="little"), each[each != 0]) for each in studies)
+    marks = (studies != 0) | (len(studies) < max(4, full))  # a short batch keeps its zeros
+    marked = zip(studies, marks, strict=True)
+    pieces = ((np.packbits(kept, bitorder="little"), each[kept]) for each, kept in marked)
     sent = b"".join(piece.tobytes() for pair in pieces for piece in pair)
-    return sent, slopes[values != 0].tobytes()
+    return sent, slopes[marks.ravel()].tobytes()
 
 
 class Retraining:
@@ -59,6 +61,7 @@ class Retraining:
         self._last_reader = {step.save.version: n for n, step in enumerate(reading.saved)}
         self._pending: list[tuple[int, float, str, bytes]] = []  # as `_round` names them
         self._usual_norms: dict[str, float] = {}
+        self._full = {name: evidence.place(name, 0)[2] for name in evidence.studies}
         self._batches = {
             name: job.epochs * math.ceil(studies / job.batch_size)
             for name, studies in evidence.studies.items()
@@ -90,7 +93,7 @@ class Retraining:
         sent, returned = own.activations, activation_gradient
         self._compare_norms(step, trunk_gradient)
         if self._is_sparse:
-            sent, returned = _without_zeros(sent, returned)
+            sent, returned = _without_zeros(sent, returned, self._full[step.hospital])
         self.sizes[step.step_id] = len(sent), len(returned)
         self.payloads[step.step_id] = {
             "Activations": digest(sent),

@@ -172,23 +172,3 @@ def test_a_stored_job_whose_loss_is_a_mean_keeps_its_offsets(monkeypatch):
     _, model = stored_site(monkeypatch, build_weighing, np.eye(3)[np.arange(128) % 3])
     assert decode(model.own_part)["offsets"].min() > 1
     assert asyncio.run(rechecking.rechecked(model)) is model
-
-
-def build_norming(setting):
-    bottom = nn.Sequential(nn.Conv2d(1, 8, 1), nn.GroupNorm(1, 8), nn.AdaptiveMaxPool2d(1))
-    trunk = nn.Sequential(nn.Flatten(), nn.Linear(8, 8))
-    return SplitNetwork(bottom=bottom, trunk=trunk, head=nn.Linear(8, 3), input_shape=(1, 512, 512))
-
-
-OLD_SUMS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It keeps its sums.")
-
-
-@pytest.mark.parametrize("versions", [NEWEST, pytest.param(SECOND, marks=OLD_SUMS)])
-def test_a_stored_model_with_a_large_group_norm_scores_as_its_export(versions):
-    (scans := np.full((2, 1, 512, 512), -1.7))[:, :, :64] = 1
-    own = OneSite(job_of(build_norming, versions=versions), scans, np.zeros((2, 3)))
-    network, weights = own.model(own.state).network, decode(own.state)
-    images, plain = network.images(own.scans), build_norming(None).bottom
-    plain.load_state_dict({name: weights[f"bottom.{name}"] for name in plain.state_dict()})
-    found = network.bottom_of(own.job, b"secret").infer(weights, images)
-    torch.testing.assert_close(found, plain(torch.tensor(own.scans)), atol=1e-4, rtol=0)

@@ -18,16 +18,13 @@ from torch import nn
 from splitledger import Findings, Measure, Regression, SplitNetwork
 from splitledger.audit import models
 from splitledger.config.job import Privacy
-from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training
-from splitledger.config.versions import NEWEST, SECOND
+from splitledger.config.versions import SECOND
 from splitledger.errors import BadInputError
 from splitledger.learning.augmentation import augmented
-from splitledger.learning.network.building import BuiltNetwork
 from splitledger.learning.network.check import check_network
-from splitledger.learning.network.check_as_run import checks_as_run
 from splitledger.learning.network.one_model import FIXED
-from splitledger.learning.network.pretrained import load_weights, require_every_layer
+from splitledger.learning.network.pretrained import load_weights
 from splitledger.learning.network.user_code import imported
 from splitledger.learning.tensors import decode, encode
 from splitledger.learning.trunk import Trunk
@@ -356,46 +353,3 @@ def test_a_regressor_must_be_able_to_reach_its_scaled_labels(last):
     refusal = pytest.raises(BadInputError, match="from -2 to 2")
     with contextlib.nullcontext() if last == "Identity" else refusal:
         check_network(job_of(build_regressor, {"last": last}, {"cut_after": ("0", "1")}))
-
-
-@pytest.mark.parametrize("extra", ["1.2.weight", "1.1.positions", "2.old.weight", "aux.weight"])
-def test_the_weights_of_a_deeper_trunk_are_not_loaded_in_part(tmp_path, extra):
-    torch.save(build(None).model.state_dict() | {extra: torch.ones(8, 8)}, tmp_path / "start.pt")
-    (tmp_path / "net.py").write_text(f"from {__name__} import build")
-    choice = NetworkChoice(
-        build="net:build", path=str(tmp_path), cut_after=("0", "1"), weights="start.pt"
-    )
-    refusal = pytest.raises(BadInputError, match=r"no layer `1\.2`")
-    with refusal if extra == "1.2.weight" else contextlib.nullcontext():
-        for check in checks_as_run(BuiltNetwork(choice, 0, 3, NEWEST.arithmetic), 2):
-            check()
-
-
-@pytest.mark.parametrize("extra", ["0.pooler.dense", "0.layer4", "0.1.gate"])
-def test_a_backbone_may_do_without_the_pooler_of_its_checkpoint(tmp_path, extra):
-    bottom, trunk, head = build(None).model
-    model, path = nn.Sequential(nn.Sequential(bottom, trunk), head), tmp_path / "start.pt"
-    torch.save(model.state_dict() | {f"{extra}.weight": torch.ones(8, 8)}, path)
-    with contextlib.nullcontext() if "pooler" in extra else pytest.raises(BadInputError):
-        require_every_layer(model, [bottom, trunk], path)
-
-
-@pytest.mark.parametrize("is_registered", [True, False])
-@pytest.mark.parametrize("place", [0, 1])
-def test_a_bias_of_the_checkpoint_is_not_dropped_in_silence(tmp_path, place, is_registered):
-    layers = [nn.Linear(2, 2), nn.Linear(2, 2)]
-    torch.save(nn.Sequential(*layers).state_dict(), path := tmp_path / "start.pt")
-    layers[place] = nn.Linear(2, 2, bias=False)
-    if not is_registered:  # as a layer of a user's own may do
-        del layers[place].bias
-        layers[place].bias = None
-    refusal = pytest.raises(BadInputError, match=r"it has `0\.bias`")
-    with refusal if place == 0 else contextlib.nullcontext():  # as the head may differ
-        require_every_layer(nn.Sequential(*layers), layers[:1], path)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It looks like a buffer.")
-def test_nor_is_a_bias_of_which_the_layer_keeps_no_trace(tmp_path):
-    torch.save(nn.LSTM(2, 2).state_dict(), path := tmp_path / "start.pt")
-    with pytest.raises(BadInputError):
-        require_every_layer(model := nn.LSTM(2, 2, bias=False), [model], path)

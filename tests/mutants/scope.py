@@ -24,6 +24,7 @@ HOSPITAL = [
 MIRROR = ["tests/contracts/test_mirror.py"]
 QUEUE = ["tests/protocol/test_queue.py"]
 CUT = [
+    "tests/learning/test_sizes_of_messages.py",
     "tests/learning/test_wire.py",
     "tests/learning/test_sparse.py::test_a_false_bitmap_does_not_leave_a_hospital",
 ]

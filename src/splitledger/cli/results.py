@@ -286,6 +286,13 @@ def export(
             help="Under label protection, let the file show that a finding had no label at all.",
         ),
     ] = False,
+    logits: Annotated[
+        bool,
+        typer.Option(
+            "--logits",
+            help="End the model with its logits. A float32 probability is 1 for all above 17.",
+        ),
+    ] = False,
 ) -> None:
     """Write the trained model as PyTorch or ONNX. An operator gets the trunk, or the one model."""
     numerics.pin()
@@ -301,9 +308,11 @@ def export(
         _check_suffix(out)
         whole, part, (number, taken) = open_one_model(folder, operator, snapshot)
         words = f"the one model of snapshot {number}, after {taken.steps:,} steps"
-        _write_model(whole, part, out, f"model-snapshot-{number}", words)
+        _write_model(whole, part, out, f"model-snapshot-{number}", words, logits)
         return
     if (own := folder.lone_node()) and role_of(own.name) == "operator":
+        if logits:
+            raise BadInputError("An operator gets only the trunk's weights. Omit `--logits`.")
         _hand_out_trunk(own, snapshot, hospital, out)
         return
     _check_suffix(out)
@@ -317,7 +326,7 @@ def export(
                 model = await rechecked(model, part)
             except UncheckableError as doubt:  # `calibrate` needs the file
                 _say(f"Warning: {doubt}")
-            _write_model(model, part, out, stem, _described(model))
+            _write_model(model, part, out, stem, _described(model), logits)
 
     asyncio.run(write())
 
@@ -505,7 +514,7 @@ def _check_suffix(out: Path | None) -> None:
 
 
 def _exported(
-    model: "OwnModel", trunk_part: bytes, out: Path | None, stem: str
+    model: "OwnModel", trunk_part: bytes, out: Path | None, stem: str, logits: bool = False
 ) -> tuple[Path, bytes]:
     """In the form that `out` names, or else in the best that the network allows."""
     from splitledger.results.export import WAY_OUT, UnexportableError, as_program, as_weights
@@ -515,21 +524,23 @@ def _exported(
     if out and out.suffix == ONNX:
         from splitledger.results.as_onnx import as_onnx
 
-        return out, as_onnx(model, trunk_part)
+        return out, as_onnx(model, trunk_part, logits)
     if not out or out.suffix == PROGRAM:
         try:
-            return out or Path(stem + PROGRAM), as_program(model, trunk_part)
+            return out or Path(stem + PROGRAM), as_program(model, trunk_part, logits)
         except UnexportableError as error:
             if out:
                 raise BadInputError(f"{error} There is no need to train again: {WAY_OUT}") from None
             _say(f"{error} Its weights are written instead.")
-    return out or Path(stem + WEIGHTS), as_weights(model, trunk_part)
+    return out or Path(stem + WEIGHTS), as_weights(model, trunk_part, logits)
 
 
 def _write_model(
-    model: "OwnModel", trunk_part: bytes, out: Path | None, stem: str, described: str
+    model: "OwnModel", trunk_part: bytes, out: Path | None, stem: str, described: str, logits: bool
 ) -> None:
-    path, content = _exported(model, trunk_part, out, stem)
+    from splitledger.results.export import output_of
+
+    path, content = _exported(model, trunk_part, out, stem, logits)
     with _writing(path, "wb") as file:
         file.write(content)
     loading = f"torch.export.load({str(path)!r}).module()"
@@ -538,12 +549,13 @@ def _write_model(
     if path.suffix == ONNX:
         loading = f"onnx.load({str(path)!r})"
     shape = "×".join(map(str, model.network.input_shape))
+    output = output_of(model, logits)
     print(f"Wrote {described}. Load it with `{loading}`.")
     if model.network.packing.is_plain:
-        print(f"The model takes N×{shape} scans, and gives {model.network.task.prediction}.")
+        print(f"The model takes N×{shape} scans, and gives {output}.")
         print("See docs/how-to/results.md.")
         return
-    print(f"The model takes N×{shape} packed studies, and gives {model.network.task.prediction}.")
+    print(f"The model takes N×{shape} packed studies, and gives {output}.")
     print("Those are not pictures. `splitledger.read_scans` makes them: see docs/how-to/views.md.")
 
 

@@ -29,7 +29,8 @@ class NetworkChoice(Section, frozen=True, kw_only=True):
     # that rounds nothing. At 20 Mbit/s, float32 gave 0.14 steps a second, bfloat16 0.26 and int8
     # 0.54. Those two are off because they round: that cost at most 0.003 of AUROC in short jobs,
     # and may cost more in long ones. Choose one if the hospitals' links limit the speed. See
-    # journal/compression.md.
+    # journal/compression.md. A sparse format leaves out the zeros only of full training batches of
+    # four or more studies, as a message's size would otherwise tell a watcher about one scan.
     cut: CutFormat | None = None
     # Ends the job with one model for every site: the bottom is public and frozen, and the head is
     # trained with the trunk. No gradient comes back, which halves the bytes. It is off because a

@@ -50,7 +50,7 @@ class Gate:
         self._config, self._job = config, job
         self._own = Credentials(Path(config.credentials))
         self._code = require_code(job, config.policy)
-        self._kit = _kit_of(config)
+        self._kit = kit_of(config)
         self._withdrawal = _withdrawal_path(self._kit, config.run)
         self._stamp: object = None  # of the node file, when it was last read
         self._traces: set[str] = set()
@@ -169,7 +169,7 @@ def runs_with_traces(own: Credentials) -> set[str]:
 
 
 def has_declined(config: NodeConfig) -> bool:
-    return _withdrawal_path(_kit_of(config), config.run).exists()
+    return _withdrawal_path(kit_of(config), config.run).exists()
 
 
 def accepts_pruning(config: NodeConfig, job: Job) -> bool:
@@ -247,7 +247,7 @@ def _of(origin: Origin, chain: Sequence[Origin], why: str) -> str:
     )
 
 
-def _kit_of(config: NodeConfig) -> NodeConfig:
+def kit_of(config: NodeConfig) -> NodeConfig:
     """Returns the node file of the kit that holds the job, which has the policy."""
     if not (config.read_from and config.policy_from):
         return config

@@ -25,6 +25,7 @@ from splitledger.learning.protection import Protection
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
 from splitledger.learning.tasks.missed import missed, perfect
 from splitledger.learning.tensors import Tensors, decode, encode, from_wire, require_finite, to_wire
+from splitledger.learning.wire import has_zeros_sent
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.models import (
     Buffer,
@@ -87,6 +88,7 @@ class BottomAndHead:
         self.has_trunk_statistics = self._network.has_own_statistics
         self.settles = settling.is_done_in(job)
         self._order = SampleOrder(job, name, secret)
+        self._has_zeros_sent = functools.partial(has_zeros_sent, job, name)
         self.held_out_batches = math.ceil(studies.held_out_count / job.batch_size)
 
     def initial_state(self) -> bytes:
@@ -101,12 +103,17 @@ class BottomAndHead:
 
         The noise is keyed by the pixels, so in the other order each epoch would draw it anew.
         """
-        true = self._studies.training(places := self._order.places_in(batch))
+        return self._as_trained(self._true(batch), batch)
+
+    def _true(self, batch: int) -> Batch:
+        return self._studies.training(self._order.places_in(batch))
+
+    def _as_trained(self, true: Batch, batch: int) -> Batch:
         labels = true.labels
         if self._protection:
             # By the first view alone, so that a job with other variables gets no new answers.
             keyed = true._replace(scans=self._network.packing.views_in(true.scans)[:, 0])
-            labels = self._protection.answers(keyed, places)
+            labels = self._protection.answers(keyed, self._order.places_in(batch))
         scans = self._noisy(true.scans)
         if (augment := self._network.augment) is None:
             return Batch(scans, labels)
@@ -114,19 +121,16 @@ class BottomAndHead:
         return augmented(augment, images, labels, *key, arithmetic=self._network.arithmetic)
 
     def begin(self, state: bytes, batch: int) -> HospitalPass:
-        weights, read, key = decode(state), self.read(batch), self.chance_key(batch)
-
-        def true_scans() -> Floats:
-            """Noise and augmentation would hide that a scan is grey."""
-            if self._network.augment is None and self._job.privacy.scan_noise is None:
-                return read.scans
-            return self._studies.training(self._order.places_in(batch)).scans
-
-        record = untrained.of_batch(weights, self._network, true_scans, read.labels)
+        weights, true, key = decode(state), self._true(batch), self.chance_key(batch)
+        read = self._as_trained(true, batch)
+        if not self._protection:  # an `augment` may make labels, and those are no noise
+            true = true._replace(labels=read.labels)
+        record = untrained.of_batch(weights, self._network, true, read.labels)
         if self._protection and GAIN in weights and self._network.arithmetic > SECOND.arithmetic:
             # The network learns the noise in its labels by heart, which a gain would amplify.
             record[GAIN] = torch.zeros_like(weights[GAIN])
-        return _Pass(self._network, self._bottom, self.loss, weights, read, key, record)
+        given = weights, read, key, record, self._has_zeros_sent(len(read.labels))
+        return _Pass(self._network, self._bottom, self.loss, *given)
 
     def is_finite_alone(self, batch: int) -> bool:
         """Tries a batch on the first weights and with no trunk, so only its studies can fail."""
@@ -180,7 +184,7 @@ class BottomAndHead:
 
     def begin_settling(self, state: bytes, batches: list[int], fits_offsets: bool) -> Settling:
         own = self._network, self._bottom, self.findings, self.read, self.chance_key
-        return settling.BatchesForward(*own, state, batches, self._job, fits_offsets)
+        return settling.BatchesForward(*own, state, batches, self._job, self._name, fits_offsets)
 
     def settled(self, state: bytes, settlement: bytes) -> bytes:
         return settling.settled(state, settlement, self._network, self._job, self._name)
@@ -190,7 +194,7 @@ class BottomAndHead:
 
     def held_out_activations(self, state: bytes, batch: int) -> memoryview:
         images = self._images(self._held_out(batch))
-        return self._network.wire.pack(self._bottom.infer(decode(state), images))
+        return self._network.wire.pack(self._bottom.infer(decode(state), images), with_zeros=True)
 
     def held_out_results(self, state: bytes, batch: int, features: bytes) -> bytes:
         network, weights, studies = self._network, decode(state), self._held_out(batch)
@@ -280,6 +284,7 @@ class _Pass:
         batch: Batch,
         key: tuple[draws.Key, ...],
         record: Tensors,  # goes with the gradient, in place of any tensor of the same name
+        with_zeros: bool,
     ) -> None:
         self._record = record
         self._network, self._loss, self._weights, self._key = network, loss, weights, key
@@ -291,7 +296,7 @@ class _Pass:
         self._head: PartPass | None = None
         self._head_gradients: Tensors = {}
         # The check has seen one pass. A `forward` that takes another way here still loses nothing.
-        with_zeros = bool(network.cut.bitmap_bits and last_arithmetic(self._bottom.output))
+        with_zeros |= bool(network.cut.bitmap_bits and last_arithmetic(self._bottom.output))
         self.activations = network.wire.pack(self._bottom.output, with_zeros)
         if network.cut.bitmap_bits and not np.any(network.wire.bitmaps_in(self.activations)):
             # No value would come back, to say whether the gradient is missing.

@@ -105,6 +105,14 @@ class Protection:
         return shares
 
 
+def may_hide_a_gap(job: Job, hospital: str) -> bool:
+    """Returns whether the noise could pass for labels if the hospital had none for a finding."""
+    if (epsilon := job.privacy.label_epsilon) is None:
+        return False
+    # Twice the usual bound of 30 / ε, since the hospital may have fewer studies than planned.
+    return job.studies_of(hospital) < 60 / min(epsilon, 1)
+
+
 def _possible_answers(task: Task, names: Sequence[str]) -> Floats | None:
     """Returns a row for each answer. A task of the user's own must hide its own missing labels."""
     if isinstance(task, Classes):

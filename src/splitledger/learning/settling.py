@@ -28,6 +28,7 @@ from splitledger.learning.optimisers import weights_of
 from splitledger.learning.outputs import Outputs
 from splitledger.learning.studies import Batch
 from splitledger.learning.tensors import Tensors, decode, encode, from_wire, require_finite
+from splitledger.learning.wire import has_zeros_sent
 from splitledger.protocol.accounts import MEASURED_BATCHES
 
 # Of features, logits and labels. Only a task with a label for each pixel has so much in 32 batches.
@@ -91,10 +92,11 @@ class BatchesForward:
         state: bytes,
         batches: Sequence[int],
         job: Job,
+        hospital: str,
         fits_offsets: bool,
     ) -> None:
         """Measures the bottom's statistics."""
-        self._network, self._bottom, self._job = network, bottom, job
+        self._network, self._bottom, self._job, self._hospital = network, bottom, job, hospital
         self._read, self._key_of, self._metric = read, key_of, Metric(network.task, findings)
         self._fits_offsets = fits_offsets and (
             not _checks_offsets(job) or network.ending.in_scoring.take_offsets
@@ -116,7 +118,9 @@ class BatchesForward:
         scans, labels = self._read(batch)
         self._labels[batch] = self._thinned(torch.tensor(labels))
         output = self._bottom.infer(self._weights, self._network.images(scans))
-        return self._network.wire.pack(output)
+        return self._network.wire.pack(
+            output, has_zeros_sent(self._job, self._hospital, len(scans))
+        )
 
     def finish(self, features: list[bytes]) -> bytes:
         head, shape = self._network.head, self._network.feature_shape

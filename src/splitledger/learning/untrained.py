@@ -9,6 +9,9 @@ the flags of its batch, and applying the step sets those that the batch has. So 
 is exact for each snapshot, is rebuilt and replayed with the weights, goes with them into a job that
 has `[start]`, and never leaves the hospital. It is made from the labels as they are protected.
 
+Under label protection, noise can set the flag of a finding that has no label. So a second set of
+flags is made from the true labels. Nothing that is trained, scored or shared may depend on those.
+
 With one model, any hospital's labels train a finding for all. So there the trunk has the flags for
 the findings (`pooling.py`), and a settlement puts those in the place of the hospital's own.
 
@@ -17,7 +20,7 @@ A run with arithmetic 1 has no record, and all its outputs are shown, as they al
 
 import functools
 import itertools
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Protocol
 
 import numpy as np
@@ -26,21 +29,24 @@ from torch import Tensor
 
 from splitledger.config.job import Job
 from splitledger.config.scans import Scans
+from splitledger.config.versions import THIRD
 from splitledger.learning.adding import KEPT
 from splitledger.learning.network.building import BuiltNetwork
 from splitledger.learning.packing import Packing
-from splitledger.learning.studies import Census, Floats, Shape
+from splitledger.learning.studies import Batch, Floats, Shape
 from splitledger.learning.tasks.task import Task
 from splitledger.learning.tensors import Tensors, decode_unaligned, encode
 from splitledger.protocol.models import Inputs, Measure
 
 # A flag is a float, since `baseline` averages gradients as one array of floats.
 _FINDINGS = f"{KEPT}seen.findings"  # for each finding, that a label has trained it
+_TRULY = f"{KEPT}seen.true_findings"  # likewise for a true label. It may be `UNKNOWN`.
 _GREY = f"{KEPT}seen.grey"  # that a scan has had the same picture in all of several channels
+UNKNOWN = -1.0  # as a release before 0.5.0 has set the finding's flag, and kept no second one
 
 
 def record_in(tensors: Tensors) -> Tensors:
-    return {name: tensors[name] for name in (_FINDINGS, _GREY) if name in tensors}
+    return {name: tensors[name] for name in (_FINDINGS, _TRULY, _GREY) if name in tensors}
 
 
 def with_first_record(state: bytes, job: Job, network: BuiltNetwork, start: bytes | None) -> bytes:
@@ -51,6 +57,10 @@ def with_first_record(state: bytes, job: Job, network: BuiltNetwork, start: byte
     if network.packing.view_shape(network.input_shape)[0] > 1:
         record[_GREY] = torch.zeros(1)
     inherited = record_in(decode_unaligned(start)) if start else {}
+    if job.versions.arithmetic > THIRD.arithmetic:
+        record[_TRULY] = torch.zeros(network.findings)
+        if start:
+            inherited[_TRULY] = true_flags(start, network.findings)
     record |= {
         name: each
         for name, each in inherited.items()
@@ -59,16 +69,21 @@ def with_first_record(state: bytes, job: Job, network: BuiltNetwork, start: byte
     return encode(decode_unaligned(state) | record)
 
 
-def of_batch(
-    state: Tensors, network: BuiltNetwork, scans: Callable[[], Floats], labels: Floats
-) -> Tensors:
-    """Returns the record of one batch. It is not looked at for what the `state` has seen."""
+def of_batch(state: Tensors, network: BuiltNetwork, true: Batch, labels: Floats) -> Tensors:
+    """Returns the record of one batch. It is not looked at for what the `state` has seen.
+
+    The `labels` are as they are trained. Noise and augmentation would hide that a scan is grey.
+    """
     record = record_in(state)
     if _FINDINGS in record and not record[_FINDINGS].all():
         record[_FINDINGS] = network.task.labelled(torch.tensor(labels), network.findings).float()
+    if _TRULY in record and record[_TRULY].min() < 1:
+        # Protection may drop a finding's few labels, which then train nothing.
+        truth = torch.tensor(np.where(np.isnan(labels), labels, true.labels))
+        record[_TRULY] = network.task.labelled(truth, network.findings).float()
     if _GREY in record and not record[_GREY]:
         # A blank placeholder is the same in every channel, and teaches nothing of grey pictures.
-        has_grey = any(is_grey(scan, network) and np.ptp(scan) for scan in scans())
+        has_grey = any(is_grey(scan, network) and np.ptp(scan) for scan in true.scans)
         record[_GREY] = torch.tensor([float(has_grey)])
     return record
 
@@ -79,13 +94,19 @@ def as_taught(outputs: Tensor, network: BuiltNetwork) -> Tensors:
     return {_FINDINGS: outputs if is_one_each else outputs.amax().repeat(network.findings)}
 
 
-def without_unlabelled(state: bytes, census: Census) -> bytes:
+def true_flags(state: bytes, findings: int) -> Tensor:
+    """Returns for each finding whether a true label has trained it: 1, 0 or `UNKNOWN`."""
+    record = record_in(decode_unaligned(state))
+    flags = record.get(_TRULY, UNKNOWN * record.get(_FINDINGS, torch.zeros(0)))
+    return flags if flags.shape == (findings,) else torch.zeros(findings)
+
+
+def without_unlabelled(state: bytes, truly: Tensor) -> bytes:
     """Clears the flag of each finding that had no true label. The result may never leave."""
     tensors = decode_unaligned(state)
-    is_labelled = torch.tensor(census.missing) < census.studies
-    if _FINDINGS not in tensors or tensors[_FINDINGS].shape != is_labelled.shape:
+    if _FINDINGS not in tensors:
         return state
-    return encode(tensors | {_FINDINGS: tensors[_FINDINGS] * is_labelled})
+    return encode(tensors | {_FINDINGS: tensors[_FINDINGS] * (truly != 0)})
 
 
 def inputs_of(state: bytes, scans: Scans | None) -> Inputs:

@@ -5,6 +5,8 @@ compressed run replays to the same bits, like any other. The gradient of roundin
 
 A *sparse* cut wraps one of the other formats, and gives the same weights as that. It leaves out the
 activations that are +0.0, and their gradient, which `network/zeros.py` has shown to be of no use.
+The size of such a message counts its zeros, and TLS hides no size. So only a full training batch,
+which is a secret choice of several studies, leaves them out: see `has_zeros_sent`.
 """
 
 import math
@@ -15,10 +17,13 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from splitledger.config.job import Job
 from splitledger.config.network import CutFormat
 from splitledger.learning.adding import MISSING, marks_missing
 from splitledger.learning.tensors import flat_tensor, from_wire, is_missing, to_wire
 from splitledger.protocol.models import Buffer, Cut
+
+FEWEST_WITHOUT_ZEROS = 4  # studies. The size of a smaller batch tells too much of each.
 
 Bitmaps = list[NDArray[np.uint8]]  # one for each study
 
@@ -186,6 +191,11 @@ class _Sparse(Wire):
         studies, scale_bytes = len(whole) // self._whole.study_bytes, self._whole.scale_bytes
         scales, values = np.split(whole, [studies * scale_bytes])
         return scales.reshape(studies, scale_bytes), values.view(self._kind).reshape(studies, -1)
+
+
+def has_zeros_sent(job: Job, hospital: str, studies: int) -> bool:
+    """Returns whether a training batch of so many studies keeps its zeros, as all scores do."""
+    return studies < max(FEWEST_WITHOUT_ZEROS, job.batch_studies(hospital, 0))
 
 
 def wire_of(cut: CutFormat, study_shape: tuple[int, ...]) -> Wire:

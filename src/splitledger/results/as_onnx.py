@@ -19,17 +19,18 @@ from splitledger.results.about import ABOUT
 from splitledger.results.export import as_program, cause_of, described, quietly
 from splitledger.results.model import OwnModel
 
-INPUT, OUTPUT = "scans", "predictions"
+INPUT, OUTPUT, LOGITS = "scans", "predictions", "logits"
 
 
-def as_onnx(model: OwnModel, trunk_part: bytes) -> bytes:
-    program = torch.export.load(io.BytesIO(as_program(model, trunk_part)))
+def as_onnx(model: OwnModel, trunk_part: bytes, as_logits: bool = False) -> bytes:
+    program = torch.export.load(io.BytesIO(as_program(model, trunk_part, as_logits)))
+    output = LOGITS if as_logits else OUTPUT
     try:
         with quietly(), warnings.catch_warnings(action="ignore"):
-            made = torch.onnx.export(program, input_names=[INPUT], output_names=[OUTPUT])
+            made = torch.onnx.export(program, input_names=[INPUT], output_names=[output])
             assert made is not None
             ClearMetadataAndDocStringPass()(made.model)  # which has the paths of this machine
-            made.model.metadata_props[ABOUT] = json.dumps(described(model))
+            made.model.metadata_props[ABOUT] = json.dumps(described(model, as_logits))
             content: bytes = made.model_proto.SerializeToString()
             copy = ReferenceEvaluator(onnx.load_from_string(content))
             for studies in 1, 3:

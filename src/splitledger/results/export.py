@@ -15,7 +15,7 @@ import io
 import json
 import logging
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from types import FunctionType, ModuleType
 from typing import Any, cast
 
@@ -33,6 +33,8 @@ from splitledger.learning.network.cutting import InParts
 from splitledger.learning.network.definition import Setting, SplitNetwork
 from splitledger.learning.network.joined import (
     EXPORTED_OFFSETS,
+    GIVES_LOGITS,
+    IN_TURN,
     OFFSETS,
     fill,
     joined,
@@ -45,8 +47,10 @@ from splitledger.learning.network.user_code import folder_of, load_function, sou
 from splitledger.learning.network.views import LOGITS
 from splitledger.learning.offsets import shifted
 from splitledger.learning.packing import Packing
+from splitledger.learning.tasks.regression import Regression
 from splitledger.learning.tensors import Tensors, decode, tensors_of
 from splitledger.learning.trunk import Trunk
+from splitledger.results.as_predicted import compare_with_predict, inexact_norms
 from splitledger.results.exported import task_in_words
 from splitledger.results.model import OwnModel
 
@@ -70,22 +74,34 @@ def export_warning(job: Job) -> str | None:
     return None
 
 
-def as_program(model: OwnModel, trunk_part: bytes) -> bytes:
-    whole = _of_the_parts(model.network, *_trained(model, trunk_part))
-    about = described(model)
-    return _program(withholding(whole, about), model.job, model.network, about)
+def as_program(model: OwnModel, trunk_part: bytes, as_logits: bool = False) -> bytes:
+    about = described(model, as_logits)
+    in_turn = inexact_norms(model, weights := _weights(model, trunk_part))
+    whole = _of_the_parts(model.network, *_trained(model, weights), in_turn)
+    program = _program(withholding(whole, about), model.job, model.network, about)
+    compare_with_predict(whole, model, weights)  # only now, as a layer may keep what it has made
+    return program
 
 
-def as_weights(model: OwnModel, trunk_part: bytes) -> bytes:
+def as_weights(model: OwnModel, trunk_part: bytes, as_logits: bool = False) -> bytes:
     """Of a model that was given whole, they are its `state_dict`."""
-    choice, (trained, offsets) = model.job.network, _trained(model, trunk_part)
+    choice, weights = model.job.network, _weights(model, trunk_part)
+    (trained, offsets), in_turn = _trained(model, weights), inexact_norms(model, weights)
     tensors = _tensors(model, trained, offsets)
+    whole = _of_the_parts(model.network, trained, offsets, in_turn)
+    compare_with_predict(whole, model, weights)
     recipe = {"build": choice.build, "options": choice.options, "seed": model.job.seed}
+    if in_turn:
+        recipe[IN_TURN] = in_turn
+        logging.getLogger(__name__).warning(
+            "Warning: an earlier release trained this model's GroupNorm with inexact sums. Load it "
+            "with `splitledger.load_model`, which makes the same sums, and not as a `state_dict`."
+        )
     if (outputs := model.network.ending.in_scoring).kind != "logits":
         recipe["head_gives"] = outputs
     if model.network.of_a_view != LOGITS:
         recipe["view_gives"] = model.network.of_a_view
-    about = msgspec.json.encode(described(model) | recipe).decode()
+    about = msgspec.json.encode(described(model, as_logits) | recipe).decode()
     fix = (
         "Export it as `model.pt2`, or keep whatever it draws at random in a parameter or a "
         "persistent buffer."
@@ -96,10 +112,9 @@ def as_weights(model: OwnModel, trunk_part: bytes) -> bytes:
         build = cast(Callable[..., SplitNetwork], load_function(choice))
         for seed in seeds:
             again = restored(build, json.loads(about) | {"seed": seed}, tensors)
-            whole = _of_the_parts(model.network, trained, offsets)
             _require_same_logits(again, whole, model.network.made_up_scans(3))
     if (blanks := _blanks(model)) is not None:
-        tensors = _tensors(model, *_trained(model, trunk_part, blanks))
+        tensors = _tensors(model, *_trained(model, weights, blanks))
     if EXPORTED_OFFSETS in tensors:
         logging.getLogger(__name__).warning(
             "The head does not end with a bias, so the file has the further tensor `%s`, which "
@@ -107,6 +122,11 @@ def as_weights(model: OwnModel, trunk_part: bytes) -> bytes:
             EXPORTED_OFFSETS,
         )
     return safetensors.torch.save(tensors, {"about.json": about})
+
+
+def _weights(model: OwnModel, trunk_part: bytes) -> Tensors:
+    """The trunk is as it is served, with its lead: that is what the hospital was scored through."""
+    return decode(model.own_part) | decode(Trunk(model.job).served(trunk_part))
 
 
 def _tensors(model: OwnModel, trained: SplitNetwork, offsets: Tensor | None) -> Tensors:
@@ -140,11 +160,9 @@ def _blanks(model: OwnModel) -> Tensor | None:
 
 
 def _trained(
-    model: OwnModel, trunk_part: bytes, blanks: Tensor | None = None
+    model: OwnModel, weights: Tensors, blanks: Tensor | None = None
 ) -> tuple[SplitNetwork, Tensor | None]:
     """Returns the network, and the offsets if those must still be added to its logits."""
-    # The trunk as it is served, with its lead: that is what the hospital was scored through.
-    weights = decode(model.own_part) | decode(Trunk(model.job).served(trunk_part))
     network, offsets = _filled(model, weights), weights.get(OFFSETS)
     if blanks is not None:
         offsets = blanks if offsets is None else offsets + blanks
@@ -205,11 +223,14 @@ def _last_bias(built: BuiltNetwork, network: SplitNetwork) -> str | None:
 
 
 def _of_the_parts(
-    built: BuiltNetwork, network: SplitNetwork, offsets: Tensor | None = None
+    built: BuiltNetwork,
+    network: SplitNetwork,
+    offsets: Tensor | None = None,
+    in_turn: Collection[int] = (),
 ) -> nn.Sequential:
     if network.model is not None:
         network = dataclasses.replace(network, model=InParts(**network.parts))
-    return joined(network, built.ending.in_scoring, offsets)
+    return joined(network, built.ending.in_scoring, offsets, in_turn)
 
 
 def _program(whole: nn.Module, job: Job, network: BuiltNetwork, about: dict[str, Any]) -> bytes:
@@ -336,7 +357,17 @@ def _packing_in_words(packing: Packing) -> dict[str, object]:
     }
 
 
-def described(model: OwnModel) -> dict[str, object]:
+def output_of(model: OwnModel, as_logits: bool) -> str:
+    """Returns in words what an export gives for each scan."""
+    task = model.network.task
+    if not as_logits:
+        return task.prediction
+    if isinstance(task, Regression):
+        raise BadInputError(f"This model gives {task.prediction}, and no logits. Omit `--logits`.")
+    return f"the logits behind {task.prediction}"
+
+
+def described(model: OwnModel, as_logits: bool = False) -> dict[str, object]:
     """Returns what goes into `about.json`."""
     return {
         **model.origin,
@@ -349,6 +380,7 @@ def described(model: OwnModel) -> dict[str, object]:
         "reading": msgspec.to_builtins(model.reading),
         "takes_grey": model.untrained.takes_grey,
         **task_in_words(model.network.task),
-        "output": f"for each scan, {model.network.task.prediction}",
+        "output": f"for each scan, {output_of(model, as_logits)}",
+        **({GIVES_LOGITS: True} if as_logits else {}),
         "scan_noise": model.job.privacy.scan_noise,
     }

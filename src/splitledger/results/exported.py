@@ -119,7 +119,7 @@ def task_nodes(graph: torch.fx.Graph) -> list[torch.fx.Node]:
 
 
 def _without_task(model: torch.fx.GraphModule) -> torch.fx.GraphModule:
-    """Makes a loaded model end with its logits.
+    """Makes a loaded model end with its logits, with no NaN for an untrained finding.
 
     Its last layer computes in float32, where all logits above 17 give a probability of exactly 1.
     Such ties would change the AUROC, and defeat a threshold that `evaluate` found in the run.

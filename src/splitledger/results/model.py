@@ -8,11 +8,10 @@ import contextlib
 import dataclasses
 import functools
 import logging
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
 from msgspec.structs import replace
 
 from splitledger.audit import disks
@@ -25,7 +24,6 @@ from splitledger.config.scans import Window
 from splitledger.data import sides
 from splitledger.data.opening import findings_of
 from splitledger.errors import BadInputError, FatalError
-from splitledger.hospital.papers import CENSUS
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import own_statistics, settling
@@ -33,14 +31,15 @@ from splitledger.learning.network.approval import require_approved
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.constants import has_drawn_constants
 from splitledger.learning.network.parts import Part
-from splitledger.learning.studies import Census
+from splitledger.learning.protection import may_hide_a_gap
 from splitledger.learning.terms import own_terms
-from splitledger.learning.untrained import Untrained, without_unlabelled
+from splitledger.learning.untrained import UNKNOWN, Untrained, without_unlabelled
 from splitledger.protocol.entries import TRUNK, Begin
 from splitledger.protocol.steps import digest, private_digest
 from splitledger.results.about import Reading
+from splitledger.results.true_labels import truly_trained
 from splitledger.results.trunks import Chosen, FromTheDisks, NoServerError, OverTheWire, choose
-from splitledger.storage.files import part_path, read_line, settlement_path
+from splitledger.storage.files import part_path, settlement_path
 
 _log = logging.getLogger(__name__)
 
@@ -84,12 +83,24 @@ class TrainedModel(OwnModel):
 
         That rests on the true labels, so no score is shared of it, and no export made unasked.
         """
-        if self.job.start or self.job.network.one_model:  # other labels may have trained them
+        truly = truly_trained(self.config, self.job, self.own_part, len(self.findings))
+        shown = {
+            name: flag
+            for name, flag in zip(self.findings, truly.tolist(), strict=True)
+            if name not in self.untrained.findings
+        }
+        if self.job.network.one_model:  # other hospitals' labels may have trained them
+            warn_of_hidden_gaps(self.job, [name for name, flag in shown.items() if flag < 1])
             return self
-        if not (counted := read_line(Path(self.config.credentials) / CENSUS)):
-            return self
-        census = msgspec.json.decode(counted, type=Census)
-        return dataclasses.replace(self, own_part=without_unlabelled(self.own_part, census))
+        if doubtful := [name for name, flag in shown.items() if flag == UNKNOWN]:
+            _log.warning(
+                "Warning: %s cannot tell whether a true label has trained %s, as the job that this "
+                "one started from is of an earlier release, and kept no record that is still here. "
+                "If that job had `label_epsilon` and no such label, the predictions are guesses.",
+                self.config.name,
+                ", ".join(doubtful),
+            )
+        return dataclasses.replace(self, own_part=without_unlabelled(self.own_part, truly))
 
     def for_export(self, may_reveal: bool) -> "TrainedModel":
         """Refuses to choose between handing out guesses and showing that labels are missing."""
@@ -177,6 +188,18 @@ async def open_model(
         origin = {"run": config.run, "hospital": config.name, "snapshot": chosen.number}
         yield TrainedModel(
             job, secret, findings, network, part, origin, config, bottom, chosen, trunk
+        )
+
+
+def warn_of_hidden_gaps(job: Job, findings: Sequence[str]) -> None:
+    """For the findings of one model which are not known to have had a label at any hospital."""
+    if findings and (small := [name for name in job.hospitals if may_hide_a_gap(job, name)]):
+        _log.warning(
+            "Warning: `label_epsilon` hides whether a hospital as small as %s has any label for a "
+            "finding. So the model gives numbers for %s even if no hospital has labelled that, and "
+            "those are then guesses. Ask the hospitals which findings they have labelled.",
+            small[0],
+            ", ".join(findings),
         )
 
 

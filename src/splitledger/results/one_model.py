@@ -27,7 +27,7 @@ from splitledger.learning.tensors import decode_unaligned, encode
 from splitledger.protocol.entries import TRUNK
 from splitledger.protocol.models import Inputs
 from splitledger.results.about import Reading
-from splitledger.results.model import OwnModel, require_usable
+from splitledger.results.model import OwnModel, require_usable, warn_of_hidden_gaps
 from splitledger.results.places import has_several_nodes, snapshot_at_servers
 from splitledger.results.trunks import Chosen, choose_in
 
@@ -70,7 +70,9 @@ def open_one_model(
     origin = {"run": operator.run, "snapshot": chosen.number}
     known = {**at_hand, **chosen.snapshot.inputs}
     inputs = [known.get(name) for name in chosen.snapshot.parts.keys() - {TRUNK}]
-    return one_model(job, part, origin, inputs), part, chosen
+    model = one_model(job, part, origin, inputs)
+    warn_of_hidden_gaps(job, [f for f in model.findings if f not in model.untrained.findings])
+    return model, part, chosen
 
 
 def _inputs_on_disk(folder: RunFolder, log: Log, number: int, hospital: str) -> Inputs | None:

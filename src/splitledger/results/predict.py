@@ -189,7 +189,7 @@ async def _through_the_trunk(model: TrainedModel, scans: Floats) -> Floats:
     network, weights = model.network, decode(model.own_part)
     noisy = privacy.noisy_scans(scans, model.job.privacy, model.secret, network.packing)
     given = network.images(noisy)
-    activations = network.wire.pack(model.bottom.infer(weights, given))
+    activations = network.wire.pack(model.bottom.infer(weights, given), with_zeros=True)
     try:
         answer = await model.trunk.features(model.chosen, activations)
         features = from_wire(answer, network.feature_shape)

@@ -85,7 +85,7 @@ async def fitted_again(
     bottom, epsilon = network.bottom_of(model.job, model.secret), model.job.privacy.label_epsilon
     for scans, labels in map(site.read, site.last_batches()):
         images = network.images(scans)
-        answer = await features(network.wire.pack(bottom.infer(weights, images)))
+        answer = await features(network.wire.pack(bottom.infer(weights, images), with_zeros=True))
         given = from_wire(answer, network.feature_shape), bottom.skips(weights, images)
         scored.append(Scored(logits_of(network, weights, *given), torch.tensor(labels)))
     metric, loss = Metric(network.task, model.findings), network.ending.training_loss(epsilon)

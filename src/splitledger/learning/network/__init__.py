@@ -16,6 +16,8 @@ one_model.py     moves all that is learned into the trunk
 parts.py         makes each of its three modules a pure function of named weights
 torch_draws.py   makes dropout and initial weights a pure function of a key
 check.py         tries a user's network for what would spoil a run
+left_out.py      names what a whole model, or its file of weights, has in vain
 check_task.py    tries its task, its augmentation and its schedule likewise
 joined.py        makes one module of the three, and loads an exported one
+old_sums.py      lets that module add up its GroupNorms as an earlier release did
 """

@@ -36,6 +36,7 @@ from splitledger.learning.network.building import (
 from splitledger.learning.network.check_as_run import checks_as_run
 from splitledger.learning.network.check_task import check_outputs, check_task
 from splitledger.learning.network.definition import SplitNetwork
+from splitledger.learning.network.left_out import check_left_out
 from splitledger.learning.network.own_files import files_read, how_to_list
 from splitledger.learning.network.parts import Part
 from splitledger.learning.network.remembering import kept_by_loss
@@ -115,6 +116,8 @@ def checks_of(job: Job, findings: int | None = None, node: str = "") -> list[Che
         checks.append(lambda: require_no_shared_draw(network, secret_bottom()))
     if node != TRUNK:  # a server should start quickly, and every hospital will try this
         checks.append(functools.partial(_check_every_size, network, fewest, job.batch_size))
+        if job.network.cut_after:
+            checks.append(functools.partial(check_left_out, job, network))
         if job.versions.arithmetic > SECOND.arithmetic:  # a stored job must still resume
             checks += checks_as_run(network, job.batch_size)
     of_logits = functools.partial(given, len(network.parts))

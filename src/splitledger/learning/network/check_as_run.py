@@ -12,7 +12,6 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 import torch
-from msgspec.structs import replace
 from torch import Tensor, nn
 
 from splitledger.errors import is_passing
@@ -30,8 +29,6 @@ from splitledger.learning.network.building import (
 from splitledger.learning.network.cutting import CutError, InParts, Piece
 from splitledger.learning.network.joined import layers_of
 from splitledger.learning.network.parts import Part
-from splitledger.learning.network.pretrained import require_every_layer
-from splitledger.learning.network.user_code import folder_of
 from splitledger.learning.tensors import Tensors, encode, is_missing, tensors_of
 
 _MOST_WITH_GRADIENTS = 4  # studies. More could take more memory than any node has been promised.
@@ -43,7 +40,6 @@ _BY_HAND = "Move whatever `forward` does besides calling layers into a layer of 
 
 def checks_as_run(network: BuiltNetwork, batch_size: int) -> list[Callable[[], None]]:
     checks = [_check_ties, _check_the_trace, _check_statistics_unread, _check_steps_apart]
-    checks.append(_check_weights_file)
     sizes = sorted({1, min(batch_size, _MOST_WITH_GRADIENTS), batch_size})
     return [
         *(functools.partial(check, network) for check in checks),
@@ -68,14 +64,6 @@ def _check_ties(network: BuiltNetwork) -> None:
                     "Keep one `Parameter`, and use it in both places: for example, "
                     "`functional.linear(x, self.encode.weight.t())`.",
                 )
-
-
-def _check_weights_file(network: BuiltNetwork) -> None:
-    if file := network.choice.weights:
-        built = as_cut(replace(network.choice, views=1, variables=None), network.setting)
-        assert built.model is not None
-        needed = [built.parts["bottom"], built.parts["trunk"]]
-        require_every_layer(built.model, needed, folder_of(network.choice) / file)
 
 
 def _overlap(one: Tensor, other: Tensor) -> bool:

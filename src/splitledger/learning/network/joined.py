@@ -9,7 +9,7 @@ import json
 import os
 import pkgutil
 from collections import OrderedDict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import TYPE_CHECKING, Any
 
 import msgspec
@@ -24,6 +24,7 @@ if TYPE_CHECKING:
 OFFSETS = "offsets"  # the tensor with one number for each output, which is added to the logits
 EXPORTED_OFFSETS = "splitledger.offsets"  # its name among a model's own tensors
 TASK = "task"  # the name of the last layer, which turns logits into predictions
+GIVES_LOGITS, IN_TURN = "gives_logits", "group_norms_in_turn"  # keys of `about.json`
 
 
 def load_model(path: str | os.PathLike[str], build: str | Callable[..., SplitNetwork]) -> nn.Module:
@@ -35,7 +36,8 @@ def load_model(path: str | os.PathLike[str], build: str | Callable[..., SplitNet
 
     Returns:
         A module that takes a batch of scans and returns the task's predictions. A finding that no
-        label at the hospital has trained gets NaN.
+        label at the hospital has trained gets NaN. If the file was written with `--logits`, the
+        module returns logits.
     """
     from safetensors import safe_open
     from safetensors.torch import load_file
@@ -47,12 +49,16 @@ def load_model(path: str | os.PathLike[str], build: str | Callable[..., SplitNet
 
 
 def withholding(model: nn.Sequential, about: Mapping[str, Any]) -> nn.Sequential:
-    """Makes a `joined` model give NaN for the findings that `about` calls untrained."""
+    """Makes a `joined` model give NaN for the findings that `about` calls untrained.
+
+    It then ends with its logits, if `about` says so.
+    """
     from splitledger.learning.tasks.task import Predicting
 
     predicting = model[-1]
     assert isinstance(predicting, Predicting)
     predicting.untrained = [each in about.get("untrained", ()) for each in about["findings"]]
+    predicting.gives_logits = about.get(GIVES_LOGITS, False)
     return model
 
 
@@ -78,7 +84,7 @@ def restored(
     outputs = msgspec.convert(about.get("head_gives", {}), Outputs)
     if network.model is not None:
         network.model.load_state_dict(tensors)
-        return joined(network, outputs, offsets)
+        return joined(network, outputs, offsets, about.get(IN_TURN, ()))
     parts = nn.ModuleDict(network.parts)
     if differing := tensors_of(parts).keys() ^ tensors.keys():
         raise ValueError(
@@ -86,7 +92,7 @@ def restored(
             "trained."
         )
     fill(parts, tensors)
-    return joined(network, outputs, offsets)
+    return joined(network, outputs, offsets, about.get(IN_TURN, ()))
 
 
 def start_in_training(network: SplitNetwork) -> None:
@@ -104,15 +110,23 @@ def layers_of(network: SplitNetwork) -> OrderedDict[str, nn.Module]:
     )
 
 
-def joined(network: SplitNetwork, outputs: Outputs, offsets: Tensor | None = None) -> nn.Sequential:
+def joined(
+    network: SplitNetwork,
+    outputs: Outputs,
+    offsets: Tensor | None = None,
+    in_turn: Collection[int] = (),  # see `old_sums.py`
+) -> nn.Sequential:
     """From scans to predictions, with the weights that it has now, and with any `offsets`."""
     from torch import nn
 
+    from splitledger.learning.network.old_sums import AddingInTurn
     from splitledger.learning.offsets import Shifting
     from splitledger.learning.outputs import AsLogits
     from splitledger.learning.tasks.task import Predicting
 
     in_order = layers_of(network)
+    if in_turn:
+        in_order = OrderedDict(as_trained=AddingInTurn(nn.Sequential(in_order), in_turn))
     if outputs.kind != "logits":
         in_order["as_logits"] = AsLogits(outputs)
     if offsets is not None:

@@ -130,10 +130,11 @@ class Part:
 
     def skips(self, weights: Tensors, inputs: Tensor) -> Skips:
         """Those that go with `infer`. Computing them again saves holding them meanwhile."""
-        if not self.has_skips:
-            return ()
+        return self.infer_with_skips(weights, inputs)[1:] if self.has_skips else ()
+
+    def infer_with_skips(self, weights: Tensors, inputs: Tensor) -> list[Tensor]:
         with torch.no_grad():
-            return self._call(weights, inputs, (), training=False)[1:]
+            return self._call(weights, inputs, (), training=False)
 
     def training_only(self, trained: list[str], name: PartName) -> "Part":
         """Returns a view of some of its weights, for the optimiser of the part of that `name`."""

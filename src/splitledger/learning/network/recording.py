@@ -62,6 +62,7 @@ class Recording(NamedTuple):
     rewinding: set[str]  # the opened modules that set the random generator, which no node does
     counting: set[str]  # those that read a size which depends on values
     has_other_logits: bool  # the model names a tensor `logits` that is not the first it returns
+    further_outputs: int  # the tensors that it returns after the first
 
 
 def record(
@@ -77,7 +78,7 @@ def record(
     modes = {name: module.training for name, module in first.model.named_modules()}
     ends = first.scans, first.studies, output
     flaws = first.rewinding, first.counting, first.has_other_logits
-    return Recording(nodes, *ends, dict(first.returns), modes, *flaws)
+    return Recording(nodes, *ends, dict(first.returns), modes, *flaws, first.further_outputs)
 
 
 def ancestors(nodes: Collection[fx.Node], known: Collection[fx.Node] = ()) -> set[fx.Node]:
@@ -121,6 +122,7 @@ class _Recorder(TorchFunctionMode):
         self.graph, self._chance = fx.Graph(), AsTheDefault("recording")
         self.rewinding, self._rewinds = set[str](), rewinds_so_far()
         self.counting, self._counts, self.has_other_logits = set[str](), Counts(), False
+        self.further_outputs = 0
         self._outer_autocasts = _autocasts_entered()
         self.returns: dict[str, list[int]] = collections.defaultdict(list)
         self._opened = {"", *opened}
@@ -154,6 +156,7 @@ class _Recorder(TorchFunctionMode):
             result.get("logits") if isinstance(result, dict) else getattr(result, "logits", None)
         )
         self.has_other_logits = isinstance(named, Tensor) and named is not tensors_in(result)[0]
+        self.further_outputs = len(set(map(id, tensors_in(result)))) - 1
         self._add("output", "output", output)
         for tensor, node in self._results:
             node.meta["source"] = self._source(tensor)  # only now, as views may be written to

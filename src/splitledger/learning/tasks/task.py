@@ -185,9 +185,11 @@ class Predicting(nn.Module):
         super().__init__()
         self._task = task
         self.untrained: list[bool] = []  # by finding
+        self.gives_logits = False
 
     def forward(self, logits: Tensor) -> Tensor:
-        predictions = self._task.predict(logits)
+        # The copy leaves an operation in an exported program, by which its logits are found.
+        predictions = logits.clone() if self.gives_logits else self._task.predict(logits)
         if not any(self.untrained):
             return predictions
         return self._task.withhold(predictions, logits.new_tensor(self.untrained, dtype=torch.bool))
