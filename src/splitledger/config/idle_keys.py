@@ -188,10 +188,11 @@ def _of_the_scans(job: Job, traits: Traits) -> Iterator[_Idle]:
     if scans.folder:
         whys["path"] = "it only says where to import `scans.dataset` from"
     yield from (_Idle(f"scans.{key}", whys[key]) for key in _changed(scans) if key in whys)
-    for name in scans.uncertain if isinstance(scans.uncertain, dict) else ():
-        if plain(name) not in map(plain, job.data.findings):
-            fix = "Correct that name, or remove it."
-            yield _Idle(f"scans.uncertain.{name}", "`data.findings` has no such finding", fix)
+    for key in ("uncertain", "blank"):  # which may list all the findings of a table
+        names = given if isinstance(given := getattr(scans, key), dict) else ()
+        if names and {*map(plain, names)}.isdisjoint(map(plain, job.data.findings)):
+            fix = "Correct its names, or remove the key."
+            yield _Idle(f"scans.{key}", "it names none of the job's `data.findings`", fix)
 
 
 def _of_the_drill(job: Job) -> Iterator[_Idle]:
