@@ -179,6 +179,8 @@ ROWS = [
     Refused("scans.uncertain", {"spit": "present"}, DATASET, "names none of"),
     Acts("scans.blank", "absent", FOLDER, READ, {"spot": now_and_then("")}),
     Refused("scans.blank", "absent", NUMBERS, "not yes or no"),
+    Refused("scans.blank", {"spit": "absent"}, FOLDER, "names none of"),
+    Acts("scans.one_answer", ["spot"], FOLDER, READ, {"spot": lambda n: n % 2 or ""}),
     Acts("scans.skip_missing_files", True, FOLDER, READ, {"file": lambda n: f"{n + 1}.png"}),
     Refused("scans.skip_missing_files", True, DATASET, NO_FOLDER),
     Acts("scans.window", [0, 99], FOLDER, READ),
