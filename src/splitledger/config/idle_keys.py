@@ -20,7 +20,7 @@ from msgspec.structs import fields
 from splitledger.config.files import Section
 from splitledger.config.job import Job
 from splitledger.config.names import plain
-from splitledger.config.network import STAND_IN
+from splitledger.config.network import FEWEST_WITHOUT_ZEROS, STAND_IN
 from splitledger.config.scans import PATHS, Scans
 from splitledger.config.versions import THIRD
 from splitledger.errors import BadInputError
@@ -157,6 +157,10 @@ def _of_the_network(job: Job) -> Iterator[_Idle]:
         is_for_code = key in ("path", "options", "cut_after", "weights", "files")
         if is_for_code or (key == "outputs" and network.outputs != "logits"):
             yield _Idle(f"network.{key}", why, fix)
+    if (cut := network.cut or "").startswith("sparse") and job.batch_size < FEWEST_WITHOUT_ZEROS:
+        why = f"a batch of fewer than {FEWEST_WITHOUT_ZEROS} studies is always sent with its zeros"
+        fix = f'Raise `batch_size`, or write `cut = "{cut.partition("-")[2] or "float32"}"`.'
+        yield _Idle("network.cut", why, fix)
 
 
 def _of_the_data(job: Job) -> Iterator[_Idle]:

@@ -9,6 +9,7 @@ from splitledger.config.files import Section
 from splitledger.config.names import plain
 
 STAND_IN = "splitledger.learning.stand_in:build"
+FEWEST_WITHOUT_ZEROS = 4  # studies. The size of a smaller batch tells too much of each.
 
 CutFormat = Literal["float32", "bfloat16", "int8", "sparse", "sparse-bfloat16", "sparse-int8"]
 OutputKind = Literal["logits", "probabilities", "log-probabilities"]

@@ -18,12 +18,10 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from splitledger.config.job import Job
-from splitledger.config.network import CutFormat
+from splitledger.config.network import FEWEST_WITHOUT_ZEROS, CutFormat
 from splitledger.learning.adding import MISSING, marks_missing
 from splitledger.learning.tensors import flat_tensor, from_wire, is_missing, to_wire
 from splitledger.protocol.models import Buffer, Cut
-
-FEWEST_WITHOUT_ZEROS = 4  # studies. The size of a smaller batch tells too much of each.
 
 Bitmaps = list[NDArray[np.uint8]]  # one for each study
 
