@@ -75,9 +75,15 @@ def require_code(job: Job, policy: Policy | None) -> str:
 
 
 def require_code_in(folder: RunFolder, job: Job) -> Job:
-    """For a command that is given no node. Each hospital in the job's folder has a say."""
+    """For a command that is given no node. Each hospital in the job's folder has a say.
+
+    Gathered kits also have folders of hospitals that were never asked. Those have a say only if
+    no other is there, or a job could escape a kit's policy by leaving that hospital out.
+    """
     nodes = map(load_node, filter(_is_node_file, folder.node_files()))
     hospitals = [node for node in nodes if role_of(node.name) == "hospital"]
+    asked = [node for node in hospitals if node.name in (*job.hospitals, *node.admitted)]
+    hospitals = asked or hospitals
     for policy in {node.policy for node in hospitals}:
         require_code(job, policy)
     if not folder.is_on_one_machine:
