@@ -87,6 +87,11 @@ class Fingerprint:
         with contextlib.suppress(OSError, msgspec.DecodeError):
             self.require_unread(msgspec.json.decode(self._note.read_bytes(), type=Batches))
 
+    @property
+    def is_kept(self) -> bool:
+        """Whether there is an earlier fingerprint, without which no change is noticed."""
+        return bool(self._kept)
+
     def guarding(self, studies: Studies) -> Studies:
         """Before the changes are accepted, only a saved step has cause to read a study."""
 

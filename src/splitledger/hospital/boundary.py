@@ -50,6 +50,7 @@ from splitledger.protocol.messages import (
     Grant,
     Listen,
     Measured,
+    Miscomputed,
     News,
     NoRoom,
     Propose,
@@ -93,6 +94,13 @@ Outgoing = (
 Turn = Callable[[], Awaitable[None]]  # returns when a message may leave
 
 _decode = msgspec.msgpack.Decoder(Outgoing).decode
+
+
+class MiscomputedError(LinkError):
+    """A server cannot make an old version of the trunk again, though another server may."""
+
+    def __init__(self, said: Miscomputed) -> None:
+        super().__init__(f"round {said.round}, which {said.server} made, now gives other weights")
 
 
 class NoRoomError(BadInputError):
@@ -250,6 +258,8 @@ class Exchange:
         answer, server = await self._channel.receive_any(), self._channel.peer
         if isinstance(answer, Redirect) and isinstance(request, Ask):
             return answer
+        if isinstance(answer, Miscomputed) and isinstance(request, Recompute):
+            raise MiscomputedError(answer)
         if not isinstance(answer, Grant):
             raise LinkError(f"{server} sent {type(answer).__name__}, not Grant")
         if answer.stripes:

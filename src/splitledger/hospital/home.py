@@ -23,7 +23,7 @@ from splitledger.config.timing import (
     timing,
 )
 from splitledger.errors import ClosedError, FatalError, RetiredError
-from splitledger.hospital.boundary import Boundary, NoRoomError, Parcel
+from splitledger.hospital.boundary import Boundary, MiscomputedError, NoRoomError, Parcel
 from splitledger.hospital.measuring import Measurement
 from splitledger.hospital.servers import Servers
 from splitledger.protocol.entries import Join, NoScore, Part, Refuse, Score, Waive
@@ -34,8 +34,12 @@ from splitledger.protocol.ports import DeclinedError, LinkError
 T = TypeVar("T")
 
 
-class PrunedError(FatalError):
-    """The trunk no longer has a version that this hospital needs."""
+class LostVersionError(FatalError):
+    """The servers cannot serve an old version of the trunk that this hospital needs."""
+
+
+class PrunedError(LostVersionError):
+    """That is because they have deleted its history."""
 
 
 class ForkedError(FatalError):
@@ -227,6 +231,7 @@ class HomeServer:
 
         Meanwhile the hospital waits for `what`.
         """
+        miscomputing: set[str] = set()
         with self._waits.on(what):
             while True:
                 server = self._servers.home if turn is None else self._servers.in_turn(turn)
@@ -234,8 +239,22 @@ class HomeServer:
                     return await request(server)
                 except LinkError as error:
                     _stop_if_hopeless(server, error)
+                    if isinstance(error, MiscomputedError):
+                        miscomputing.add(server)
+                        self._stop_if_confirmed(error, miscomputing)
                     self._servers.failed(server, error)
                     await asyncio.sleep(RETRY_SOON_S)
+
+    def _stop_if_confirmed(self, error: MiscomputedError, said_by: set[str]) -> None:
+        """One server's word is not enough, as the faulty machine may be that very server."""
+        if len(said_by) >= min(2, self._servers.count):
+            raise LostVersionError(
+                f"The trunk servers cannot make an old version of the trunk again, because {error} "
+                f"at {' and '.join(sorted(said_by))}. This hospital's studies are not the cause. "
+                "Tell the operator to check the memory and the processor of the server that made "
+                "the round. A hospital that has lost its weights needs a copy of its mirror or of "
+                "its state folder from after that round."
+            ) from None
 
 
 def _stop_if_hopeless(server: str, error: LinkError) -> None:

@@ -170,7 +170,7 @@ async def _mend(
             await copy(Mirror(name, run, job, mirror_of(config), records, files, *rest, papers))
             mend_scores(*scores)  # with those that the mirror has given back
             settlements = PartFiles(Path(config.state), waits, settlement_path)
-            parts = OwnParts(name, files, settlements, *rest, *[no_server] * 3)
+            parts = OwnParts(name, files, settlements, *rest, *[no_server] * 4)
             restored = [await parts.restore(snapshot) for snapshot in state.parts]
             is_whole = state.final_version is not None and not state.unfiled and all(restored)
 

@@ -34,7 +34,7 @@ from splitledger.hospital.attempt import Attempt, Attempts
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.grants import Grants
 from splitledger.hospital.history import History
-from splitledger.hospital.home import HomeServer, PrunedError
+from splitledger.hospital.home import HomeServer, LostVersionError, PrunedError
 from splitledger.hospital.link import Link
 from splitledger.hospital.measuring import Measurement
 from splitledger.hospital.mirror import Mirror
@@ -52,7 +52,7 @@ from splitledger.hospital.starts import (
     keeps_starts,
 )
 from splitledger.hospital.state import HospitalState
-from splitledger.hospital.store import OtherStudiesError, Store
+from splitledger.hospital.store import OtherStudiesError, Store, other_result
 from splitledger.protocol.accounts import Batches, recount_problem
 from splitledger.protocol.entries import (
     Admitted,
@@ -117,6 +117,7 @@ class HospitalPorts:
     papers: Papers | None = None
     # Raises if this batch has a study that has changed, and that is not accepted yet.
     require_unchanged: Callable[[int], None] = lambda batch: None
+    knows_its_studies: Callable[[], bool] = lambda: True  # as they were, so it notices any change
     stamp_of: Callable[[int], bytes] = lambda batch: b""  # stands for the studies in that batch
     # Is called before it shares a score that counts towards the best epoch.
     note_judged: Callable[[], bytes] = lambda: b""  # returns the held-out studies' digest
@@ -201,6 +202,7 @@ class Hospital:
             model,
             measuring,
             settler,
+            self._blame,
         )
         disks = ports.mirror, ports.records, ports.parts
         self._mirror = Mirror(name, run, job, *disks, store, home, changed, waits, ports.papers)
@@ -629,18 +631,21 @@ class Hospital:
             await self._report_ahead()  # a rebuild is long, and may turn out to be impossible
         try:
             gradient = await self._rebuilder.recompute(save, lost)
-        except PrunedError:
+        except LostVersionError:
             await self._in_attendance(self._mirror.consult())
             await go_on_from_a_start(self._store, self._ports.records, self._home)
             raise
         if self._store.digest(gradient) != save.private_digest:
-            self._ports.require_unchanged(save.step.batch)  # whose error names the study
-            raise OtherStudiesError(
-                f"Step {save.step.id.text(self._run)} (batch {save.step.batch}) now gives a "
-                "different result than when it was saved. Restore this hospital's studies and its "
-                "secret."
-            )
+            step, batch = save.step.id.text(self._run), save.step.batch
+            what = f"Step {step} (batch {batch}), which {save.server} computed,"
+            raise self._blame(what, [batch])
         return gradient
+
+    def _blame(self, what: str, batches: list[int]) -> FatalError:
+        """Returns the error for work on these batches that no longer gives the log's result."""
+        for batch in batches:
+            self._ports.require_unchanged(batch)  # whose error names the study
+        return other_result(what, self._ports.knows_its_studies())
 
     async def _settlement_in(self, filed: Filed) -> bytes | None:
         if not isinstance(filed.part, SettledPart):
@@ -658,17 +663,22 @@ class Hospital:
         if earlier and await self._remake_part(snapshot, earlier):
             return True
         log.warning(
-            "its part of snapshot %d is lost, because that part of the history is pruned", snapshot
+            "its part of snapshot %d is lost, because that part of the history is pruned or cannot "
+            "be computed again",
+            snapshot,
         )
         return False
 
     async def _remake_part(self, snapshot: int, earlier: HospitalState | None = None) -> bool:
         """Follows the feed once more as far as this snapshot. The present weights stay on disk."""
         store = self._store
-        with contextlib.suppress(PrunedError), store.rewound(snapshot, earlier):
-            async with self._rebuilder:
-                is_made = self._changed.until(lambda: store.last_snapshot >= snapshot)
-                await race(self._follow(), is_made)
+        try:
+            with contextlib.suppress(PrunedError), store.rewound(snapshot, earlier):
+                async with self._rebuilder:
+                    is_made = self._changed.until(lambda: store.last_snapshot >= snapshot)
+                    await race(self._follow(), is_made)
+        except LostVersionError as error:  # and it can train on all the same
+            log.warning("cannot make its part of snapshot %d again. %s", snapshot, error)
         self._parts.note_all_kept()  # it may have been stopped halfway through a later snapshot
         self._is_caught_up = False
         return store.last_snapshot >= snapshot

@@ -13,7 +13,7 @@ from splitledger.concurrency import now_s
 from splitledger.config.job import Job
 from splitledger.config.timing import LONGEST_LEASE_S, TOO_SLOW_AT_FIRST_S, TOO_SLOW_LATER_S
 from splitledger.errors import FatalError
-from splitledger.hospital.home import PrunedError
+from splitledger.hospital.home import LostVersionError
 from splitledger.hospital.rebuilding import Recomputer
 from splitledger.hospital.state import HospitalState
 from splitledger.protocol.lease import is_tight, lease_for
@@ -55,7 +55,7 @@ class Overruns:
 
     async def run_trial(self, batch: int, version: int) -> None:
         """Raises `FatalError` if the lease is too short for this batch."""
-        with contextlib.suppress(NonFiniteError, PrunedError):
+        with contextlib.suppress(NonFiniteError, LostVersionError):
             state = self._state.states[-1]
             trial = await self._recomputer.compute(batch, state, version, "time a pass")
             self._judge(trial.took_s)

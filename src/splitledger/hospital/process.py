@@ -42,7 +42,7 @@ from splitledger.hospital.metrics import MetricsFiles
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.hospital.papers import SCORES, PaperFiles, key_records, note_start
 from splitledger.hospital.refusals import UntrainableError
-from splitledger.hospital.store import OtherStudiesError
+from splitledger.hospital.store import OtherResultError, OtherStudiesError
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
@@ -90,11 +90,11 @@ async def run_hospital(
     await take_back_lost_papers(config)
     try:
         await _take_part(config, metrics_file, has_ended, turn, only_rebuilds, checks_log)
-    except (BadInputError, OtherStudiesError, OtherTermsError) as error:
+    except (BadInputError, OtherResultError, OtherStudiesError, OtherTermsError) as error:
         if is_passing(error) or not (config.mirror or has_ended):
             raise
         if not await keep_model(config):
-            if has_ended and config.scans and not isinstance(error, OtherTermsError):
+            if has_ended and config.scans and isinstance(error, BadInputError | OtherStudiesError):
                 raise BadInputError(f"{_FOR_A_LATER_JOB} {error}") from None
             raise
         log.info("its finished model is whole, although it cannot compute it again")
@@ -163,6 +163,9 @@ async def _take_part(
             note_start(credentials)
         key_records(credentials)  # if this is its first join, or its mirror has given one back
 
+    def knows_its_studies() -> bool:
+        return fingerprint is not None and fingerprint.is_kept
+
     def note_sides() -> None:
         if job.data.is_real:
             sides.note(credentials.folder, msgspec.structs.replace(divided, judged=judged))
@@ -220,6 +223,8 @@ async def _take_part(
             ports = replace(ports, require_consent=require_consent)
             ports = replace(ports, in_flight=in_flight, checks_log=checks_log)
             ports = replace(ports, note_resting=lambda: tell_parent(RESTING))
+            if job.data.is_real:
+                ports = replace(ports, knows_its_studies=knows_its_studies)
             if fingerprint:
                 ports = replace(ports, require_unchanged=fingerprint.require_unchanged)
                 ports = replace(ports, note_judged=note_judged, stamp_of=fingerprint.stamp_of)

@@ -22,7 +22,7 @@ from splitledger.concurrency import Signal
 from splitledger.config.job import Job
 from splitledger.config.policy import Policy
 from splitledger.hospital.boundary import Parcel
-from splitledger.hospital.home import HomeServer, PrunedError
+from splitledger.hospital.home import HomeServer, LostVersionError, PrunedError
 from splitledger.hospital.measuring import Measurement, Measuring
 from splitledger.hospital.passes import pass_each
 from splitledger.hospital.settling import Settler
@@ -175,6 +175,8 @@ class Scorer:
             log.info(
                 "has no score for epoch %d: version %d of the trunk is pruned", epochs, version
             )
+        except LostVersionError as error:
+            log.warning("has no score for epoch %d. %s", epochs, error)
         return None
 
     async def _settled(self, model: _Model) -> bytes:

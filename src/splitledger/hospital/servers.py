@@ -59,6 +59,11 @@ class Servers:
     def known(self) -> list[str]:
         return list(self._network.servers)
 
+    @property
+    def count(self) -> int:
+        """How many take steps, or else are known. Some of the latter may have left the run."""
+        return len(self._ready or self.known)
+
     def heard(self, ready: list[str], together: list[list[str]]) -> None:
         if not self._ready:
             self._failed_s.clear()  # no server is to blame for not being up before the first news

@@ -14,6 +14,7 @@ has the settlement, and the mirror and a rebuild need no rule of their own.
 
 import asyncio
 import logging
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal, Waits
@@ -22,7 +23,7 @@ from splitledger.errors import FatalError
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.measuring import Measurement, Measuring
 from splitledger.hospital.settling import Settler
-from splitledger.hospital.store import CHECKED_AT_START, OtherStudiesError, Store
+from splitledger.hospital.store import CHECKED_AT_START, Store
 from splitledger.protocol.entries import TRUNK, DescribedPart, Filed, Marked, Part, SettledPart
 from splitledger.protocol.models import HospitalModel, NonFiniteError
 from splitledger.protocol.points import reach
@@ -43,6 +44,7 @@ class OwnParts:
     _model: HospitalModel
     _measuring: Measuring
     _settler: Settler
+    _blame: Callable[[str, list[int]], FatalError]  # for work on batches that gives another result
 
     def __post_init__(self) -> None:
         self._unkept: set[int] = set()  # snapshots whose checkpoint is yet to be durable
@@ -129,10 +131,8 @@ class OwnParts:
         except NonFiniteError:
             again = b""  # it was finite at the time, so this matches no digest
         if digest(again) != part.settlement:
-            raise OtherStudiesError(
-                f"Settling snapshot {snapshot} now gives a different result than when it was "
-                "filed. Restore this hospital's studies and its secret."
-            )
+            batches = self._store.state.unmeasured.get(snapshot, [])
+            raise self._blame(f"The settlement of snapshot {snapshot}", batches)
         await self._settlement_files.write(snapshot, again)
         return again
 

@@ -38,6 +38,28 @@ class OtherStudiesError(FatalError):
     """The log shows that the hospital's studies are not those that it has trained on."""
 
 
+class OtherResultError(FatalError):
+    """What the log has cannot be computed again, though no study is known to have changed."""
+
+
+def other_result(what: str, knows_its_studies: bool) -> OtherResultError:
+    if knows_its_studies:
+        cause = (
+            "This hospital's studies and its secret have not changed, so a trunk server or this "
+            "machine has computed a wrong number, then or now."
+        )
+    else:
+        cause = (
+            "This hospital has no record of its studies as they were. If they have changed, put "
+            "them back. If not, a trunk server or this machine has computed a wrong number."
+        )
+    return OtherResultError(
+        f"{what} now gives a different result than when it was saved. {cause} If that happens at "
+        "the next start too, restore a later copy of this hospital's mirror or state folder, and "
+        "tell the operator."
+    )
+
+
 class Store:
     def __init__(
         self, name: str, run: str, job: Job, model: HospitalModel, secret: bytes, records: Records

@@ -39,7 +39,7 @@ from splitledger.protocol.entries import (
     Tagged,
 )
 from splitledger.protocol.generations import Generation
-from splitledger.protocol.notices import Answer, Notice, RunId, SiteNotice
+from splitledger.protocol.notices import Answer, Notice, RunId, ServerName, SiteNotice
 from splitledger.protocol.release import NUMBERS
 from splitledger.protocol.roster import Roster
 from splitledger.protocol.snapshots import Snapshot
@@ -218,6 +218,13 @@ class NoRoom(Tagged, frozen=True):
 
     why: Words
     has_begun: bool  # the job has saved steps
+
+
+class Miscomputed(Tagged, frozen=True):
+    """Turns down a `Recompute`, as a round on the way to its version now gives other bits."""
+
+    round: Number
+    server: ServerName  # that made it
 
 
 class Stranded(Tagged, frozen=True):
@@ -692,6 +699,7 @@ class Status(Tagged, frozen=True, kw_only=True):
     unready: list[str] = []  # the open jobs that have no ready process there
     ends: dict[str, int | None] = {}  # of all logs by its queue. None for one in the ledger.
     spared: list[int] = []  # as in `State`
+    doubted_mirrors: list[str] = []  # likewise
 
     def unmirrored(self, number: int) -> list[str]:
         """Returns the hospitals that could not rebuild a lost disk after pruning to a snapshot."""
@@ -759,6 +767,7 @@ Message = (
     | Propose
     | Follow
     | Stranded
+    | Miscomputed
     | NoRoom
     | News
     | AskSnapshots

@@ -53,7 +53,8 @@ def in_log(log: Log) -> Iterator[Claim]:
                 steps, what = digest(encode(save.version_steps)), f"{step}: its staleness"
                 yield Claim(_steps_in(save.version), steps, what)
             case Closed(round=closing):
-                version, name = closing.version, f"round {closing.version} ({at})"
+                version = closing.version
+                name = f"round {version} (made by {closing.server}, {at})"
                 yield Claim(sum_through(closing.steps - 1), closing.sum_digest, f"{name}: its sum")
                 yield Claim(served_at(version), closing.served_digest, f"{name}: its trunk")
                 if kept := closing.state_digest:

@@ -1,5 +1,6 @@
 """Stores the trunk's part of each snapshot: first on the coordinator, and then on every server."""
 
+import logging
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any
@@ -12,10 +13,13 @@ from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Parts
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.protocol.steps import Blob
+from splitledger.trunk.aggregation.states import OtherBitsError
 from splitledger.trunk.hashing import digest_by_chunks
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.replicas.placement import Replicas
+
+log = logging.getLogger(__name__)
 
 
 @dataclass
@@ -60,19 +64,24 @@ class Snapshots:
 
     async def keep_filing(self, model: TrunkModel) -> None:
         """On the coordinator."""
+        given_up: set[int] = set()
 
         def unfiled() -> list[tuple[int, Snapshot]]:
             snapshots = enumerate(self._log.state.snapshots)
             return [
                 (n, each)
                 for n, each in snapshots
-                if each.version is not None and not each.trunk_blob
+                if each.version is not None and not each.trunk_blob and n not in given_up
             ]
 
         while await self._log.until(unfiled):
             # Once another server has filed a part, what it is made from may be pruned.
             number, snapshot = unfiled()[0]
-            await race(self._file(number, snapshot, model), self._until_filed(snapshot))
+            try:
+                await race(self._file(number, snapshot, model), self._until_filed(snapshot))
+            except OtherBitsError as error:  # which would end one coordinator after another
+                log.error("cannot complete snapshot %d. Take another. %s", number, error)
+                given_up.add(number)
 
     async def _until_filed(self, snapshot: Snapshot) -> None:
         await self._log.until(lambda: snapshot.trunk_blob)
@@ -92,9 +101,13 @@ class Snapshots:
         assert blob is not None and snapshot.version is not None
         if await self._has(number, snapshot):
             return
-        trunk = await self._replicas.fetch(blob) or await race(
-            self._compute_state(snapshot.version), self._replicas.until_fetched(blob)
-        )
+        try:
+            trunk = await self._replicas.fetch(blob) or await race(
+                self._compute_state(snapshot.version), self._replicas.until_fetched(blob)
+            )
+        except OtherBitsError as error:
+            log.error("can only copy the trunk of snapshot %d. %s", number, error)
+            trunk = await self._replicas.until_fetched(blob)
         if await digest_by_chunks(trunk) != blob.digest:
             raise FatalError(
                 f"This server computes the trunk of snapshot {number} differently from the server "

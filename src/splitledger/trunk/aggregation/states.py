@@ -24,6 +24,7 @@ from splitledger.concurrency import Waits, now_s
 from splitledger.config.timing import LOOK_S, REPAIR_S
 from splitledger.errors import FatalError
 from splitledger.protocol.budget import SMALL_BYTES
+from splitledger.protocol.entries import Round
 from splitledger.protocol.models import Buffer, ModelError, NonFiniteError, RoundFacts, TrunkModel
 from splitledger.protocol.ports import Workers
 from splitledger.protocol.rounds import checkpoint_of
@@ -43,6 +44,19 @@ _Advance = Callable[[Buffer, Buffer, RoundFacts], Buffer]
 
 class AwayError(Exception):
     """No server that can be reached has a blob."""
+
+
+class OtherBitsError(FatalError):
+    """A round gives other weights than the log has. Either machine may have made the mistake."""
+
+    def __init__(self, made: Round) -> None:
+        super().__init__(
+            f"This server computes version {made.version} of the trunk differently from "
+            f"{made.server}, which made that round. If other servers say the same, check the "
+            f"memory and the processor of {made.server}. If not, check this machine's, and its "
+            "PyTorch version."
+        )
+        self.made = made
 
 
 class Advanced(NamedTuple):
@@ -240,9 +254,5 @@ class States:
     def _checked(self, version: int, after: Advanced) -> Buffer:
         closed = self._log.closed(version)
         if after.served_digest != closed.round.served_digest:
-            raise FatalError(
-                f"This server computes version {version} of the trunk differently from "
-                f"{closed.round.server}. Check this machine's memory, processor and PyTorch "
-                "version."
-            )
+            raise OtherBitsError(closed.round)
         return after.state

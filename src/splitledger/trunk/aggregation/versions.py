@@ -27,7 +27,7 @@ from splitledger.protocol.models import Buffer, TrunkModel
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network, Workers
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk import shared_memory
-from splitledger.trunk.aggregation.states import AwayError, Fetch, States
+from splitledger.trunk.aggregation.states import AwayError, Fetch, OtherBitsError, States
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.placement import Replicas, holder_of, patience_s
@@ -305,14 +305,19 @@ class Versions:
     async def _unless_pruned(self, version: int, fetch: Fetch) -> Buffer:
         if self._state.is_pruned(version):
             return await self._of_a_snapshot(version, fetch)
-        return await race(self._states.at(version, fetch), self._until_pruned(version, fetch))
+        try:
+            return await race(self._states.at(version, fetch), self._until_pruned(version, fetch))
+        except OtherBitsError:
+            with contextlib.suppress(DeclinedError):
+                return await self._of_a_snapshot(version, fetch)
+            raise
 
     async def _until_pruned(self, version: int, fetch: Fetch) -> Buffer:
         await self._log.until(lambda: self._state.is_pruned(version))
         return await self._of_a_snapshot(version, fetch)
 
     async def _of_a_snapshot(self, version: int, fetch: Fetch) -> Buffer:
-        """These are the only versions that outlast pruning."""
+        """These are the only versions that outlast pruning, or a round that was miscomputed."""
         for snapshot in self._state.snapshots:
             if snapshot.version == version and (blob := snapshot.trunk_blob):
                 state = self._states.at_hand(version) or await fetch(blob)

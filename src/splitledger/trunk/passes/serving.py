@@ -42,6 +42,7 @@ from splitledger.protocol.messages import (
     FeatureGradient,
     Features,
     Measured,
+    Miscomputed,
     Recompute,
     Redirect,
     Submission,
@@ -58,6 +59,7 @@ from splitledger.protocol.ports import (
     declined_if_non_finite,
 )
 from splitledger.protocol.steps import MOST_NUMBER, Blob, Step, StepId, microseconds
+from splitledger.trunk.aggregation.states import OtherBitsError
 from splitledger.trunk.aggregation.versions import Served, Versions
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.log.archive import LogView
@@ -265,6 +267,9 @@ class Passes:
                     if not self._versions.would_queue(request.version, not request.backward):
                         return await self._recompute(granted, request, statistics)
                 await self._versions.until_remade()
+        except OtherBitsError as error:  # the newer versions need not depend on that round
+            log.error("refuses %s an old version of the trunk. %s", channel.peer, error)
+            await channel.send(Miscomputed(error.made.version, error.made.server))
         except DeclinedError as error:
             if error.reason == "pruned" and channel.peer in self._log.state.retired:
                 raise DeclinedError("fenced") from None  # which has let its history be pruned

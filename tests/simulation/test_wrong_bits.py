@@ -1,0 +1,110 @@
+"""A number that was once computed wrongly costs only the request that meets it.
+
+The oracle would notice a wrong number at once. So here it is each later try that gives another.
+"""
+
+import contextlib
+from collections.abc import Iterator
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from splitledger.hospital.rebuilding import Recomputed, Recomputer
+from splitledger.protocol.entries import Mark, Pause
+from splitledger.trunk.aggregation.states import States
+from tests.simulation import machines
+from tests.simulation.machines import Alliance, Machine
+from tests.simulation.model import mix
+from tests.simulation.test_mirror_losses import BY_HAND, order, restart
+from tests.simulation.test_recoveries import run_for, saves_within
+from tests.simulation.test_snapshot_losses import serving
+
+ROUND = 3
+
+
+@contextlib.contextmanager
+def trained() -> Iterator[tuple[Alliance, Machine, list[str]]]:
+    """Also yields what the hospitals stop with. A server that stops still ends the run."""
+    said = []
+
+    def excuse(machine: Machine, cause: Exception) -> str | None:
+        said.append(str(cause))
+        return None if machine.is_server else "hospital stopped"
+
+    with (
+        serving(replace(BY_HAND, studies=(3_200_000, 3_200_000))) as alliance,
+        mock.patch.object(Machine, "_excuse", excuse),
+        mock.patch.object(alliance.oracle, "check_nothing_open"),
+    ):
+        for hospital in alliance.hospitals:
+            hospital.start()
+        run_for(alliance, 1)
+        assert len(alliance.oracle.replay.versions) > 20
+        yield alliance, alliance.hospitals[0], said
+
+
+def differing_at(*servers: str, number: int = ROUND):
+    advance = States._advance
+
+    async def other(states: States, before, total, facts):
+        is_wrong = facts.number == number and states._name in servers
+        return await advance(states, before, mix(total) if is_wrong else total, facts)
+
+    return mock.patch.object(States, "_advance", other)
+
+
+def test_a_wrong_round_refuses_a_rebuild_and_stops_no_server() -> None:
+    with trained() as (alliance, hospital, said), differing_at(*BY_HAND.servers):
+        restart(hospital, is_wiped=True)
+        run_for(alliance, 2)
+        [words] = said
+        assert f"round {ROUND}, which trunk-0 made" in words and "are not the cause" in words
+        assert all(server.process for server in alliance.servers) and saves_within(alliance, 1)
+
+
+@pytest.mark.parametrize("faulty", BY_HAND.servers)
+def test_a_hospital_rebuilds_past_one_server_that_miscomputes(faulty: str) -> None:
+    with trained() as (alliance, hospital, said), differing_at(faulty):
+        order(alliance, Pause(0), for_s=0.2)
+        restart(hospital, is_wiped=True)
+        run_for(alliance, 15)
+        assert not said and alliance.oracle.replay.sites[hospital.name].cursor[0] == 2
+
+
+def test_a_snapshot_that_cannot_be_made_stops_no_coordinator() -> None:
+    async def part(states: States, version: int):
+        if version == alliance.oracle.replay.markers[0].version or not has_failed:
+            has_failed.append(version)
+            with differing_at(*BY_HAND.servers):
+                return await states.at(ROUND)
+        return await sound(states, version)
+
+    sound, has_failed = States.part, []
+    with trained() as (alliance, _, said), mock.patch.object(States, "part", part):
+        order(alliance, Mark(0))
+        order(alliance, Mark(1), for_s=2)
+        markers = alliance.oracle.replay.markers
+        assert ["trunk" in each.parts for each in markers] == [False, True] and not said
+
+
+@pytest.mark.parametrize("knows", [True, False])
+def test_a_wrong_pass_is_not_blamed_on_studies_that_have_not_changed(knows: bool) -> None:
+    ports = machines.HospitalPorts
+
+    def own_ports(**given):
+        return ports(**given) if knows else ports(**given, knows_its_studies=lambda: False)
+
+    with (
+        trained() as (alliance, hospital, said),
+        mock.patch.object(machines, "HospitalPorts", own_ports),
+        mock.patch.object(Recomputer, "saved_step", return_value=Recomputed(b"other")),
+    ):
+        restart(hospital, is_wiped=True)
+        run_for(alliance, 1)
+        [words] = said
+        first = next(
+            s.save for s in alliance.oracle.replay.steps if s.save.step.id.hospital == hospital.name
+        )
+        assert f"which {first.server} computed" in words
+        assert ("have not changed" in words, "put them back" in words) == (knows, not knows)
