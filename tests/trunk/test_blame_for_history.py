@@ -13,5 +13,5 @@ def test_only_a_hospital_that_lags_by_checkpoints_is_in_the_way(history_mib: int
     sizes = Mock(weights_bytes=9 << 20, state_bytes=27 << 20)
     for version in range(20 * CHECKPOINT_ROUNDS, 21 * CHECKPOINT_ROUNDS):
         needs = {"prompt": checkpoint_of(version - 2), "absent": 0}
-        state = Mock(version=version, pruned=0, oldest_needed=needs.copy)
+        state = Mock(version=version, pruned=0, oldest_needed=needs.copy, doubted_mirrors=list)
         assert Pruning(history_mib, state, Mock(), sizes, Mock())._in_the_way() == ["absent"]

@@ -3,12 +3,16 @@
 It also trims the ledger, which must keep all that any log still needs. A server that falls behind
 the trimmed part copies the queue's records from the others, as a job's process copies its log.
 The ledger keeps a hash of the records that it has discarded, so no server can leave one out.
+
+A server that is upgraded late may have skipped notices that its release did not know. It reads the
+ledger again from the first record that another server has and it lacks.
 """
 
 import asyncio
 import contextlib
 import functools
 import itertools
+import logging
 from collections.abc import Awaitable, Callable, Collection
 from typing import Protocol
 
@@ -28,7 +32,7 @@ from splitledger.config.timing import (
 from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.ledger.client import EtcdLedger
 from splitledger.protocol.alliance import Record, chain_after
-from splitledger.protocol.entries import encode
+from splitledger.protocol.entries import Upgraded, encode
 from splitledger.protocol.generations import AWAITED_LOG, AWAITED_RECOVERY, Generation
 from splitledger.protocol.messages import QueueNews, RaftRole
 from splitledger.protocol.notices import (
@@ -47,12 +51,15 @@ from splitledger.protocol.ports import (
     TrimmedError,
 )
 from splitledger.protocol.queue import Queued
-from splitledger.protocol.release import QUEUE
+from splitledger.protocol.release import QUEUE, WIRE
 from splitledger.protocol.steps import MOST_NUMBER
 from splitledger.protocol.turns import ADDED, ARCHIVED, TAIL, TRIMMED, Turn, labelled, unlabelled
 from splitledger.storage.files import insist
 from splitledger.storage.queue_log import Bookmark
 from splitledger.trunk.log import reader
+from splitledger.trunk.log.upgrades import Upgrades, first_for_a_later_release
+
+log = logging.getLogger(__name__)
 
 MOST_HELD = 8000  # entries that the ledger keeps for one job. A sound job needs about half as many.
 
@@ -87,6 +94,10 @@ class QueueFollower:
         self._hear, self._sign, self._waits = hear, sign, waits
         mark = bookmarks.read()
         self._position = mark.position if mark.chain == copy.chain else 0
+        self._read_by_earlier = mark.read_by_earlier if mark.wire == WIRE else self.position
+        self._lacked: dict[str, Record] = {}  # by server: the first of its records, up to there
+        self._upgrades = Upgrades(lambda: self._others, hear, waits)
+        self._must_announce = self._read_by_earlier > 0  # its release, before any notice
         self._stored = Bookmark()
         self.saved = dict(mark.saved)  # steps, by run, which it keeps with the bookmark
         self.once_stored = 0  # by some server, though no disk may have the queue that far any more
@@ -145,7 +156,7 @@ class QueueFollower:
         self._sign_due = generation.start if generation.cuts else 0
         try:
             with self._waits.on(self.describe):
-                reading = self._level() if generation.is_ending else self._follow(ledger)
+                reading = self._level() if generation.is_ending else self._keep_reading(ledger)
                 beside = self._stay_in_touch(), self._keep_storing(), self._keep_comparing()
                 await race(reading, *beside, self._keep_trimming())
         finally:
@@ -159,6 +170,8 @@ class QueueFollower:
                 "the other servers were restored from a backup, stop this server, move its folders "
                 "`nodes/` and `jobs/` aside, and start it again"
             )
+        if self._upgrades.is_awaited:  # which says so itself
+            return ""
         if self._loss:
             return f"{AWAITED_RECOVERY}, because {self._loss}"
         if self.position < self.once_stored:
@@ -179,11 +192,16 @@ class QueueFollower:
         if not await self.read_to_the_end():
             return False
         if self._copy.queue.would_count(notice):
-            if not await self.write(encode(notice)):
+            if not (await self._announce() and await self.write(encode(notice))):
                 return False
             with contextlib.suppress(OSError):  # as the ledger has it
                 await self._copy.save()
         return self._copy.queue.is_founded or isinstance(notice.statement, Imported)
+
+    async def _announce(self) -> bool:
+        if self._must_announce and await self.write(encode(Upgraded(WIRE))):
+            self._must_announce = False
+        return not self._must_announce
 
     async def write(self, content: bytes = b"") -> bool:
         """Returns whether it was read back. A spoilt ledger may take every call but this."""
@@ -231,12 +249,41 @@ class QueueFollower:
 
     # Reading.
 
+    async def _keep_reading(self, ledger: EtcdLedger) -> None:
+        while skipped := await race(self._follow(ledger), self._until_one_is_skipped()):
+            log.warning("reads the queue again, as an earlier release has skipped a notice")
+            self._position = self._read_by_earlier = before = skipped.position - 1
+            records = self._copy.queue.records
+            self._copy.take(0, [each for each in records if each.position <= before])
+            self._lacked.clear()
+
+    async def _until_one_is_skipped(self) -> Record:
+        """Two machines must tell of it, or the ledger, since the later records are then dropped."""
+        while True:
+            await self._read.until(lambda: self._lacked)
+            for record in [*self._lacked.values()]:
+                told_by = [server for server, told in self._lacked.items() if told == record]
+                is_certain = self._copy.machines.count_machines(told_by) > 1
+                if (is_certain or await self._is_in_the_ledger(record)) and self._ledger:
+                    return record
+            await asyncio.sleep(QUEUE_GOSSIP_S)
+
+    async def _is_in_the_ledger(self, record: Record) -> bool:
+        if ledger := self._ledger:
+            with contextlib.suppress(LedgerUnavailableError, LedgerBehindError, TrimmedError):
+                async with contextlib.aclosing(ledger.follow(record.position - 1)) as batches:
+                    return (await anext(batches))[:1] == [labelled(QUEUE, record.notice)]
+        return False
+
     async def _follow(self, ledger: EtcdLedger) -> None:
         await self._enter_the_generation()
         while self._copy.queue.generation == self.generation.number:
             try:
                 position = self.position
                 async for values in ledger.follow(position):
+                    if (end := first_for_a_later_release(map(_for_the_queue, values))) is not None:
+                        self._take(position, values[:end])
+                        await self._upgrades.until_it_may_read_on()
                     self._take(position, values)
                     position += len(values)
             except LedgerUnavailableError as error:
@@ -417,7 +464,20 @@ class QueueFollower:
         self._absent.discard(server)
         self._heard[server] = news
         is_alike = copy.queue.generation <= news.generation <= self.generation.number
+        if self._read_by_earlier and is_alike and count == copy.count:
+            self._note_lacked(server, [*copy.queue.records[:after], *records])
         return (news.read_to, records) if is_alike and after == count == copy.count else None
+
+    def _note_lacked(self, server: str, told: list[Record]) -> None:
+        own = itertools.chain(self._copy.queue.records, itertools.repeat(Record(MOST_NUMBER)))
+        self._lacked.pop(server, None)
+        for theirs, ours in zip(told, own, strict=False):
+            if theirs != ours:
+                last = min(ours.position, self._read_by_earlier)
+                if theirs.notice and 0 < theirs.position <= last:
+                    self._lacked[server] = theirs
+                    self._read.notify()
+                return
 
     async def _keep_comparing(self) -> None:
         await every(map(self._compare, self._others))
@@ -437,7 +497,8 @@ class QueueFollower:
     async def _store(self) -> None:
         turns = {job.run: job.turn for job in self._copy.queue.open}
         saved = {run: self.saved.get(run, 0) for run in turns}
-        mark = Bookmark(self.position, self._copy.chain, self._copy.queue.generation, turns, saved)
+        read = self.position, self._copy.chain, self._copy.queue.generation
+        mark = Bookmark(*read, turns, saved, WIRE, self._read_by_earlier)
         await self._copy.save()
         if mark != self._stored:
             await self._bookmarks.write(mark)
@@ -490,6 +551,11 @@ class QueueFollower:
                     if done < announced <= through:
                         await ledger.trim(announced)
                         done = announced
+
+
+def _for_the_queue(value: bytes) -> bytes:
+    label, content = unlabelled(value)
+    return content if label == QUEUE else b""
 
 
 def _addresses_in(label: str, content: bytes) -> dict[str, str]:

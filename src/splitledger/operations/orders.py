@@ -314,6 +314,13 @@ async def require_consent_to_prune(operator: Operator, number: int, wait_s: floa
 
 async def prune(operator: Operator, number: int, needs_consent: bool = True) -> Status:
     status = await operator.newest()
+    if doubted := status.doubted_mirrors:
+        raise FatalError(
+            "Nothing was pruned, because these hospitals have not joined the job since the "
+            f"upgrade: {', '.join(doubted)}. An earlier release began this job, and took a folder "
+            "on a hospital's state disk for a mirror. Have each of them start its node with this "
+            "release, and run this command again."
+        )
     through = status.snapshots[: number + 1]
     if all(each.complete for each in through) and through[-1].oldest_read > status.pruned:
         return await _prune_all(operator, number, needs_consent)

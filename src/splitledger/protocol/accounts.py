@@ -75,6 +75,7 @@ class Account(msgspec.Struct):
     # It has no mirror, and has waived steps all the same since it last joined: it consents to that.
     does_without: bool = False
     withdrawn_at: int = 0  # the length of its feed when it last took its waivers back
+    attested: int = 0  # the last incarnation that has had an `Attest`
 
     @property
     def studies(self) -> int:

@@ -348,6 +348,17 @@ class Waive(Tagged, frozen=True):
         return not self.incarnation
 
 
+class Attest(Tagged, frozen=True):
+    """The hospital that asks for this incarnation waives nothing for a mirror on its state disk.
+
+    Release 0.3.0 did, and its `Join` and `Waive` look like any other. So in a job of that age, the
+    server that passes a `Join` on says this first. It knows, as the two speak the same wire.
+    """
+
+    hospital: str
+    incarnation: Number
+
+
 class Retire(Tagged, frozen=True):
     """A hospital or a trunk server leaves the run permanently."""
 
@@ -439,6 +450,15 @@ class PruneAround(Tagged, frozen=True):
     version: Number
 
 
+class Upgraded(Tagged, frozen=True):
+    """What follows may be of kinds that no earlier wire has: see `trunk/log/upgrades.py`.
+
+    It is written to the queue too. It decides nothing, and no release may change its form.
+    """
+
+    wire: Number
+
+
 # What only an operator may propose.
 Order = (
     Mark
@@ -478,6 +498,8 @@ Entry = (
     | Elect
     | Preside
     | PruneAround
+    | Attest
+    | Upgraded
     | Order
 )
 
@@ -590,6 +612,7 @@ def concerned(fact: Fact) -> list[str] | None:
 NO_OP = b""  # an entry that says nothing, written to learn that the ledger is there
 encode = msgspec.msgpack.Encoder().encode
 _decode_entry = msgspec.msgpack.Decoder(Entry).decode
+_UPGRADED = encode(Upgraded(0))[:-1]  # with which each of them begins
 
 
 def decode_entry(data: bytes) -> Entry | None:
@@ -599,3 +622,9 @@ def decode_entry(data: bytes) -> Entry | None:
     except (msgspec.DecodeError, UnicodeDecodeError):
         return None
     return entry
+
+
+def announced_wire(data: bytes) -> int:
+    """Returns the wire that an `Upgraded` names, and 0 for any other entry."""
+    entry = decode_entry(data) if data.startswith(_UPGRADED) else None
+    return entry.wire if isinstance(entry, Upgraded) else 0

@@ -31,6 +31,10 @@ class LinkError(Exception):
     """The conversation is over: the peer is gone, is silent, or has violated the protocol."""
 
 
+class OtherReleaseError(LinkError):
+    """The peer speaks another wire."""
+
+
 class DeclinedError(LinkError):
     """A request is declined. A handler sends this error as `Failure`, and the peer raises it."""
 

@@ -23,6 +23,19 @@ def label_of(job: str) -> str:
     return f"{WIRE_LABEL} for {job}" if job else WIRE_LABEL
 
 
+def is_of_this_wire(release: str) -> bool:
+    """`release` is as `RELEASE` names one."""
+    return release.endswith(f"(wire {WIRE})")
+
+
+def may_read_on(servers: int, alike: int, unlike: int) -> bool:
+    """Whether a server may disregard an `Upgraded` that names a later wire.
+
+    Of so many servers, `alike` are known to speak its own wire, and `unlike` another.
+    """
+    return 2 * alike > servers and unlike < 2
+
+
 def job_in(label: str) -> str | None:
     """Returns None if the label is of another wire."""
     wire, _, job = label.partition(" for ")

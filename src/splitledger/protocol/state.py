@@ -29,13 +29,14 @@ import msgspec
 
 from splitledger.config.job import Job
 from splitledger.config.names import is_hospital
-from splitledger.config.versions import FIRST
+from splitledger.config.versions import FIRST, SECOND
 from splitledger.protocol.accounts import MOST_TIMES_PLANNED, Account, Batches
 from splitledger.protocol.entries import (
     TRUNK,
     Add,
     Admit,
     Admitted,
+    Attest,
     Begin,
     Begun,
     Closed,
@@ -77,6 +78,7 @@ from splitledger.protocol.entries import (
     Stop,
     Stopped,
     StopWaiting,
+    Upgraded,
     Waive,
     Zoned,
     decode_entry,
@@ -213,7 +215,9 @@ class State(msgspec.Struct, dict=True):
                 return self._prune(entry)
             case PruneAround():
                 return self._prune_around(entry.version)
-            case Begin():
+            case Attest():
+                return self._attest(entry)
+            case Begin() | Upgraded():
                 return []
             case _:
                 assert_never(entry)
@@ -502,6 +506,28 @@ class State(msgspec.Struct, dict=True):
                 mirrored = min(waive.snapshots, len(self.snapshots))
                 account.mirrored = max(account.mirrored or 0, mirrored)
         return []
+
+    def _attest(self, attest: Attest) -> list[Fact]:
+        account = self._active(attest.hospital)
+        if account and attest.incarnation == account.incarnation + 1:
+            account.attested = attest.incarnation
+        return []
+
+    @property
+    def may_have_old_waivers(self) -> bool:
+        """Release 0.3.0 or an earlier one began the run, so such a hospital may have joined it."""
+        return self.rules <= SECOND.rules
+
+    def doubted_mirrors(self) -> list[str]:
+        """Returns the hospitals whose waivers may speak for a mirror on the state disk.
+
+        No server proposes to prune while there is one. The rules for pruning do not ask, since
+        stored logs have been pruned on such waivers, and their facts must stay as they are.
+        """
+        if not self.may_have_old_waivers:
+            return []
+        accounts = ((name, self.accounts[name]) for name in self.mirrored_by_hospital())
+        return [name for name, of in accounts if of.batches.saved and of.attested != of.incarnation]
 
     def mirrored_by_hospital(self) -> dict[str, int]:
         """For each hospital that has a mirror, how many snapshots are known to be in it."""

@@ -146,6 +146,8 @@ class Bookmark(msgspec.Struct, frozen=True):
     generation: int = 0
     open: dict[str, int] = {}  # the number of each turn that had not ended there, by run
     saved: dict[str, int] = {}  # the steps of those jobs, in case no process starts again to tell
+    wire: int = 0  # of the release that wrote this, which 0.4.0 and earlier ones did not record
+    read_by_earlier: int = 0  # up to here, an earlier release may have skipped notices
 
     def open_through(self, run: str, generation: int, turn: int) -> int:
         """Returns a position in the ledger up to which that turn is known not to have ended."""

@@ -50,7 +50,13 @@ from splitledger.protocol.messages import (
     Tunnel,
 )
 from splitledger.protocol.notices import Notice, SiteNotice
-from splitledger.protocol.ports import DamagedError, DeclinedError, Handler, LinkError
+from splitledger.protocol.ports import (
+    DamagedError,
+    DeclinedError,
+    Handler,
+    LinkError,
+    OtherReleaseError,
+)
 from splitledger.protocol.release import RELEASE, job_in, label_of
 from splitledger.protocol.sightings import Sightings
 from splitledger.transport.bypass import Bypass
@@ -285,7 +291,7 @@ class TlsNetwork:
             case OtherJob(is_removed=True):
                 raise OtherJobError(f"{peer} has deleted this job, as the operator has removed it")
             case OtherRelease(own=theirs) if theirs != RELEASE:
-                raise LinkError(_other_release(peer, theirs))
+                raise OtherReleaseError(_other_release(peer, theirs))
         raise OtherJobError(
             f"{peer} accepts no message for this job, as it is starting or runs another job. See "
             "`splitledger jobs DIR`"

@@ -20,12 +20,15 @@ from splitledger.protocol import messages
 from splitledger.protocol.budget import Budget, bytes_for_passes, most_shares, room_bytes
 from splitledger.protocol.entries import (
     Add,
+    Attest,
     Begin,
     Join,
     NoScore,
     Order,
     Part,
     Proposal,
+    Prune,
+    PruneAround,
     Retire,
     Score,
     Waive,
@@ -359,6 +362,9 @@ class TrunkServer(Keeper):
             if objection:
                 await channel.send(objection)
                 return
+            await self._attest(entry)
+        if isinstance(entry, Prune | PruneAround) and self._state.doubted_mirrors():
+            raise DeclinedError("not-ready")
         if is_wanted and isinstance(entry, Part) and entry.statistics:
             await self._statistics.keep_for_good(entry.party, entry.snapshot, entry.statistics)
         is_able = self._reader.ready or isinstance(entry, Add)  # all the others may have left
@@ -369,6 +375,12 @@ class TrunkServer(Keeper):
         if may_be_last and not await self.archive.until_durable(self._state.position, ANSWER_S):
             raise DeclinedError("not-ready")
         await channel.send(Done())
+
+    async def _attest(self, join: Join) -> None:
+        """Its waivers will be this release's, and the log must say so before the `Join` counts."""
+        is_due = join.has_mirror and self._state.may_have_old_waivers
+        if is_due and not await self._reader.propose(Attest(join.hospital, join.incarnation)):
+            raise DeclinedError("not-ready")
 
     async def _require_log_with(self, position: int, chain_hash: bytes) -> None:
         """After a restore, a hospital may still propose what it concluded in the lost time."""

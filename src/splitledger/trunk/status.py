@@ -108,6 +108,7 @@ class Inspection:
             coordinator=state.coordinator,
             pruned=state.pruned,
             spared=state.spared,
+            doubted_mirrors=state.doubted_mirrors(),
             may_mark=state.may_mark,
             mirrored_by_hospital=state.mirrored_by_hospital(),
             doing_without=[name for name, each in state.accounts.items() if each.does_without],

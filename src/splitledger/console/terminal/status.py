@@ -174,6 +174,8 @@ def describe_pruning(status: Status, number: int) -> Iterator[str]:
         yield f"- The rounds that these hospitals may still need will stay: {', '.join(absent)}."
     elif status.spared and snapshot.oldest_read <= status.pruned:
         yield "- Those rounds were spared before. Any that a hospital may still need will stay."
+    if doubted := status.doubted_mirrors:
+        yield f"- These hospitals must first join again with this release: {', '.join(doubted)}."
     mirrored = status.mirrored_by_hospital
     if late := snapshot.not_mirrored_by(number, mirrored):
         yield f"- Pruning waits for these hospitals to mirror the snapshot: {', '.join(late)}."

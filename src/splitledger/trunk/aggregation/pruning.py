@@ -9,6 +9,8 @@ ever waits for room, since one absent hospital would then hold up all the others
 
 If a hospital saves no steps while the history nears its limit, the history is pruned *around*
 that hospital. The timer for this costs no data, as the log spares all that any hospital may need.
+
+Nothing is pruned while the waivers of some hospital may be those of release 0.3.0.
 """
 
 import asyncio
@@ -65,8 +67,9 @@ class Pruning:
         while self._history_mib:
             await self._prune()
             if late := self._in_the_way():
+                lacking = "join again" if self._state.doubted_mirrors() else "mirror old steps"
                 words = (
-                    f"{', '.join(late[:3])} to mirror old steps, since history has outgrown "
+                    f"{', '.join(late[:3])} to {lacking}, since history has outgrown "
                     "`disks.history_mib`. Training continues. Start the hospital, give it a mirror "
                     "or retire it"
                 )
@@ -91,7 +94,8 @@ class Pruning:
 
     def due(self) -> int:
         """The version before which all could be pruned now."""
-        return self._oldest_within(self._most_rounds) if self._history_mib else 0
+        may_prune = self._history_mib and not self._state.doubted_mirrors()
+        return self._oldest_within(self._most_rounds) if may_prune else 0
 
     def _oldest_within(self, most_rounds: int) -> int:
         state = self._state
@@ -104,6 +108,8 @@ class Pruning:
 
     async def _propose(self, most_rounds: int) -> None:
         state = self._state
+        if state.doubted_mirrors():
+            return
         self._stalled = {*filter(self._has_stalled, state.oldest_needed())}
         self._stalled.intersection_update(self._behind(most_rounds * 3 // 4))
         oldest = max(self._oldest_within(most_rounds), state.pruned)
@@ -133,4 +139,6 @@ class Pruning:
 
     def _in_the_way(self) -> list[str]:
         is_outgrown = self._state.pruned < self._oldest_allowed(self._most_rounds)
-        return self._behind(self._most_rounds) if is_outgrown else []
+        if not is_outgrown:
+            return []
+        return self._state.doubted_mirrors() or self._behind(self._most_rounds)

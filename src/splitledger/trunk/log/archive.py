@@ -10,6 +10,9 @@ of the state. A restart reads the log on from there, which makes the rest of the
 
 The state begins from this server's own job file. So the run's terms are compared before the entry
 that holds them is read, and a checkpoint names the job from which it began.
+
+A checkpoint also names the wire of the release that wrote it. An earlier release may have skipped
+entries that it did not know, so after an upgrade the state is made again from the whole log.
 """
 
 import asyncio
@@ -36,6 +39,7 @@ from splitledger.protocol.entries import (
 from splitledger.protocol.generations import FIRST_GENERATION, Generation
 from splitledger.protocol.messages import Item
 from splitledger.protocol.ports import DamagedError, Records, Row
+from splitledger.protocol.release import RELEASE, WIRE
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import first_chain_hash, next_chain_hash
 
@@ -68,6 +72,7 @@ class Checkpoint(msgspec.Struct):
     generation: Generation = FIRST_GENERATION  # in which the log was last written
     job: str = ""  # the identity of the one from which the state began
     facts_hash: bytes = b""
+    wire: int = 0  # which release 0.4.0 and earlier ones did not record
 
 
 class LogView(Protocol):
@@ -103,15 +108,17 @@ class Archive:
         self._writing_since_s: float | None = None
         self.last_write_s = 0.0  # how long it took
         self._job, self._require_terms = job.identity(), require_terms
-        checkpoint = self._last_checkpoint(State.initial(job, run))
-        self.state, self.feed_lengths = checkpoint.state, checkpoint.feed_lengths
-        self.facts_hash = checkpoint.facts_hash  # a hash chain of all facts so far
+        initial = State.initial(job, run)
+        first = Checkpoint(initial, dict.fromkeys(initial.accounts, 0), wire=WIRE)
+        checkpoint = self._last_checkpoint(first)
+        start = checkpoint if checkpoint.wire == WIRE else first
+        self.state, self.feed_lengths = start.state, start.feed_lengths
+        self.facts_hash = start.facts_hash  # a hash chain of all facts so far
         self._facts_hashes = collections.deque([self.facts_hash], _FACTS_HASHES)  # by position
+        if start is not checkpoint:
+            self._read_again(checkpoint)
         while stored := records.read("log", self.state.position + 1):
-            logged = msgspec.msgpack.decode(stored, type=Logged)
-            self.extend([logged.entry])
-            if logged.chain_hash != self.state.chain_hash:
-                raise DamagedError(f"the log's hash chain breaks at {self.state.position}")
+            self._read_row(stored)
         written_in = checkpoint.generation.number
         if generation.is_of_another_log(written_in, self.state.position, self.chain_hash_at):
             raise FatalError(_OF_ANOTHER_LOG)
@@ -122,17 +129,42 @@ class Archive:
         self.durable, self._found = 0, self.state.position
         self.once_stored = 0  # by some server, though no disk may have the log that far any more
 
-    def _last_checkpoint(self, initial: State) -> Checkpoint:
-        first = Checkpoint(initial, dict.fromkeys(initial.accounts, 0))
+    def _last_checkpoint(self, first: Checkpoint) -> Checkpoint:
         if not (stored := self._records.read("checkpoint", 0)):
             return first
         last = msgspec.msgpack.decode(stored, type=Checkpoint)
+        if last.wire > WIRE:
+            raise FatalError(
+                f"A later release of splitledger has written this server's log, which {RELEASE} "
+                "cannot read. Install that release, or a newer one."
+            )
         if not last.state.terms:  # so nothing could tell then whether the job file was right
             return replace(first, generation=last.generation)
         self._require_terms(last.state.terms)
         if last.job != self._job:
             raise DamagedError("its checkpoint was made with another job than the run's")
         return last
+
+    def _read_row(self, stored: bytes) -> None:
+        logged = msgspec.msgpack.decode(stored, type=Logged)
+        self.extend([logged.entry])
+        if logged.chain_hash != self.state.chain_hash:
+            raise DamagedError(f"the log's hash chain breaks at {self.state.position}")
+
+    def _read_again(self, discarded: Checkpoint) -> None:
+        """Reads as far as an earlier release had. Only records that it got wrong stay in memory."""
+        state, wrong = self.state, dict[tuple[str, int], bytes]()
+        while state.position < discarded.state.position:
+            self._read_row(self._stored_value("log", state.position + 1))
+            del self._recent["log", state.position]
+            rows = self._recent.items()
+            wrong |= {key: row for key, row in rows if row != self._records.read(*key)}
+            self._recent.clear()
+        self._recent = wrong
+        lengths = discarded.feed_lengths.items()
+        is_longer = any(length > self.feed_lengths.get(name, 0) for name, length in lengths)
+        if is_longer or discarded.state.version > state.version:  # and no record can be deleted
+            raise DamagedError("an earlier release has indexed facts that its log does not have")
 
     def extend(self, new: list[bytes]) -> None:
         state = self.state
@@ -189,9 +221,8 @@ class Archive:
     async def _write_checkpoint(self) -> None:
         keys = list(self._recent)
         new = (key for key in keys if key[0] != "log" or key[1] > self.durable)
-        checkpoint = encode(
-            Checkpoint(self.state, self.feed_lengths, self.generation, self._job, self.facts_hash)
-        )
+        kept = self.state, self.feed_lengths, self.generation, self._job, self.facts_hash
+        checkpoint = encode(Checkpoint(*kept, WIRE))
         await self._write(
             [*((*key, self._recent[key]) for key in new), ("checkpoint", 0, checkpoint)]
         )

@@ -19,7 +19,7 @@ from splitledger.concurrency import Signal, Waits, now_s
 from splitledger.config.timing import CENSUS_S, FLUSH_S
 from splitledger.config.versions import SECOND
 from splitledger.errors import FatalError, StartAgainError
-from splitledger.protocol.entries import NO_OP
+from splitledger.protocol.entries import NO_OP, announced_wire
 from splitledger.protocol.messages import FetchLog, Log
 from splitledger.protocol.ports import LinkError, Network
 from splitledger.protocol.steps import next_chain_hash
@@ -108,7 +108,8 @@ class Comparisons:
         """Whether release 0.3.0 could have left this log. A liar can fill any empty entry too."""
         state, pairs = self._archive.state, enumerate(zip(own, other, strict=False))
         first = next(at for at, (here, there) in pairs if here != there)
-        has_finished_since = state.finished and any(entry != NO_OP for entry in own[first:])
+        said = (entry for entry in own[first:] if entry != NO_OP and not announced_wire(entry))
+        has_finished_since = state.finished and any(said)
         return state.rules <= SECOND.rules and not has_finished_since
 
     async def _own_log(self) -> list[bytes]:

@@ -7,7 +7,8 @@ quiet it writes empty entries to learn that the ledger is still there.
 The ledger keeps only the end of the log. A server that is further behind copies from the others.
 
 If the ledger has lost entries, or its generation is ending, the server stops reading and proposing.
-It stays up, because `splitledger recover` needs its log.
+It stays up, because `splitledger recover` needs its log. It also stops where the log is for a later
+release: see `upgrades.py`.
 
 Once a job is *closed* its log has ended. Its servers read it to there, and then only answer.
 """
@@ -32,7 +33,7 @@ from splitledger.config.timing import (
     timing,
 )
 from splitledger.errors import DrainedError, RetiredError
-from splitledger.protocol.entries import NO_OP, Begin, Entry, Zoned, encode
+from splitledger.protocol.entries import NO_OP, Begin, Entry, Upgraded, Zoned, encode
 from splitledger.protocol.generations import (
     AWAITED_LOG,
     AWAITED_RECOVERY,
@@ -53,9 +54,11 @@ from splitledger.protocol.ports import (
     Network,
     TrimmedError,
 )
+from splitledger.protocol.release import WIRE, is_of_this_wire
 from splitledger.protocol.steps import next_chain_hash
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.comparing import Comparisons
+from splitledger.trunk.log.upgrades import Upgrades, first_for_a_later_release
 from splitledger.trunk.membership.peers import Peers
 
 MAX_UNWRITTEN = 5000  # entries held in memory for a slow disk
@@ -102,6 +105,7 @@ class LogReader:
         self._closed_at = 0  # the position, if the job is closed and has finished
         self._reached = self._saved = 0  # the position and the steps that a closed job's log had
         self.comparisons = Comparisons(self._archive, self._network, self._waits)
+        self._upgrades = Upgrades(self._peers.others, self._call, self._waits)
         self._spoilt = ""  # what it waits for, if the ledger has seemed so since the last entry
         self._halted: asyncio.Future[str] = asyncio.get_running_loop().create_future()  # and why
         if self._generation.is_ending or self._generation != self._archive.generation:
@@ -212,6 +216,7 @@ class LogReader:
         return self.has_closed_log or (
             self._caught_up
             and not (self._halted.done() or self.comparisons.may_be_fatal)
+            and not self._upgrades.is_awaited
             and self._state.roster.counts(self._peers.name)
             and not self._has_later_zones()
             and now_s() - self._heard_s < timing().out_of_touch_s
@@ -246,7 +251,7 @@ class LogReader:
         """The entry's position, if the ledger has said."""
         known = self._state.position
         try:
-            if not self._halted.done():
+            if not (self._halted.done() or self._upgrades.is_awaited):
                 position = await self._ledger.append(encode(entry) if entry else NO_OP)
                 if position <= known:
                     raise LedgerBehindError(position, known)
@@ -296,6 +301,9 @@ class LogReader:
                 after = self._state.position
                 async for entries in self._ledger.follow(after):
                     self._heard_s, self._spoilt = now_s(), ""
+                    if (end := first_for_a_later_release(entries)) is not None:
+                        await self._take(entries[self._state.position - after : end])
+                        await self._upgrades.until_it_may_read_on()
                     await self._take(entries[self._state.position - after :])
                     after += len(entries)
             except LedgerUnavailableError as error:
@@ -342,15 +350,19 @@ class LogReader:
             await asyncio.sleep(turn * RETRY_SOON_S)
             while True:
                 with contextlib.suppress(LinkError):
-                    async with self._network.dial(peer) as channel:
-                        await channel.send(FetchLog(self._state.position))
-                        with contextlib.suppress(DeclinedError):
-                            await channel.receive(Log)
+                    await self._call(peer)
                     return peer
                 await asyncio.sleep(RETRY_S)
 
         asking = itertools.starmap(once_it_answers, enumerate(left))
         return await race(*asking, asyncio.sleep(timing().silence_s))
+
+    async def _call(self, peer: str) -> None:
+        """Returns once that server has answered, if only to decline."""
+        async with self._network.dial(peer) as channel:
+            await channel.send(FetchLog(self._state.position))
+            with contextlib.suppress(DeclinedError):
+                await channel.receive(Log)
 
     async def _copy_page(self, peer: str) -> bool:
         after, chain_hash = self._state.position, self._state.chain_hash
@@ -374,6 +386,9 @@ class LogReader:
         with self._waits.on("the ledger, to catch up with it"):
             while not (await self.propose(None if self._state.terms else self._terms)):
                 pass
+            if (terms := self._state.terms) and not is_of_this_wire(terms.release):
+                while not await self.propose(Upgraded(WIRE)):
+                    pass
         self._caught_up = True
         await race(self._keep_zones_current(), self._keep_hearing())
 
