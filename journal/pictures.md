@@ -43,6 +43,8 @@ Reading the radiograph `RG1_UNCR.dcm` took 39.4, 39.0 and 40.8 ms of processor t
 
 ## CT without a window
 
+Version 4 of the arithmetic [has replaced this](physical-units.md).
+
 NIfTI does not name the modality. To refuse every deep volume without a window needs no guess, but makes every MRI site
 change its settings for no gain. Instead a volume counts as CT if over 1% of its values are -100 or lower, which air and
 fat are, and magnitudes or z-scores are not. CT that was stored with an offset, or cropped to the brain, is missed.

@@ -1,5 +1,7 @@
 # CT without negative values was stretched like an MRI
 
+Release 0.5 deleted the guess below, with its tests: [a new job asks for the window](../physical-units.md).
+
 **Found by** a review of the known gaps.
 
 **How it showed.** An implant set the shade of every tissue, in files that were stored with an offset or cropped to the

@@ -14,12 +14,14 @@ from splitledger.config.job import Start
 from splitledger.config.scans import Scans
 from splitledger.data.sides import Sides
 from splitledger.learning.tensors import decode
+from splitledger.results.about import about_of
 from splitledger.results.fit import fit, last_trunk
 from tests.clusters import splitledger, write_job
 from tests.learning.test_cutting import table_for
 from tests.learning.whole_models import model_of
 from tests.repository import EXAMPLES
 from tests.scans.sites import make_scans
+from tests.scans.test_physical_units import write_site
 
 CUT_AFTER = ("net.down_1", "net.upcat_2")
 DATA = '[data]\nfindings = ["opacity"]\n[scans]\ndataset = "opacities:studies"\npath = "."'
@@ -79,3 +81,10 @@ def test_it_trains_the_parts_that_the_job_had_from_its_start_and_froze(home) -> 
     for layer in "conv_0", "final_conv":
         [name, *_] = (name for name in shorter if layer in name and name.endswith("weight"))
         assert not shorter[name].equal(longer[name])
+
+
+def test_the_range_that_its_scans_share_is_the_fitted_models_window(home, tmp_path) -> None:
+    write_site(tmp_path, [400] * 6)
+    (table := tmp_path / "labels.csv").write_text(table.read_text().replace("mass", "opacity"))
+    splitledger("fit", home / "run", tmp_path, "--epochs", 1, "--out", tmp_path / "a.safetensors")
+    assert about_of(tmp_path / "a.safetensors").reading.window == (0, 400)

@@ -67,7 +67,7 @@ def test_a_nifti_file_of_eight_bits_is_not_stretched(tmp_path: Path, slope: int)
     image = nibabel.Nifti1Image((dull if slope > 0 else 255 - dull).T, np.eye(4))
     image.header.set_slope_inter(slope, 7)
     nibabel.save(image, tmp_path / "a.nii")
-    found, wanted = (read_scan(tmp_path / name, GREY) for name in ("a.nii", "a.png"))
+    found, wanted = (read_scan(tmp_path / name, GREY, "own") for name in ("a.nii", "a.png"))
     np.testing.assert_allclose(found, wanted, atol=1e-5)
 
 

@@ -183,6 +183,18 @@ def test_a_range_that_all_scans_share_is_kept_as_their_window(tmp_path):
     assert opened(tmp_path, past=Past(first.sides())).sides().window == (0, 400)
 
 
+def test_a_raw_scan_is_not_shown_through_the_window_of_normalised_ones(tmp_path):
+    with pytest.raises(BadInputError, match="from 0 to 1, shows them only in black and white"):
+        read_scan(write_site(tmp_path, [400]) / "0.nii", FLAT, (0.0, 1.0))
+
+
+def test_eight_bits_with_a_rescale_need_a_window_too(tmp_path):
+    image = nibabel.Nifti1Image(np.float32(VALUES.T), np.eye(4), dtype=np.uint8)
+    nibabel.save(image, tmp_path / "a.nii")
+    with pytest.raises(BadInputError, match=r"rescales its values.* Set `scans.window`"):
+        read_scan(tmp_path / "a.nii", SHAPE)
+
+
 def test_a_site_without_studies_is_told_so(tmp_path):
     with pytest.raises(BadInputError, match="no study to train on"):
         opened(write_site(tmp_path, []))

@@ -16,6 +16,7 @@ _FAINT = 0.1  # of the range from black to white. Twelve bits in a window of six
 _FAT_HU, _SHARE_BELOW_FAT = -100, 0.01
 _SHADES, _WIDE_GAP, _STRAY_SHARE = 100, 0.75, 0.001  # so few pixels lie so far from all others
 _MARKERS_SHARE = 0.05  # of an X-ray, at most
+_OTHER_UNIT = 100  # times as many pixels above a window as within it
 _PIXELS_LOOKED_AT = 100_000
 _NEARLY_ALL = 0.5, 99.5  # percentiles
 
@@ -93,16 +94,29 @@ def require_within(values: NDArray[Any], window: tuple[float, float], is_flat: b
         )
 
 
-def require_fitting(values: NDArray[Any], window: Window, is_flat: bool) -> None:
+def require_fitting(values: NDArray[Any], window: Window, is_flat: bool, arithmetic: int) -> None:
     """Checks the window for a file that does not say which kind of scan it holds.
 
     Before arithmetic 4, CT was known by its negative numbers: air and fat lie below -100 HU.
     """
     if isinstance(window, tuple):
         require_within(values, window, is_flat)
-    elif window is None and np.mean(values <= _FAT_HU) > _SHARE_BELOW_FAT:
+        if arithmetic >= 4:
+            _require_same_unit(values, *window)
+    elif window is None and arithmetic < 4 and np.mean(values <= _FAT_HU) > _SHARE_BELOW_FAT:
         low, high = float(values.min()), float(values.max())
         raise needs_window(f"its values, from {low:g} to {high:g}, look like a CT scan's")
+
+
+def _require_same_unit(values: NDArray[Any], black: float, white: float) -> None:
+    """Refuses a raw scan for a window that was meant for normalised ones, as from 0 to 1."""
+    within = np.count_nonzero((black < values) & (values <= white))
+    if np.count_nonzero(values > white) > _OTHER_UNIT * within and values.min() < values.max():
+        raise BadInputError(
+            f"its pixels run from {values.min():g} to {values.max():g}, so `scans.window`, from "
+            f"{black:g} to {white:g}, shows them only in black and white. Scale the file as the "
+            "other scans are scaled, or correct the window."
+        )
 
 
 def needs_window(cause: str) -> BadInputError:

@@ -49,8 +49,8 @@ def read(path: Path, window: Window, arithmetic: int, mends: bool) -> Picture:
     else:
         values = deep
     bits = 8 if deep is None else 16
-    if arithmetic >= 2 and (window or arithmetic < 4):
-        contrast.require_fitting(values[..., :3], window, is_flat=True)
+    if arithmetic >= 2:
+        contrast.require_fitting(values[..., :3], window, True, arithmetic)
     shown = shades(values[..., :3], bits, window)
     if values.shape[-1] == 4:
         shown = shown * (values[..., 3:] / (2**bits - 1))

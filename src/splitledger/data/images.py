@@ -191,16 +191,27 @@ def _read(path: Path, shape: Shape, window: Window, arithmetic: int, is_new: boo
     else:
         picture = flat.read(path, given, arithmetic, mends)
     _require_shape(picture, shape, arithmetic)
-    if arithmetic >= 4 and picture.is_stretched and not (is_dicom or window):
-        raise BadInputError(
-            f"it has over 8 bits, and does not say in which unit. {contrast.NAME_A_WINDOW} To "
-            'stretch only such files, among others, set it to "own".'
-        )
+    if arithmetic >= 4 and not (is_dicom or window):
+        _require_own_shades(picture, path)
     if mends and picture.is_stretched:
         # Only NIfTI's channels are stretched one by one.
         for values in picture.values if nifti.is_nifti(path) else [picture.values]:
             contrast.require_fair_stretch(values, frames == 1 and not picture.is_tomogram)
     return picture
+
+
+def _require_own_shades(picture: Picture, path: Path) -> None:
+    """A rescale fits each file's 8 bits to its own values, and so is a stretch in disguise."""
+    if picture.is_stretched:
+        cause = "it has over 8 bits"
+    elif nifti.is_nifti(path) and nifti.is_rescaled(path) and len(np.unique(picture.values)) > 2:
+        cause = "its header rescales its values"
+    else:
+        return
+    raise BadInputError(
+        f"{cause}, and does not say in which unit. {contrast.NAME_A_WINDOW} To stretch only such "
+        'files, among others, set it to "own".'
+    )
 
 
 def _is_dicom(path: Path) -> bool:
@@ -238,8 +249,8 @@ def _read_nifti(path: Path, shape: Shape, window: Window, arithmetic: int) -> Pi
     if arithmetic >= 2:
         if is_flat:
             nifti.require_known_top(path)
-        for channel in picture.values if window or arithmetic < 4 else ():
-            contrast.require_fitting(channel, window, is_flat)
+        for channel in picture.values:
+            contrast.require_fitting(channel, window, is_flat, arithmetic)
     values = np.stack([windowed(each, window) for each in picture.values])
     return picture._replace(values=values, is_stretched=not window)
 

@@ -87,6 +87,11 @@ def read_mask(path: Path, arithmetic: int, may_turn: bool) -> Picture:
     return mask
 
 
+def is_rescaled(path: Path) -> bool:
+    stored = _load(path).dataobj
+    return bool((stored.slope, stored.inter) != (1, 0))
+
+
 def whole_range(path: Path, picture: Picture) -> Window:
     """Of all that the file could store, if it has 8 bits. One bit is stored as 0 and 1 in those."""
     image = _load(path)
