@@ -6,6 +6,7 @@ import io
 import json
 import shutil
 import zipfile
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
@@ -22,12 +23,14 @@ from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.config.scans import Scans
+from splitledger.data.opening import open_own
 from splitledger.learning.network.joined import OFFSETS
 from splitledger.learning.tensors import decode, encode
 from splitledger.learning.trunk import Trunk
 from splitledger.results import export, predict
 from splitledger.results.about import about_of
 from splitledger.results.evaluation import external
+from splitledger.results.evaluation.cohort import Cohort
 from splitledger.results.evaluation.subgroups import Grouping
 from splitledger.results.exported import ExportedModel, task_in_words
 from tests.alliance.kits import Kits
@@ -104,16 +107,73 @@ def test_the_figures_are_those_of_the_written_predictions(home: Path, tmp_path: 
     assert women["auroc"] == pytest.approx(roc_auc_score(truth[is_woman], scores[is_woman]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An export names no study.")
 def test_an_export_is_not_measured_on_the_studies_that_trained_it(home: Path) -> None:
-    scans, model = Scans(folder=str(home / "scans")), ExportedModel(home / "model.pt2")
-    try:
-        tested = external.evaluate(model, scans, [], {}, [0.9], lambda _: None)
-    except BadInputError as refusal:
-        if "trained" not in str(refusal):
-            raise
-    else:
-        assert len(tested.labels) < STUDIES
+    """The table marks no split, so only the run's record knows them."""
+    asked = "evaluate", home / "model.pt2", home / "scans", "--record", home / "run", "--json"
+    assert "by the record its studies are" in splitledger(*asked, status=2).stderr
+    found = json.loads(splitledger(*asked, "--split", "val").stdout)["effusion"]
+    held_out = len(open_own(RunFolder(home / "run").job(), NAME).held_out)
+    assert found["positives"] + found["negatives"] == held_out < STUDIES
+
+
+def marked(home: Path, folder: Path, heading: str, cells: Sequence[object], **keys) -> Scans:
+    """Study n has the cell n, counting round, and a patient of its own."""
+    rows = (f"{n}.png,p{n},{n // 4 % 2},1,{cells[n % len(cells)]}" for n in range(16))
+    (labels := folder / "a.csv").write_text(
+        "\n".join([f"file,patient,effusion,mass,{heading}", *rows])
+    )
+    return Scans(folder=str(home / "scans"), labels=str(labels), **keys)
+
+
+def of_a_cohort(home: Path, scans: Scans, split: str | None = None) -> external.Tested:
+    model = ExportedModel(home / "model.pt2")
+    return external.evaluate(model, scans, [], {}, (), lambda _: None, Cohort(split))
+
+
+@pytest.mark.parametrize(
+    ("heading", "cells", "split"),
+    [
+        ("split", ["train", "train", "val", "test"], "test"),
+        ("Set", ["Training", "Training", "Training", "Testing"], "test"),
+        ("set", ["train_val", "train_val", "train_val", "test"], "test"),
+        ("is_test", [0, 0, "", 1], "test"),
+        ("held_out", [0, 0, "", 1], "val"),
+    ],
+)
+def test_rows_marked_train_are_scored_only_if_asked_for(home, tmp_path, heading, cells, split):
+    scans = marked(home, tmp_path, heading, cells)
+    with pytest.raises(BadInputError, match=f"4 {split}.*`--split {split}`"):
+        of_a_cohort(home, scans)
+    names = {each.name for each in of_a_cohort(home, scans, split).identities}
+    assert names == {"3.png", "7.png", "11.png", "15.png"}
+    assert len(of_a_cohort(home, scans, "all").identities) == 16
+
+
+@pytest.mark.parametrize("cells", [["train"], ["train", "test"]])
+def test_a_filter_is_no_way_round_that(home: Path, tmp_path: Path, cells: list[str]) -> None:
+    scans = marked(home, tmp_path, "part", cells, only={"part": "train"})
+    with pytest.raises(BadInputError, match=r"its studies are \d+ train"):
+        of_a_cohort(home, scans)
+    assert "too good" in of_a_cohort(home, scans, "train").warnings[0]
+
+
+@pytest.mark.parametrize("again", ["0.png,p3", "3.png,p99"])
+@pytest.mark.parametrize("only", [None, {"split": "test"}])
+def test_a_test_patient_who_is_marked_train_too_is_refused(home, tmp_path, again, only) -> None:
+    scans = marked(home, tmp_path, "split", ["train", "train", "val", "test"], only=only)
+    labels = Path(scans.labels)
+    labels.write_text(labels.read_text().replace("0.png,p0", again, 1))
+    with pytest.raises(BadInputError, match=r"3\.png is marked test, and has|is both"):
+        of_a_cohort(home, scans, None if only else "test")
+
+
+def test_no_other_cohorts_predictions_are_replaced(home: Path, tmp_path: Path) -> None:
+    scans = marked(home, tmp_path, "split", ["val", "test"])
+    asked = "evaluate", home / "model.pt2", scans.folder, "--labels", scans.labels
+    splitledger(*asked, "--out", out := tmp_path / "out", "--split", "val")
+    first = (path := out / "model-predictions.csv").read_bytes()
+    refusal = splitledger(*asked, "--out", out, "--split", "test", status=2).stderr
+    assert "another folder" in refusal and path.read_bytes() == first
 
 
 def test_a_tiny_protected_site_predicts_no_finding_that_it_has_never_labelled(

@@ -64,10 +64,15 @@ RECORD = CLUSTER | {"versions.rules": 3, "versions.arithmetic": 3}
 LEARNED, READ = [by.weights, by.baseline], [by.studies]
 BRINGS, FREEZES = "brings its own optimiser", "a learning rate of 0 freezes"
 BUILT_IN, NO_FOLDER = "the built-in network", "it is for `scans.folder`"
+REPEATING = {"file": lambda n: f"{n % 30}.png", "patient": lambda n: f"P{n % 30}"}
 
 
 def now_and_then(cell: object) -> Callable[[int], object]:
     return lambda number: cell if number % 5 == 0 else number % 2
+
+
+def splits(every: int) -> Callable[[int], str]:
+    return lambda number: {0: "val", 1: "test"}.get(number % every, "train")
 
 
 def names(column: str, other: str) -> Keys:
@@ -140,6 +145,13 @@ ROWS = [
     Refused("scans.path", "code", FOLDER, "`scans.dataset`"),
     Acts("scans.held_out_share", 0.5, FOLDER, READ),
     Acts("scans.held_out_share", 0.5, DATASET, READ),
+    Acts("scans.split", "ours", FOLDER, READ, {"split": splits(4), "ours": splits(5)}),
+    Refused("scans.split", "ours", DATASET, "one for each split"),
+    Acts("scans.test_share", 0.3, FOLDER, READ),
+    Acts("scans.test_share", 0.3, DATASET, READ),
+    Refused("scans.test_share", 0.95, FOLDER, "nothing to train"),
+    Acts("scans.repeated_rows", "each", FOLDER | {"scans.repeated_rows": "once"}, READ, REPEATING),
+    Refused("scans.repeated_rows", "each", DATASET, NO_FOLDER),
     Acts("scans.cache", "decoded", FOLDER, [by.files_written]),
     Acts("scans.file_column", "picture", FOLDER, READ, {"picture": lambda n: f"{39 - n}.png"}),
     Refused("scans.file_column", "picture", DATASET, NO_FOLDER),

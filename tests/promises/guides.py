@@ -167,7 +167,7 @@ def take_model_home(rig):
     rig.halt(SITE)
     scans, out = rig.scans(SITE), ("--out", rig.home / "local.pt2")
     for verb, *more in (
-        ("evaluate", model, scans),
+        ("evaluate", model, scans, "--split", "all"),
         ("calibrate", model, scans, "--prevalence", "mass=0.3", *out),
         ("fit", rig.home / "first.toml", scans, "--trunk", trunk, "--epochs", 1, *out),
         ("leakage", rig.kit(SITE), "--labels-only", "--steps", 4),

@@ -136,7 +136,8 @@ def test_a_class_may_be_a_number_that_pandas_wrote(home):
         ("split,held_out train,0 exclude,0 test,1", "cannot be 'exclude'"),
         ("set train exclude train", "cannot be 'exclude'"),
         ("set train_val train_val test", "cannot be 'train_val'"),
-        ("held_out,is_test 0,0 0,1 1,0", "`is_test` holds out studies"),
+        ("held_out,holdout 0,0 0,1 1,0", "`holdout` holds out studies"),
+        ("split,is_test train,0 train,1 val,0", "but `is_test` says"),
     ],
 )
 def test_no_row_is_trained_on_against_its_word(home, sides, words):
@@ -147,11 +148,11 @@ def test_no_row_is_trained_on_against_its_word(home, sides, words):
         read(home, table)
 
 
-def test_sides_are_found_under_r_s_heading_and_ignored_by_a_test(home):
+def test_sides_are_found_under_r_s_heading_and_ignored_by_predict(home):
     studies = read(home, "file,effusion,mass,held.out\n0,1,1,0\n1,1,1,1")
     assert [each.is_held_out for each in studies] == [False, True]
     table = "file,effusion,mass,a,b\n0,1,1,train,test\n1,1,1,test,train"
-    assert len(read(home, table, WANTED._replace(is_for_a_test=True))) == 2
+    assert len(read(home, table, WANTED._replace(needs_splits=False))) == 2
 
 
 def test_a_table_in_two_encodings_is_refused(home):
@@ -474,7 +475,7 @@ def test_an_earlier_job_keeps_its_training_labels_but_is_scored_on_right_ones(ho
     def opened(**keys):
         table = f"file,held_out,findings\n0.png,0,{word}\n1.png,0,Mass\n2.png,1,{word}"
         job = Job(studies=(2,), data=PROTECTED.data, scans=scans_of(home, table, **keys))
-        return open_unchanged(job.with_versions(versions), NAME, b"", home / "kept", None, True)
+        return open_unchanged(job.with_versions(versions), NAME, b"", home / "kept", None, "val")
 
     studies, first = opened(unread=("Report pending",)), np.arange(1)
     assert not studies.training(first).labels.any()

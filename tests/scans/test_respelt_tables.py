@@ -9,7 +9,7 @@ from PIL import Image
 
 from splitledger.config.job import Job
 from splitledger.config.scans import Scans
-from splitledger.config.versions import FIRST, NEWEST, Versions
+from splitledger.config.versions import FIRST, NEWEST, THIRD, Versions
 from splitledger.data.own_studies import OwnStudies
 from splitledger.data.sources import Listing, Wanted, list_folder
 from splitledger.data.spreadsheets import write_rows
@@ -179,7 +179,8 @@ def test_rows_for_testing_or_validation_are_held_out(tmp_path: Path, heading: st
 
 
 def test_a_split_that_says_only_train_leaves_the_sides_to_the_share(tmp_path: Path) -> None:
-    assert sides_in(tmp_path, "split", "train", "train") == [None, None]
+    assert sides_in(tmp_path, "split", "train", "train", versions=THIRD) == [None, None]
+    assert sides_in(tmp_path, "split", "train", "train") == [False, False]  # of which it draws
 
 
 @pytest.mark.parametrize("third", ["tune", "exclude"])

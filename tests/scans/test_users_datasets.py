@@ -393,5 +393,5 @@ def test_a_finding_that_is_called_group_leaves_the_patients_groups() -> None:
         findings=["group"], **{"network.task": Findings(), "untrained.columns": set()}
     )
     who, held_out = mock.Mock(group=7), HeldOut(np.float32([[0.5]]), np.float32([[1]]), 0)
-    [row] = Evaluated(model, [who], held_out, mock.Mock()).predictions()
+    [row] = Evaluated(model, "val", [who], held_out, mock.Mock()).predictions()
     assert (row["group"], row["predicted_group"]) == (7, 0.5)

@@ -8,6 +8,7 @@ from splitledger.audit.log import Log
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.numerics import PORTABLE
+from splitledger.config.scans import Split
 from splitledger.data.opening import counted, open_unchanged
 from splitledger.errors import BadInputError
 from splitledger.hospital.state import HospitalState
@@ -49,11 +50,11 @@ def open_hospital(
     name: str,
     credentials: Credentials,
     trained: "Trained | None" = None,
-    is_for_scores: bool = False,
+    scored: Split | None = None,
 ) -> H:
     """Raises `BadInputError` if its secret is gone, or its studies are not those of the run."""
     secret = credentials.secret()
-    studies = open_unchanged(job, name, secret, credentials.studies, trained, is_for_scores)
+    studies = open_unchanged(job, name, secret, credentials.studies, trained, scored)
     return kind(counted(job, name, studies), name, secret, studies, credentials.starting_weights())
 
 
@@ -63,14 +64,14 @@ def open_as_trained(
     name: str,
     credentials: Credentials,
     state: Path,
-    is_for_scores: bool = False,
+    scored: Split | None = None,
 ) -> H:
     """Opens a hospital whose held-out studies are to be used, so none may have been trained on.
 
     Its fingerprint may be lost, or be from a backup. So its checkpoint is asked as well.
     """
     if not job.data.findings:
-        return open_hospital(kind, job, name, credentials)
+        return open_hospital(kind, job, name, credentials, scored=scored)
     from splitledger.data.fingerprint import Trained  # which needs the hospital's extra
 
     try:
@@ -89,7 +90,7 @@ def open_as_trained(
             "read. One of them must say which studies were trained on. Restore that file from a "
             "backup."
         )
-    return open_hospital(kind, job, name, credentials, trained, is_for_scores)
+    return open_hospital(kind, job, name, credentials, trained, scored)
 
 
 def train_step(

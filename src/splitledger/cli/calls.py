@@ -12,7 +12,7 @@ import tempfile
 import tomllib
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 import psutil
@@ -65,6 +65,7 @@ def evaluate(
     *,
     hospital: str | None = None,
     snapshot: int | None = None,
+    split: Literal["val", "test"] = "val",
     specificities: Sequence[float] = (),
 ) -> dict[str, Any]:
     """Measures the model on the held-out studies, as `splitledger evaluate` does.
@@ -76,12 +77,13 @@ def evaluate(
         hospital: The hospital to evaluate. By default, all hospitals of the run are evaluated.
         snapshot: The number of the snapshot to evaluate. The default is the best epoch if the job
             keeps its best epoch, and otherwise the last snapshot.
+        split: The validation studies, or the test studies, whose files go to `evaluation/test/`.
         specificities: The specificities at which to report sensitivity, by default 0.9 and 0.95.
 
     Returns:
         The metrics with their 95% intervals, as `result[hospital][finding]`.
     """
-    given = [("--hospital", hospital), ("--snapshot", snapshot)]
+    given = [("--hospital", hospital), ("--snapshot", snapshot), ("--split", split)]
     options = [*given, *(("--specificity", each) for each in specificities)]
     words = [word for option in options if option[1] is not None for word in option]
     with tempfile.TemporaryFile() as printed:

@@ -7,7 +7,7 @@ import re
 import sys
 from collections.abc import AsyncIterator, Iterator, Sequence
 from pathlib import Path
-from typing import IO, TYPE_CHECKING, Annotated, Any
+from typing import IO, TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
 
@@ -17,7 +17,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.idle_keys import refuse_idle_keys
 from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig, role_of
-from splitledger.config.scans import Scans, scans_named
+from splitledger.config.scans import Scans, Split, scans_named
 from splitledger.data.spreadsheets import write_rows
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import numerics
@@ -25,6 +25,7 @@ from splitledger.results.about import ONNX, PROGRAM, WEIGHTS
 from splitledger.whole_files import replacing
 
 if TYPE_CHECKING:
+    from splitledger.results.evaluation.cohort import Cohort
     from splitledger.results.exported import ExportedModel
     from splitledger.results.model import OwnModel
     from splitledger.results.predict import Model
@@ -80,6 +81,21 @@ def evaluate(
     hospital: Annotated[
         str | None, typer.Option(help="In a run's folder, evaluate only this hospital.")
     ] = None,
+    split: Annotated[
+        Literal["train", "val", "test", "all"] | None,
+        typer.Option(
+            help="The studies to score. In KIT or DIR, val by default, or test. For a model, it "
+            "is needed if the table marks several splits, or train."
+        ),
+    ] = None,
+    record: Annotated[
+        Path | None,
+        typer.Option(
+            help="For a model: its job's kit or folder, whose record then says which studies are "
+            "train and val. All others count as test.",
+            metavar="KIT|DIR",
+        ),
+    ] = None,
     specificity: Annotated[
         list[float] | None,
         typer.Option(help="Report the sensitivity at this specificity. By default, 0.9 and 0.95."),
@@ -87,7 +103,9 @@ def evaluate(
     out: Annotated[
         Path | None,
         typer.Option(
-            help="The folder to write to. By default, evaluation/ in KIT or DIR.", metavar="FOLDER"
+            help="The folder to write to, in which no other results are replaced. By default, "
+            "evaluation/ or evaluation/test/ in KIT or DIR.",
+            metavar="FOLDER",
         ),
     ] = None,
     labels: Labels = None,
@@ -107,26 +125,38 @@ def evaluate(
         raise BadInputError("`--specificity` must be between 0 and 1. For 90%, give 0.9.")
     numerics.pin()
     points = specificity or (0.9, 0.95)
-    if model := _exported_at(place, snapshot, hospital):
-        _test(model, _labelled(scans, labels), by or (), threshold or (), points, out, as_json)
+    if model := _exported_at(place, snapshot, None if record else hospital):
+        from splitledger.results.evaluation.cohort import Cohort, record_in
+
+        cohort = Cohort(split, record_in(record, hospital, model.path) if record else None)
+        asked = by or (), threshold or (), points
+        _test(model, _labelled(scans, labels), cohort, *asked, out, as_json)
         return
-    if scans or labels or by or threshold:
+    if scans or labels or by or threshold or record or split in ("train", "all"):
         raise BadInputError(
-            "SCANS, `--labels`, `--by` and `--threshold` are for an exported model. First run "
-            f"`splitledger export {place} --out model.pt2`, and then name model.pt2 here."
+            "SCANS, `--labels`, `--by`, `--threshold`, `--record` and `--split train` or `all` are "
+            f"for an exported model. First run `splitledger export {place} --out model.pt2`, and "
+            "then name model.pt2 here."
         )
     from rich.console import Console
 
-    from splitledger.results.evaluation import command
+    from splitledger.results.evaluation import command, files
 
-    folder = RunFolder(place)
-    out = out or folder.evaluation
+    folder, is_test = RunFolder(place), split == "test"
+    own_folder = folder.evaluation / "test" if is_test else folder.evaluation
+    to = files.Out(out or own_folder, is_named=out is not None)
     with prints_aside(), Console(stderr=True).status("reading the log") as status:
         if (own := folder.lone_node()) and role_of(own.name) == "operator" and not hospital:
-            outcome = command.of_the_alliance(own, snapshot, out)
+            if is_test:
+                raise BadInputError(
+                    "The figures of the test split stay at the hospitals. Ask each to run "
+                    "`splitledger evaluate KIT --split test`."
+                )
+            outcome = command.of_the_alliance(own, snapshot, to)
         else:
+            scored: Split = "test" if is_test else "val"
             tell = status.update
-            work = command.of_hospitals(folder, hospital, snapshot, points, out, tell, once)
+            work = command.of_hospitals(folder, hospital, snapshot, points, to, tell, once, scored)
             outcome = asyncio.run(work)
     print(json.dumps(outcome.figures) if as_json else "\n".join(outcome.lines).strip())
 
@@ -202,6 +232,9 @@ def held_out(
     hospital: Annotated[
         str | None, typer.Option(help="In a run's folder or a job, the hospital to list.")
     ] = None,
+    split: Annotated[
+        Literal["val", "test"], typer.Option(help="The validation studies, or the test studies.")
+    ] = "val",
 ) -> None:
     """List a hospital's held-out studies and their patients as CSV. The list is patient data."""
     numerics.pin()
@@ -211,7 +244,7 @@ def held_out(
     if (place := folder_for(place)).is_dir():
         require_record(place)
     with prints_aside():
-        identities = held_out_in(place, hospital)
+        identities = held_out_in(place, hospital, split)
     write_rows(sys.stdout, [("file", "patient", "group"), *identities])
 
 
@@ -479,6 +512,7 @@ def _labelled(scans: str | None, labels: Path | None) -> Scans:
 def _test(
     model: "ExportedModel",
     scans: Scans,
+    cohort: "Cohort",
     by: Sequence[str],
     thresholds: Sequence[str],
     specificities: Sequence[float],
@@ -487,19 +521,20 @@ def _test(
 ) -> None:
     from rich.console import Console
 
-    from splitledger.results.evaluation import command, external, site, subgroups
+    from splitledger.results.evaluation import external, files, site, subgroups
 
     if scans.folder:
         _doubt_the_scale(model)
     asked = [*map(subgroups.Grouping.of, by)], external.thresholds_in(thresholds, model)
     with prints_aside(), Console(stderr=True).status("reading the scans") as status:
-        tested = external.evaluate(model, scans, *asked, specificities, status.update)
+        tested = external.evaluate(model, scans, *asked, specificities, status.update, cohort)
     for warning in filter(None, [model.untrained.warning(), *tested.warnings]):
         _say(f"Warning: {warning}")
     print(json.dumps(tested.as_json()) if as_json else "\n".join(tested.lines(model)))
     if out:
         rows = site.rows_of(model, tested.identities, tested.predictions, tested.labels)
-        command.write_predictions(path := out / f"{model.path.stem}-predictions.csv", list(rows))
+        path = out / f"{model.path.stem}-predictions.csv"
+        files.Out(out).write_tables({path: files.with_heading([*rows])})
         _say(f"The predictions, which are patient data, are in {path}.")
 
 

@@ -25,7 +25,7 @@ _FEW = 10  # when more studies than this have a problem, it seldom lies in the s
 def check_scans(job: Job, folder: RunFolder) -> None:
     """Fills the hospitals' caches too. The job may still be fixed, as the run has not begun."""
     problems, warnings, nowhere = [], [], list(job.data.findings)
-    inherited = inherited_sides(job)
+    inherited, idle_shares = inherited_sides(job), 0
     if job.data.npz and inherited:  # every hospital is scored on the one test split
         open_studies(job, job.hospitals[0], Past(inherited=joined(inherited.values())))
     for name in job.hospitals if job.data.findings else ():
@@ -41,8 +41,14 @@ def check_scans(job: Job, folder: RunFolder) -> None:
         else:
             warnings += [(name, words) for words in warnings_of(job, name, own)]
             nowhere = [finding for finding in nowhere if finding in own.names.unnamed]
+            idle_shares += own.has_idle_share
     if nowhere and not problems:
         raise BadInputError(f"At every hospital, {own.names.about(nowhere)}")
+    if idle_shares == len(job.hospitals):
+        raise BadInputError(
+            "`scans.held_out_share` would have no effect, because every hospital marks its "
+            "validation studies itself. Remove the key."
+        )
     for words in _once_each(warnings):
         log.warning("Warning: %s", words)
     if problems:

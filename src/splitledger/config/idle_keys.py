@@ -28,7 +28,7 @@ from splitledger.errors import BadInputError
 _PARTS = ("bottom", "trunk", "head")
 _OF_A_FOLDER = (
     *("labels", "file_column", "findings_column", "mask_column", "study_column"),
-    *("skip_missing_files", "window", "allow_other_window"),
+    *("skip_missing_files", "window", "allow_other_window", "repeated_rows"),
 )
 
 
@@ -181,7 +181,7 @@ def _of_the_scans(job: Job, traits: Traits) -> Iterator[_Idle]:
         whys["mask_column"] = "the network's task has no masks"
     if kind not in (None, "yes or no"):
         why = "the labels of the network's task are not yes or no"
-        whys |= dict.fromkeys(("uncertain", "blank"), why)
+        whys |= dict.fromkeys(("uncertain", "blank", "one_answer"), why)
     if job.network.views == 1:
         whys["study_column"] = "it joins the views of a study, and `network.views` is 1"
     if not job.network.one_model:

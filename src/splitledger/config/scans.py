@@ -18,6 +18,11 @@ from splitledger.config.names import plain
 
 PATHS = ("folder", "labels", "path", "cache")
 
+# `val` chooses the best epoch, and is what a job reports. Only `--split test` reads `test`.
+Split = Literal["train", "val", "test"]
+SPLITS: tuple[Split, ...] = "train", "val", "test"
+HELD_OUT_SHARE = 0.1
+
 Meaning = Literal["unknown", "absent", "present"]
 Choice = str | bool | int | float
 Window = tuple[float, float] | Literal["stretch", "own"] | None
@@ -29,7 +34,15 @@ class Scans(Section, frozen=True, kw_only=True):
     labels: str | None = None  # by default labels.csv in `folder`
     dataset: Annotated[str, Meta(pattern=r"^\w+(\.\w+)*:\w+$")] | None = None  # module:function
     path: str | None = None  # a folder to import `dataset` from, if it is not installed
-    held_out_share: Annotated[float, Meta(gt=0, lt=1)] = 0.1  # unless the studies say which
+    # The column that says train, val or test. By default, any column with those words.
+    split: str | None = None
+    # The share of the patients that is drawn for validation, unless some studies are marked so.
+    held_out_share: Annotated[float, Meta(gt=0, lt=1)] = HELD_OUT_SHARE
+    # The share that is drawn for `evaluate --split test`, where no study is marked val or test.
+    test_share: Annotated[float, Meta(gt=0, lt=1)] | None = None
+    # Whether a study whose row is repeated is trained on once in an epoch, or once for each row.
+    # Without this key, such a table is refused.
+    repeated_rows: Literal["once", "each"] | None = None
     cache: str | None = None  # for decoded scans
     # The headings of the table's columns, where they are not the usual ones.
     file_column: str | None = None
@@ -72,6 +85,12 @@ class Scans(Section, frozen=True, kw_only=True):
             raise ValueError("give either `folder` or `dataset`.")
         if self.dataset and self.only:
             raise ValueError("`only` chooses rows of a table. Let the `Dataset` choose its items.")
+        if self.dataset and self.split:
+            raise ValueError("`split` names a column. Return three `Dataset`s, one for each split.")
+        if self.test_share and self.test_share + self.held_out_share >= 1:
+            raise ValueError(
+                "`test_share` and `held_out_share` leave nothing to train. Lower them."
+            )
         check_window(self.window)
 
     def uncertain_of(self, finding: str) -> Meaning:
@@ -129,8 +148,10 @@ def scans_named(place: str, labels: Path | None, like: Scans | None = None) -> S
     if place.endswith(".toml") and not Path(place).is_dir():
         scans = read_toml(Path(place), _OnlyScans).scans.within(Path(place).parent)
         return replace(scans, labels=str(labels.resolve()) if labels else scans.labels)
-    like = replace(like or Scans(folder=place), cache=None)
+    like = replace(like or Scans(folder=place), cache=None, test_share=None)
     if re.fullmatch(r"\w+(\.\w+)*:\w+", place):
-        return replace(like, folder=None, only=None, dataset=place, path=str(Path.cwd()))
+        return replace(
+            like, folder=None, only=None, split=None, dataset=place, path=str(Path.cwd())
+        )
     given = replace(like, folder=place, labels=labels and str(labels), dataset=None)
     return given.within(Path.cwd())

@@ -10,6 +10,8 @@ import re
 import unicodedata
 from collections.abc import Collection, Iterable
 
+from splitledger.config.scans import Split
+
 _FIRST_BLANKS = ("", "na", "nan")
 # These are compared without their punctuation, which covers `#N/A`, `<NA>`, `n.a.` and `(null)`.
 _UNKNOWN, _NOT_REPORTED = {"unknown", "unk", "notknown"}, {"unreported", "notreported"}
@@ -29,9 +31,12 @@ _SIGN_OF_NO_VALUE = re.compile(r"[-\u2010-\u2015\u2212?._/ ]*|\\n|#.*[!?]|#\D*|e
 _TRUTHS = {"true": 1.0, "yes": 1.0, "y": 1.0, "t": 1.0, "positive": 1.0, "present": 1.0}
 _TRUTHS |= {"false": 0.0, "no": 0.0, "n": 0.0, "f": 0.0, "negative": 0.0, "absent": 0.0}
 _TRUTHS |= {"uncertain": -1.0, "equivocal": -1.0, "indeterminate": -1.0}
-_IS_HELD_OUT = dict.fromkeys(("train", "training"), False) | dict.fromkeys(
-    ("test", "testing", "validate", "validation", "valid", "val", "dev", "heldout", "holdout"), True
-)
+_WORDS_OF_SPLITS: dict[Split, tuple[str, ...]] = {
+    "train": ("train", "training"),
+    "val": ("validate", "validation", "valid", "val", "dev", "heldout", "holdout"),
+    "test": ("test", "testing"),
+}
+_SPLITS = {word: split for split, words in _WORDS_OF_SPLITS.items() for word in words}
 _DECIMAL_COMMA = re.compile(r"[-+]?\d*,\d+(e[-+]?\d+)?")
 _PLAIN_NUMBER = re.compile(r"([-+]?)(?=[.,]?\d)(\d*)(?:[.,](\d*))?")
 _THOUSANDS = re.compile(r"[-+]?[1-9]\d{0,2}[,.]\d{3}")
@@ -79,9 +84,14 @@ def truth(cell: str) -> float | None:
 
 
 @functools.lru_cache(1024)
+def split(cell: str) -> Split | None:
+    """Returns the split that a word such as `Validation` names, or None for another word."""
+    return _SPLITS.get(bare(cell))
+
+
 def side(cell: str) -> bool | None:
     """Returns whether a word such as `train` or `test` holds its study out, or None for another."""
-    return _IS_HELD_OUT.get(bare(cell))
+    return None if (named := split(cell)) is None else named != "train"
 
 
 class Match(enum.IntEnum):

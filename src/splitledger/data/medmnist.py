@@ -1,8 +1,9 @@
 """Real scans from a file in MedMNIST's layout.
 
 The training split is shuffled by the seed and dealt out by the job's `studies`. Every hospital is
-scored on the whole test split. Each picture is prepared just as the same picture in a file would
-be, since `predict` is given files.
+scored on the whole test split, unless those scores choose the best epoch. Then it is scored on the
+validation split. Each picture is prepared just as the same picture in a file would be, since
+`predict` is given files.
 """
 
 import functools
@@ -29,8 +30,13 @@ class Split(NamedTuple):
     labels: NDArray[Any]
 
 
-def open_studies(job: Job, name: str) -> Studies:
-    train, test = read_file(job)
+def open_studies(job: Job, name: str, is_for_the_test: bool = False) -> Studies:
+    train, test = read_file(job, is_for_the_test)
+    if is_for_the_test and job.training.keeps_best and not _chooses_by_validation(job):
+        raise BadInputError(
+            "An earlier release began this job, and chose its best epoch on the test split of "
+            "`data.npz`. Leave `--split` out."
+        )
     dealt = _dealt(job, name, train)
     size = functools.cache(functools.partial(_size_for, job, train, test))
     train, test = _by_finding(train, test)
@@ -71,6 +77,13 @@ def check_past(job: Job, name: str, past: Past) -> bytes:
             "it joined the run. Put `admitted` in its node file back as it was, with every "
             "hospital that was admitted before it."
         )
+    if _chooses_by_validation(job) and past.inherited.trained:
+        _require_unseen(job, past, *read_file(job, is_for_the_test=True))
+    _require_unseen(job, past, train, test)
+    return whole
+
+
+def _require_unseen(job: Job, past: Past, train: Split, test: Split) -> None:
     # Public sets have a few pictures in both splits, which is the same in every run on them.
     seen = _marks(_known_to(past.inherited, job, train, test))
     if seen and (seen := seen - _marks(train.images)):
@@ -79,7 +92,6 @@ def check_past(job: Job, name: str, past: Past) -> bytes:
             "pictures of `data.npz`, so the scores would be too good. Keep the earlier "
             "run's test split, or start from other weights."
         )
-    return whole
 
 
 def _known_to(earlier: Sides, job: Job, train: Split, test: Split) -> Iterator[NDArray[np.uint8]]:
@@ -131,9 +143,14 @@ def deal(job: Job, count: int) -> Indices:
     return draws.permutation(count, "deal", job.seed)
 
 
-def read_file(job: Job) -> tuple[Split, Split]:
+def _chooses_by_validation(job: Job) -> bool:
+    return job.training.keeps_best and job.versions.arithmetic >= 4
+
+
+def read_file(job: Job, is_for_the_test: bool = False) -> tuple[Split, Split]:
     """The training split and the one to score on, both checked."""
-    train, test = _read_split(job, "train"), _read_split(job, "test")
+    scored = "val" if _chooses_by_validation(job) and not is_for_the_test else "test"
+    train, test = _read_split(job, "train"), _read_split(job, scored)
     if train.labels.shape[1] != test.labels.shape[1]:
         raise _bad_file(job, "has splits that disagree on the number of findings")
     if (wanted := sum(job.planned.values())) > len(train.labels):
@@ -151,7 +168,8 @@ def _read_split(job: Job, split: str) -> Split:
     except OSError as error:
         raise _bad_file(job, f"cannot be read ({error.strerror})") from None
     except KeyError:
-        raise _bad_file(job, f"lacks `{split}_images` or `{split}_labels`") from None
+        why = ", on which the best epoch is chosen" if split == "val" else ""
+        raise _bad_file(job, f"lacks `{split}_images` or `{split}_labels`{why}") from None
     except (ValueError, TypeError, EOFError, zipfile.BadZipFile, zlib.error):
         raise _bad_file(job, "is not an npz file, or is damaged") from None
     if images.ndim != 3 or images.dtype != np.uint8 or not images.size:

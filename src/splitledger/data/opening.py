@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from splitledger.collector import few_full_collections
 from splitledger.config.folder import OPERATOR, STARTING_WEIGHTS, RunFolder
 from splitledger.config.job import Job
-from splitledger.config.scans import Scans, Window
+from splitledger.config.scans import Scans, Split, Window
 from splitledger.config.versions import SECOND
 from splitledger.data import medmnist, sides, synthetic
 from splitledger.data.sides import Past, Sides
@@ -43,6 +43,12 @@ def open_studies(job: Job, name: str, past: Past | None = None) -> Studies:
     if past:
         medmnist.check_past(job, name, past)
     return medmnist.open_studies(job, name)
+
+
+def open_test_of(job: Job, name: str) -> Studies:
+    """Returns synthetic studies or those of `data.npz`, holding out the test split."""
+    opened = medmnist.open_studies if job.data.npz else synthetic.open_studies
+    return opened(job, name, is_for_the_test=True)
 
 
 def counted(job: Job, name: str, studies: Studies) -> Job:
@@ -156,11 +162,12 @@ def open_unchanged(
     secret: bytes,
     kept: Path,
     trained: "Trained | None" = None,
-    is_for_scores: bool = False,
+    scored: Split | None = None,
 ) -> Studies:
     """For those who check a run, and cannot accept a correction.
 
-    `trained` comes from the checkpoint, which knows better than a lost or an old fingerprint.
+    `trained` comes from the checkpoint, which knows better than a lost or an old fingerprint. The
+    split that is to be `scored` takes the place of the held-out studies.
     """
     studies, fingerprint = open_held(as_trained(job, kept.parent), name, secret, kept)
     if fingerprint and trained:
@@ -173,7 +180,12 @@ def open_unchanged(
         raise BadInputError(fingerprint.listed(heading, fingerprint.changes))
     if fingerprint and trained and trained.digest != fingerprint.digest:
         fingerprint.require_as_trained(trained.saved, trained.stamps)
-    if fingerprint and is_for_scores and job.versions.arithmetic <= SECOND.arithmetic:
+    if scored == "test":
+        if not fingerprint:
+            return open_test_of(job, name)
+        fingerprint.own.turn_to_the_test()
+        return fingerprint.guarding(fingerprint.own.studies())
+    if fingerprint and scored and job.versions.arithmetic <= SECOND.arithmetic:
         fingerprint.own.read_held_out_anew()
         return fingerprint.guarding(fingerprint.own.studies())
     return studies

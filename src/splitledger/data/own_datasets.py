@@ -16,7 +16,7 @@ from unittest import mock
 
 import numpy as np
 
-from splitledger.config.scans import Scans
+from splitledger.config.scans import SPLITS, Scans, Split
 from splitledger.data import pictures
 from splitledger.data.decoders import raise_if_passing, why
 from splitledger.errors import BadInputError
@@ -28,15 +28,16 @@ _reading_an_item = threading.RLock()
 _after_import = weakref.WeakKeyDictionary[ModuleType, Callable[[], None]]()
 _working_folder: list[Path] = []  # of the `Dataset`'s code, if that has changed it
 Numbers = tuple[float, ...]  # a label: the number of a class, or a number for each finding
-_BySide = dict[bool | None, Any]  # each `Dataset`, by whether it is held out
+_BySide = dict[Split | None, Any]  # each `Dataset`, by its split
+_ITEMS: dict[Split | None, str] = {"val": "held-out item", "test": "test item"}
 
 
-def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool | None, Any]]:
-    """Each comes after what its items are called, and whether they are held out."""
+def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, Split | None, Any]]:
+    """Each comes after what its items are called, and their split."""
     try:
         make = functools.partial(_made, scans, hospital)
         found = [
-            ("held-out item" if side else "item", side, _AtHome(dataset, scans.path, make, side))
+            (_ITEMS.get(side, "item"), side, _AtHome(dataset, scans.path, make, side))
             for side, dataset in make().items()
         ]
         for _, _, dataset in found:
@@ -46,8 +47,8 @@ def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool |
         raise_if_passing(error)
         raise BadInputError(
             f"{origin}: {why(error)}. Install the module, or name its folder in `scans.path`. The "
-            "function must take the hospital's name, and return a `Dataset` with a length, or two: "
-            "one to train on and one to hold out."
+            "function must take the hospital's name, and return a `Dataset` with a length. Or it "
+            "returns one to train on, one for validation and, if you like, a third for the test."
         ) from error
 
 
@@ -62,9 +63,10 @@ def _made(scans: Scans, hospital: str) -> _BySide:
         code = imported(module, scans.path)
         _after_import.setdefault(code, _generators_now())()
         made = getattr(code, function)(hospital)
-    if isinstance(made, tuple) or _is_a_list_of_two(made):
-        training, held_out = made
-        return {False: training, True: held_out}
+    if isinstance(made, tuple) or _is_a_list_of_splits(made):
+        if len(made) not in (2, 3):
+            raise ValueError(f"it returns {len(made)} things")
+        return dict(zip(SPLITS, made, strict=False))
     return {None: made}
 
 
@@ -112,18 +114,18 @@ def _generators_now() -> Callable[[], None]:
     return restore
 
 
-def _is_a_list_of_two(made: Any) -> bool:
+def _is_a_list_of_splits(made: Any) -> bool:
     """As `random_split` returns. Any other list is a list of items."""
     from torch.utils.data import Dataset
 
-    return isinstance(made, list) and len(made) == 2 and isinstance(made[0], Dataset)
+    return isinstance(made, list) and len(made) in (2, 3) and isinstance(made[0], Dataset)
 
 
 class _AtHome:
     """A `Dataset`, which may import a module of its folder only as it reads an item."""
 
     def __init__(
-        self, dataset: Any, folder: str | None, make: Callable[[], _BySide], side: bool | None
+        self, dataset: Any, folder: str | None, make: Callable[[], _BySide], side: Split | None
     ) -> None:
         self._dataset, self._folder, self._make, self._side = dataset, folder, make, side
         self._threads = threading.local()

@@ -2,6 +2,8 @@
 
 The digest of each decoded scan is held from then on. If the cache fails, the scan is decoded again
 and must give the same digest. So nothing that happens to the files can change a batch.
+
+Studies that are marked `test` are the exception. Only `turn_to_the_test` reads them.
 """
 
 import contextlib
@@ -14,10 +16,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from splitledger.config.job import Job
-from splitledger.config.scans import Scans, line_for
-from splitledger.data import answers, channels, common_window, patients, sources, split
+from splitledger.config.scans import HELD_OUT_SHARE, Scans, line_for
+from splitledger.data import answers, channels, common_window, patients, repeats, sources, split
 from splitledger.data.cache import Cache, Known
 from splitledger.data.decoders import attempt, from_decoders, raise_if_passing, why
+from splitledger.data.marked_splits import MarkedSplits
 from splitledger.data.repeatable import require_repeatable
 from splitledger.data.sides import Past, Sides
 from splitledger.data.sources import Study
@@ -44,6 +47,9 @@ class OwnStudies:
     If the operator would see that failure (`is_watched`), no protected label can cause it.
     """
 
+    training: list[Study]
+    held_out: list[Study]  # for validation, until `turn_to_the_test`
+
     def __init__(
         self,
         job: Job,
@@ -67,36 +73,102 @@ class OwnStudies:
             scans = replace(scans, window=window)
             listing = sources.list_studies(scans, hospital, wanted)
         self._scans, self.window = scans, scans.window
-        self.origin, listed, problems, self.names, *_ = listing
+        self.origin, self.names = listing.origin, listing.names
         self._is_watched, self._doubts = is_watched, list[str]()
         try:
             require_understood(listing, scans)
         except BadInputError as error:
             self._refuse_unless_watched(error)
         self.known: dict[str, Known] = {}  # by the name of a study, or of one of its further views
-        views = [view for study in listed for view in study.views]
-        problems += self._decode_all(views, in_parallel=scans.folder is not None)
+        self._take(listing)
+        self._past = Past(own.keyed(secret), inherited.keyed(secret), secret)
+        self._divide(listing)
+        self._check_label_names()
+        for require in (repeats.require_decided, answers.require_both) if is_first else ():
+            try:
+                require(self.origin, self.training, wanted, scans)
+            except BadInputError as error:
+                self._refuse_unless_watched(error, "So it is trained on them as they are.")
+        self.training = repeats.as_trained(self.training, scans, wanted)
+
+    def _take(self, listing: sources.Listing) -> None:
+        """Decodes the listed studies, and refuses them unless each can be used."""
+        scans, wanted, self._listed = self._scans, self._wanted, listing.studies
+        views = [view for study in listing.studies for view in study.views]
+        new = [view for view in views if view.name not in self.known]
+        problems = [*listing.problems, *self._decode_all(new, in_parallel=scans.folder is not None)]
         if not problems and wanted.arithmetic >= 2 and wanted.shape[0] == channels.COLOURS:
             problems += channels.lacking({s.name: s.has_separate_channels() for s in views})
         if problems:
-            heading = f"{self.origin}: {len(problems):,} of {hospital}'s studies cannot be used."
-            raise BadInputError("\n  ".join([heading, *some_of(problems, scans)]))
-        self._listed, self._past = listed, Past(own.keyed(secret), inherited.keyed(secret), secret)
-        self._takes_nameless = scans.one_study_per_patient
+            heading = f"{len(problems):,} of {self._hospital}'s studies cannot be used."
+            raise BadInputError(
+                "\n  ".join([f"{self.origin}: {heading}", *some_of(problems, scans)])
+            )
         if wanted.arithmetic >= 2 and (nameless := self.patients_warning()):
             raise BadInputError(nameless)
-        self._relations = split.Relations(listed, self.known, wanted.arithmetic, self._past)
-        self._division = self._relations.divide(scans.held_out_share, self._past)
+
+    def _divide(self, listing: sources.Listing) -> None:
+        scans, arithmetic, past = self._scans, self._wanted.arithmetic, self._past
+        marks = {study.split for study in (*listing.studies, *listing.skipped)}
+        test_share = (scans.test_share or 0) if arithmetic >= 4 else 0
+        if test_share and marks & {"val", "test"}:
+            raise BadInputError(
+                f"{self.origin}: `scans.test_share` would have no effect, because {self._hospital} "
+                "marks its splits itself. Remove the key, and mark some studies `test`."
+            )
+        if arithmetic >= 4 and "val" not in marks:  # so some that are marked `train` are drawn
+            self._listed = [study._replace(split=None) for study in self._listed]
+        is_share_set = arithmetic >= 4 and scans.held_out_share != HELD_OUT_SHARE
+        self.has_idle_share = is_share_set and "val" in marks
+        self._relations = split.Relations(self._listed, self.known, arithmetic, past)
+        self._division = self._relations.divide(scans.held_out_share, past, test_share)
         self.training, self.held_out = self._division.training, self._division.held_out
         self._check_overlap(is_folder=scans.folder is not None)
-        self._check_unseen(self._past.inherited)
+        self._check_unseen(self._relations.seen(self.held_out, past.inherited))
+        self._parted = self._relations.parted_spellings(self.held_out, self.training)
+        if listing.skipped or listing.left_out:
+            self._parted += self._check_marks(listing).parted_spellings()
         self._check_sides()
-        self._check_label_names()
-        if is_first:
-            try:
-                answers.require_both(self.origin, self.training, wanted, scans)
-            except BadInputError as error:
-                self._refuse_unless_watched(error, "So it is trained on them as they are.")
+
+    def _check_marks(self, listing: sources.Listing) -> MarkedSplits:
+        marked = MarkedSplits(listing, self.known, self._wanted.arithmetic, self._past)
+        marked.require_apart()
+        self._check_unseen(marked.seen(self._past.inherited))
+        return marked
+
+    def turn_to_the_test(self) -> None:
+        """Reads the test studies, which then take the place of the held-out ones."""
+        if self._wanted.arithmetic < 4:
+            raise BadInputError(
+                "An earlier release began this job. It had no test split, and has scored any rows "
+                "marked `test` with the other held-out studies. Leave `--split` out."
+            )
+        if not (test := self._division.test or self._marked_for_the_test()):
+            raise BadInputError(
+                f"{self.origin}: {self._hospital} has no test study. Add new patients' studies and "
+                "mark them `test` in the column that `scans.split` names, or as a third `Dataset`. "
+                "For the next job, `scans.test_share` can draw some."
+            )
+        self.held_out = test
+
+    def _marked_for_the_test(self) -> list[Study]:
+        every = self._wanted._replace(skipped=())
+        listing = sources.list_studies(self._scans, self._hospital, every)
+        require_understood(listing, self._scans)
+        self._take(listing)
+        marked, own = self._check_marks(listing), self._past.own
+        self._relations = marked.relations
+        test = [study for study in listing.studies if study.split == "test"]
+        for record, use in (own, "was trained on"), (own.of_validation(), "was validated on"):
+            if seen := marked.relations.seen(test, record):
+                raise BadInputError(
+                    f"{self.origin}: {len(seen):,} test studies, such as {seen[0]}, have patients "
+                    f"or pictures that this job {use}. Put their rows back as they were, or remove "
+                    "them."
+                )
+        if words := repeats.warning(self.origin, test, self._scans):
+            log.warning("Warning: %s", words)
+        return test
 
     def studies(self) -> Studies:
         return Studies(
@@ -114,7 +186,7 @@ class OwnStudies:
 
         Such a job keeps the labels that it trained on, but need not be scored on misread ones.
         """
-        newest = self._wanted._replace(is_for_a_test=True)
+        newest = self._wanted._replace(is_for_a_test=True, needs_splits=False)
         try:
             listing = sources.list_studies(self._scans, self._hospital, newest)
             require_understood(listing, self._scans)
@@ -146,7 +218,7 @@ class OwnStudies:
 
     def require_untrained(self) -> None:
         """The hospital may have moved studies to the other side since it noted them."""
-        if seen := self._relations.seen(self._division, self._past.own):
+        if seen := self._relations.seen(self.held_out, self._past.own):
             raise BadInputError(
                 f"{self.origin}: {len(seen):,} studies that are now held out, such as {seen[0]}, "
                 f"have patients or pictures that {self._hospital} trains this job on. Put them "
@@ -155,6 +227,7 @@ class OwnStudies:
 
     def warnings(self) -> list[str]:
         usual = *self._doubts, self.patients_warning(), self.names_warning()
+        usual += (repeats.warning(self.origin, self.held_out + self._division.test, self._scans),)
         return [*filter(None, usual), *self._answer_warnings(), *self._division_warnings()]
 
     def _answer_warnings(self) -> Iterator[str]:
@@ -169,13 +242,18 @@ class OwnStudies:
             )
 
     def _division_warnings(self) -> Iterator[str]:
+        if self.has_idle_share:
+            yield (
+                f"{self.origin}: `scans.held_out_share` has no effect at {self._hospital}, which "
+                "marks its validation studies itself."
+            )
         if linked := self._relations.linking_most():
             yield (
                 f"{self.origin}: {linked[0]:,} of {self._hospital}'s studies are linked by their "
                 f"patients and by identical pictures, such as {linked[1].name}. They must all be "
                 "on one side, so fewer studies may be held out. Leave out any placeholder pictures."
             )
-        if parted := self._relations.parted_spellings(self._division):
+        if parted := self._parted:
             yield (
                 f"{self.origin}: {len(parted):,} of {self._hospital}'s held-out studies, such as "
                 f"{parted[0][0]}, have nearly the same patient ID as a study that is trained on, "
@@ -183,8 +261,9 @@ class OwnStudies:
                 "spell the IDs alike, and put the patient on one side."
             )
         if kept_in := self._division.kept_in:
+            keys = "`scans.held_out_share`" + " and `test_share`" * bool(self._scans.test_share)
             yield (
-                f"{self.origin}: `scans.held_out_share` would hold out {len(kept_in):,} more of "
+                f"{self.origin}: {keys} would hold out {len(kept_in):,} more of "
                 f"{self._hospital}'s studies, such as {kept_in[0].name}. They are trained on "
                 "instead, because the starting weights were trained on their patients or pictures."
             )
@@ -199,7 +278,7 @@ class OwnStudies:
         """Only a run with arithmetic 1 goes on in spite of this."""
         unlisted = (study for study in self._listed if not (study.patient or study.in_path))
         nameless = [study for study in unlisted if not self.known[study.name].patient]
-        if not nameless or self._takes_nameless:
+        if not nameless or self._scans.one_study_per_patient:
             return None
         which = f"{self._hospital}'s studies"
         if len(nameless) < len(self._listed):
@@ -293,10 +372,13 @@ class OwnStudies:
                 log.warning("read %d of %d scans", len(self.known), total)
 
     def _check_overlap(self, is_folder: bool) -> None:
-        if overlaps := list(self._relations.overlaps(self._division)):
+        pairs = self._relations.overlaps(self.held_out, self.training)
+        if overlaps := [
+            f"{a} is held out, and has the same {same} as {b}." for a, same, b in pairs
+        ]:
             fix = (
-                "Give all of a patient's studies, and all copies of a scan, the same `held_out`, "
-                f"or remove that column to have them divided by patient. {_OVERRULE}"
+                "Give all of a patient's studies, and all copies of a scan, the same `held_out` "
+                f"or split, or remove that column to have them divided by patient. {_OVERRULE}"
                 if is_folder
                 else "Put all of a patient's studies, and all copies of a scan, in the same "
                 "`Dataset`, or return one to be divided."
@@ -307,8 +389,8 @@ class OwnStudies:
             )
             raise BadInputError("\n  ".join([heading, *overlaps]))
 
-    def _check_unseen(self, inherited: Sides) -> None:
-        if seen := self._relations.seen(self._division, inherited):
+    def _check_unseen(self, seen: list[str]) -> None:
+        if seen:
             heading = (
                 f"{self.origin}: the starting weights were trained on the patients or pictures of "
                 f"{len(seen):,} of {self._hospital}'s held-out studies, so its score would be too "
@@ -320,7 +402,8 @@ class OwnStudies:
         if not self.training:
             fix = "List some studies that are not held out, and check that their files are there."
             if any(study.is_held_out is None for study in self._listed):
-                fix = f"Lower `scans.held_out_share` to leave a whole patient. {_OVERRULE}"
+                keys = "`scans.held_out_share`" + " or `test_share`" * bool(self._scans.test_share)
+                fix = f"Lower {keys} to leave a whole patient. {_OVERRULE}"
             raise BadInputError(f"{self.origin}: {self._hospital} has no study to train on. {fix}")
         if not self.held_out:
             fix = "Hold out some studies for scoring."

@@ -59,7 +59,9 @@ def _sample_in_a_fork(scans: Scans, hospital: str, wanted: Wanted) -> object:
 def _sample(scans: Scans, hospital: str, shape: tuple[int, ...], views: int) -> list[object]:
     found: list[object] = []
     with contextlib.redirect_stdout(io.StringIO()):  # the listing prints it all again
-        for _, _, dataset in own_datasets.datasets(scans, hospital, ""):
+        for _, split, dataset in own_datasets.datasets(scans, hospital, ""):
+            if split == "test":
+                continue
             found.append(count := len(dataset))
             for index in map(int, evenly(min(_ITEMS_COMPARED, count), count) if count else ()):
                 found.append(sources.digest_first_view(dataset[index], shape, views))

@@ -68,6 +68,10 @@ class Sides(msgspec.Struct, frozen=True):
         trained, held_out = frozenset(map(hide, self.trained)), frozenset(map(hide, self.held_out))
         return replace(self, trained=trained | {key}, held_out=held_out)
 
+    def of_validation(self) -> "Sides":
+        """Returns a record whose `trained` are the studies that this one has scored itself on."""
+        return Sides(self.held_out)
+
     def is_held_out(self, marks: Iterable[Mark]) -> bool | None:
         """Returns the side of the first of these marks that the record has, or None."""
         for mark in marks if self.trained or self.held_out else ():
@@ -91,6 +95,11 @@ def keyed(secret: bytes, mark: Mark) -> Mark:
     if kind := _GUESSABLE.get(mark[0]):
         return kind, private_digest(secret, b"mark" + mark[1])
     return mark
+
+
+def as_tested(mark: Mark) -> Mark:
+    """Returns a mark of a study that was drawn for the test, as it lies among the held-out ones."""
+    return f"tested {mark[0]}", mark[1]
 
 
 def own_path(credentials: Path) -> Path:

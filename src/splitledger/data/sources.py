@@ -8,14 +8,14 @@ import contextlib
 import functools
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from splitledger.config.scans import Scans
+from splitledger.config.scans import Scans, Split, line_for
 from splitledger.data import channels, dicom, identifiers, images, patients, pictures, variables
 from splitledger.data.decoders import Decode, decoded, raise_if_passing, why
 from splitledger.data.doubts import Doubts
@@ -33,7 +33,7 @@ from splitledger.protocol.steps import digest
 
 log = logging.getLogger(__name__)
 
-_IN_THE_CACHE = np.empty(0, np.float32)  # the labels of a study that has a mask
+_NO_LABELS = np.empty(0, np.float32)  # of a study that is not read, or whose mask is in the cache
 _WAY_OF_READING = {1: 6, 2: 7, 3: 9, 4: 10}  # by the arithmetic, so that no run takes another's
 _ITEMS_READ_TWICE = 8
 _FEW_FILES = 10  # if more are missing and none is there, the folder is at fault
@@ -51,7 +51,7 @@ _WHOSE_STUDY = (
 class Study(NamedTuple):
     name: str  # for the hospital's own people. It never leaves.
     labels: Floats
-    is_held_out: bool | None  # None leaves it to `held_out_share`
+    split: Split | None  # as the hospital has marked it. None leaves it to the draw.
     decode: Decode
     stamp: Callable[[], bytes] | None  # changes if the scan does, and is quicker than decoding
     patient: str = ""  # an ID, if the listing has one
@@ -65,6 +65,11 @@ class Study(NamedTuple):
     variables: tuple[float, ...] = ()  # as `variables.values_of` gives them
     as_listed: bytes | None = None  # the digest that decoding an item must give again
     bare_range: Decode = lambda: np.empty(0, np.float32)  # see `images.bare_range`
+    repeats: int = 0  # how many rows only repeat one of its own: see `repeats.py`
+
+    @property
+    def is_held_out(self) -> bool | None:
+        return None if self.split is None else self.split != "train"
 
     @property
     def views(self) -> tuple["Study", ...]:
@@ -84,6 +89,10 @@ class Listing(NamedTuple):
     unchosen_rows: int = 0  # which `scans.only` has left out
     doubts: Sequence[str] = ()  # the problems of a protected job's labels: see `doubts.py`
     doubtful_marks: Sequence[str] = ()  # in each column of `Wanted.by`: see `cells.doubtful_marks`
+    skipped: Sequence[
+        Study
+    ] = ()  # of `Wanted.skipped`. They have no labels, and cannot be decoded.
+    left_out: Sequence[Study] = ()  # likewise, the rows that are unchosen or missing, with a split
 
 
 def packed(
@@ -134,8 +143,9 @@ def list_folder(scans: Scans, wanted: Wanted) -> Listing:
             f"{folder.root}. Make `scans.folder` the folder at which those paths begin, and name "
             "the table in `scans.labels` if it lies elsewhere."
         )
+    kept, unread = [row for _, rows in files.values() for row in rows], list[Study]()
+    left_out = [*_left_out(table, folder, kept)]
     if arithmetic >= 3 and most > 1:
-        kept = [row for _, rows in files.values() for row in rows]
         _keep_cells_of_views_left_out(table, folder, kept, most)
     table.require_names_mean_presence([rows for _, rows in files.values()])
     by_study: dict[_Key, dict[str, Row]] = {}
@@ -154,9 +164,14 @@ def list_folder(scans: Scans, wanted: Wanted) -> Listing:
         table.doubts.study = f"line {lines[name]}, {name}"
         try:
             row = table.merged([*own.values()], "study")
+            if (split := table.split(row)) in wanted.skipped:
+                first, *further = (_unread(n, files[n][0], row, split, table) for n in own)
+                unread.append(first._replace(further=tuple(further)))
+                continue
             for name in own:
                 views.append(_study_in(name, files[name][0], row, table, folder, scans, wanted))
-            studies.append(views[0]._replace(further=tuple(views[1:most])))
+            repeats = max(table.repeats(files[each][1]) for each in own)
+            studies.append(views[0]._replace(further=tuple(views[1:most]), repeats=repeats))
         except ValueError as error:
             problems.append((lines[name], f"{name}: {error}"))
     if fuller := [min(own) for own in by_study.values() if len(own) > most]:
@@ -165,13 +180,44 @@ def list_folder(scans: Scans, wanted: Wanted) -> Listing:
             "first %d by name are used. To choose others, set `scans.only`.",
             *(table.path, len(fuller), fuller[0], most),
         )
+    again = sum(table.names_again(rows) for _, rows in files.values())
+    if again and scans.repeated_rows != "once":
+        log.warning(
+            "%s: %d rows name a finding that another row of their file names too. Their other "
+            "cells differ, so they count as further readings, and not as further studies. If that "
+            "is right, put `%s` under `[scans]`.",
+            *(table.path, again, line_for("repeated_rows", "once")),
+        )
     if skipped:
         log.info("%s: skipped %d rows, whose files are missing", table.path, skipped)
     by_line = [f"line {line}, {problem}" for line, problem in sorted(problems)]
     every = [*table.problems, *by_line]
     doubts = [*dict.fromkeys(table.doubts.noted)]
     marks = [*map(table.doubtful_marks, table.subgroup_columns)]
-    return Listing(str(table.path), studies, every, table.names, table.unchosen_rows, doubts, marks)
+    listing = Listing(str(table.path), studies, every, table.names, table.unchosen_rows, doubts)
+    return listing._replace(doubtful_marks=marks, skipped=unread, left_out=left_out)
+
+
+def _left_out(table: Table, folder: ScanFolder, kept: list[Row]) -> Iterator[Study]:
+    for row in table.rows_left_out(kept):
+        if split := table.splits.as_far_as_said(row, may_be_empty=False):
+            name, path = row[table.file_column], None
+            with contextlib.suppress(ValueError):  # which is no matter in a row that is not read
+                name, path = folder.find(name) or (name, None)
+            with contextlib.suppress(ValueError):
+                yield _unread(name, path, row, split, table)
+
+
+def _unread(name: str, path: Path | None, row: Row, split: Split | None, table: Table) -> Study:
+    study = Study(name, _NO_LABELS, split, _not_to_be_read, None, *table.patient(row, name))
+    if not path:
+        return study
+    read_patient = functools.partial(dicom.patient_id, path)
+    return study._replace(read_patient=read_patient, digest_file=lambda: _digest_file(path))
+
+
+def _not_to_be_read() -> Floats:
+    raise AssertionError("a study of a split that is skipped was decoded")
 
 
 class _Key(NamedTuple):
@@ -248,7 +294,7 @@ def _study_in(
     scans: Scans,
     wanted: Wanted,
 ) -> Study:
-    labels = _IN_THE_CACHE if wanted.has_masks else table.labels(row)
+    labels = _NO_LABELS if wanted.has_masks else table.labels(row)
     if not path:
         raise ValueError(
             f"no such file in {folder.root}. Put the file there, readable by this user, or remove "
@@ -272,7 +318,7 @@ def _study_in(
     return Study(
         name,
         labels,
-        wanted.is_for_a_test or table.is_held_out(row),
+        table.split(row),
         decode,
         functools.partial(_stamp, paths, asked, wanted.arithmetic),
         *table.patient(row, name),
@@ -318,7 +364,11 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
     identifiers.require_none(origin, wanted.findings, scans)
     names = Names(scans, wanted)
     studies, problems, doubts = [], [], Doubts(wanted.is_protected)
-    for kind, is_held_out, dataset in (made := datasets(scans, hospital, origin)):
+    made, unread = datasets(scans, hospital, origin), list[Study]()
+    for kind, split, dataset in (each for each in made if each[1] in wanted.skipped):
+        names_of_items = (f"{kind} {index}" for index in range(len(dataset)))
+        unread += (Study(name, _NO_LABELS, split, _not_to_be_read, None) for name in names_of_items)
+    for kind, split, dataset in (made := [each for each in made if each[1] not in wanted.skipped]):
         for index in range(len(dataset)):
             name = doubts.study = f"{kind} {index}"
             try:
@@ -327,12 +377,12 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
                 study, *further = _views_in(name, dataset, index, item, wanted)
                 patient = _patient_of(item, scans.patient_column, wanted.arithmetic_of_labels)
                 given = (np.asarray(field_of(item, key)).item() for key in wanted.by)
-                cells = tuple("" if each is None else str(each) for each in given)
+                cells = tuple("" if each is None or each != each else str(each) for each in given)
                 study = study._replace(labels=labels, is_by_place=is_by_place, subgroups=cells)
                 study = study._replace(
                     further=tuple(further), variables=_variables(item, wanted, doubts)
                 )
-                studies.append(study._replace(is_held_out=is_held_out, patient=patient))
+                studies.append(study._replace(split=split, patient=patient))
             except BadInputError as error:
                 problems.append(f"{name}: {error}")
             except Exception as error:
@@ -345,7 +395,7 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
         whole = (each for each in studies if each.labels.shape == (len(wanted.findings),))
         said = ((str(float(each.labels[place])), each.patient or each.name) for each in whole)
         identifiers.require_no_serial_numbers(origin, finding, said, scans)
-    return Listing(origin, studies, problems, names, doubts=doubts.noted)
+    return Listing(origin, studies, problems, names, doubts=doubts.noted, skipped=unread)
 
 
 def digest_first_view(item: Any, shape: Shape, views: int) -> bytes:
@@ -453,7 +503,7 @@ def _with_four_axes(item: Any, field: str, shape: Shape) -> Floats:
 def _labels_of(item: Any, wanted: Wanted, names: Names, doubts: Doubts) -> tuple[Floats, bool]:
     """Also whether they are known only by their places."""
     if wanted.has_masks:
-        return _IN_THE_CACHE, False
+        return _NO_LABELS, False
     if isinstance(item, Mapping) and all(finding in item for finding in wanted.findings):
         given, is_by_place = [float(item[finding]) for finding in wanted.findings], False
     elif isinstance(label := field_of(item, "label"), str):

@@ -1,4 +1,4 @@
-"""Divides a hospital's studies into those to train on and those to score on.
+"""Divides a hospital's studies into those to train on, those to score on, and any for a test.
 
 A model recognises a patient that it was trained on, so a score on that patient says little. Studies
 are therefore *related* if they have the same patient or the same pixels, or are both related to a
@@ -9,6 +9,9 @@ Otherwise each patient is drawn by a digest of the patient's own ID, so that no 
 others come or go. Three things overrule the draw. Within a run a study keeps its side, whatever is
 corrected. No study is held out that is related to one that trained the starting weights. And if
 something such as a placeholder picture links the patients of most studies, those are trained on.
+
+Validation takes the lowest lots and the test the highest, so neither share moves the other's
+patients. Studies that are marked `test` never come here: see `marked_splits.py`.
 """
 
 import functools
@@ -18,7 +21,7 @@ from typing import NamedTuple
 
 from splitledger.data import patients
 from splitledger.data.cache import Known
-from splitledger.data.sides import OF_PATIENTS, Mark, Past, Sides, keyed
+from splitledger.data.sides import OF_PATIENTS, Mark, Past, Sides, as_tested, keyed
 from splitledger.data.sources import Study
 from splitledger.protocol.steps import digest
 
@@ -34,6 +37,7 @@ class Division(NamedTuple):
     held_out: list[Study]
     kept_in: list[Study]  # drawn to be held out, but the starting weights know them
     left_out: list[Study]  # held out until they turned out to be related to one that is trained on
+    test: list[Study]  # drawn for it
 
 
 class Relations:
@@ -59,58 +63,68 @@ class Relations:
             self._link(_doubtful(drawn))
         self.groups = self._grouped(self._marks)  # in the order of each group's first study
 
-    def divide(self, share: float, past: Past) -> Division:
+    def divide(self, share: float, past: Past, test_share: float = 0) -> Division:
         lots = [1.0 if self._is_most(group) else self._lot(group) for group in self.groups]
         is_seen = [self._is_in(past.inherited, group) for group in self.groups]
         drawn = {number for number, lot in enumerate(lots) if lot < share}
         if len(lots) > 1 and not past.own.held_out:
             _fill_both_sides(drawn, lots, is_seen)
-        held_out, kept_in, left_out = set[str](), set[str](), set[str]()
+        for_test = {n for n, lot in enumerate(lots) if 1 - test_share <= lot < 1} - drawn
+        if test_share and not past.own.held_out:
+            _fill_the_test(for_test, drawn, lots, is_seen)
+        held_out, kept_in, left_out, test = (set[str]() for _ in range(4))
         for number, group in enumerate(self.groups):
             was = {each.name: past.own.is_held_out(self._own_marks(each)) for each in group}
+            unknown = (each for each in group if was[each.name] is None)
+            tested = {each.name for each in unknown if self._was_tested(each, past.own)}
             if group[0].is_held_out is not None:
                 held_out.update(each.name for each in group if each.is_held_out)
             elif False in was.values() or is_seen[number]:
-                left_out.update(name for name in was if was[name])
-                kept_in.update(was if is_seen[number] and number in drawn else ())
-            elif True in was.values() or number in drawn:
+                left_out.update(name for name in was if was[name] or name in tested)
+                is_drawn = number in drawn or number in for_test
+                kept_in.update(was if is_seen[number] and is_drawn else ())
+            elif True in was.values() or (number in drawn and not tested):
                 held_out.update(was)
-        training = self._ids.keys() - held_out - left_out
-        sides = training, held_out, kept_in - left_out, left_out
+            elif tested or number in for_test:
+                test.update(was)
+        training = self._ids.keys() - held_out - left_out - test
+        sides = training, held_out, kept_in - left_out, left_out, test
         return Division(*([each for each in self._studies if each.name in side] for side in sides))
 
-    def overlaps(self, division: Division) -> Iterator[str]:
-        """A line for each held-out study that has something in common with one that is trained."""
-        trained = {m: each.name for each in division.training[::-1] for m in self._marks[each.name]}
-        for study in division.held_out:
-            if mark := next((mark for mark in self._marks[study.name] if mark in trained), None):
-                same = _IN_WORDS.get(mark[0], "patient")
-                yield f"{study.name} is held out, and has the same {same} as {trained[mark]}."
+    def overlaps(self, some: list[Study], others: list[Study]) -> Iterator[tuple[str, str, str]]:
+        """Yields each of `some` that is like one of the others, what they share, and that other."""
+        owners = {mark: each.name for each in others[::-1] for mark in self._marks[each.name]}
+        for study in some:
+            if mark := next((mark for mark in self._marks[study.name] if mark in owners), None):
+                yield study.name, _IN_WORDS.get(mark[0], "patient"), owners[mark]
 
-    def parted_spellings(self, division: Division) -> list[tuple[str, str]]:
+    def parted_spellings(
+        self, held_out: list[Study], training: list[Study]
+    ) -> list[tuple[str, str]]:
         """Returns each held-out study with a trained one whose patient's ID is nearly the same."""
         if not self._alike:
             return []
         marks = {name: [("patient", ids[0][1])] if ids else [] for name, ids in self._ids.items()}
         for name, mark in self._alike:
             marks[name].append(mark)
-        trained = {mark: each.name for each in division.training for mark in marks[each.name]}
-        held_out = (each.name for each in division.held_out)
-        return [*{n: trained[m] for n in held_out for m in marks[n] if m in trained}.items()]
+        trained = {mark: each.name for each in training for mark in marks[each.name]}
+        names = (each.name for each in held_out)
+        return [*{n: trained[m] for n in names for m in marks[n] if m in trained}.items()]
 
-    def seen(self, division: Division, inherited: Sides) -> list[str]:
-        """The held-out studies that are related to one that trained the starting weights."""
-        held_out = {study.name for study in division.held_out}
-        groups = (group for group in self.groups if self._is_in(inherited, group))
-        return sorted(each.name for group in groups for each in group if each.name in held_out)
+    def seen(self, studies: list[Study], record: Sides) -> list[str]:
+        """Returns those of the studies that are related to one which the record has as trained."""
+        names = {study.name for study in studies}
+        groups = (group for group in self.groups if self._is_in(record, group))
+        return sorted(each.name for group in groups for each in group if each.name in names)
 
     def sides(self, division: Division) -> Sides:
         def marks(studies: list[Study]) -> frozenset[Mark]:
             names = (Sides.name_mark(study.name) for study in studies)
             return frozenset([*names, *(m for study in studies for m in self._marks[study.name])])
 
-        plain = Sides(marks(division.training), marks(division.held_out + division.left_out))
-        return plain.keyed(self._secret)
+        held_out = marks(division.held_out + division.left_out)
+        tested = (as_tested(mark) for study in division.test for mark in self._own_marks(study))
+        return Sides(marks(division.training), held_out.union(tested)).keyed(self._secret)
 
     def linking_most(self) -> tuple[int, Study] | None:
         """How many studies such a group has, and one whose picture is its commonest."""
@@ -135,6 +149,9 @@ class Relations:
         """Yields what a record knows this very study by: its picture, or else its name."""
         yield from self._content(study)
         yield self._keyed(Sides.name_mark(study.name))
+
+    def _was_tested(self, study: Study, own: Sides) -> bool:
+        return bool(own.is_held_out(map(as_tested, self._own_marks(study))))
 
     def _is_in(self, trained: Sides, group: list[Study]) -> bool:
         """A name may have been given to another scan, so it counts only as the last resort."""
@@ -238,6 +255,14 @@ def _fill_both_sides(drawn: set[int], lots: list[float], is_seen: list[bool]) ->
         drawn.add(min(unseen, key=lots.__getitem__))
     elif len(unseen) == len(drawn) == len(lots):
         drawn.remove(max(unseen, key=lots.__getitem__))
+
+
+def _fill_the_test(
+    for_test: set[int], drawn: set[int], lots: list[float], is_seen: list[bool]
+) -> None:
+    free = [n for n in range(len(lots)) if not is_seen[n] and n not in drawn and lots[n] < 1]
+    if free and for_test.isdisjoint(free):
+        for_test.add(max(free, key=lots.__getitem__))
 
 
 def _ids(study: Study, scan: Known, digest_of: Digest) -> list[Mark]:

@@ -29,13 +29,13 @@ _UNSEEN_SHARE = 0.15  # of findings that are in the report but leave no mark
 _LEAST_HELD_OUT_PREVALENCE = 0.04
 
 
-def open_studies(job: Job, name: str) -> Studies:
+def open_studies(job: Job, name: str, is_for_the_test: bool = False) -> Studies:
     site = _Site(job.seed, name)
     enriched = np.maximum(site.prevalence, np.float32(_LEAST_HELD_OUT_PREVALENCE))
     return Studies(
         findings=tuple(finding.name for finding in site.findings),
         training=functools.partial(site.read, "training", site.prevalence),
-        held_out=functools.partial(site.read, "held out", enriched),
+        held_out=functools.partial(site.read, "test" if is_for_the_test else "held out", enriched),
         held_out_count=job.data.held_out or _held_out_count(job),
     )
 

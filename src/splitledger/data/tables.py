@@ -7,7 +7,6 @@ several views, so are the files that have the same patient and the same study.
 """
 
 import functools
-import itertools
 import math
 import re
 from collections.abc import Callable
@@ -16,13 +15,14 @@ from typing import Literal
 
 import numpy as np
 
-from splitledger.config.scans import Scans, line_for
-from splitledger.data import cells, filters, identifiers, patients, variables
+from splitledger.config.scans import Scans, Split
+from splitledger.data import cells, filters, identifiers, patients, split_columns, variables
 from splitledger.data.doubts import Doubts
 from splitledger.data.headings import OF_CLASSES, USUAL, Headings
 from splitledger.data.names import MEANINGS, Names, says_no_finding
 from splitledger.data.presence import Mentions
 from splitledger.data.sheets import Row, Sheet
+from splitledger.data.split_columns import SplitColumns, is_marked
 from splitledger.data.spreadsheets import restored
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
@@ -30,9 +30,6 @@ from splitledger.learning.studies import Floats
 from splitledger.learning.tasks.classes import Classes
 
 YES_OR_NO = "1, 0, -1 for uncertain,"  # as a message lists them
-_HELD_OUT = "held_out", "held-out", "heldout"
-_ALSO_HELD_OUT = "holdout", "hold out", "is held out", "is holdout", "is test"
-_MOST_OTHER_WORDS = 3  # in a column of sides, such as `tune` and `exclude`. Notes have many more.
 _UNKNOWN = "not known"  # for a cell whose rows disagree, as an empty one may mean "absent"
 _PATIENT_FOLDER = re.compile(r"(?:^|/)(patient[_-]?\d+)/", re.IGNORECASE)  # as in CheXpert
 _DIGITS_OF_A_COUNT = 3
@@ -67,7 +64,7 @@ class Table:
         self._headings.column("file_column", self._cells)  # as only the rows can show a rival
         self.patient_column = self._headings.column("patient_column", self._cells)
         identifiers.require_none(self.path, findings, scans, self.file_column)
-        self.mask_column = self._names_column = self._split_column = ""
+        self.mask_column = self._names_column = ""
         self._own_columns = [self._sheet.find([finding]) for finding in findings]
         if task.label_kind == "mask":
             self.mask_column = self._headings.required(
@@ -96,9 +93,9 @@ class Table:
             fix = "Give each of the job's `network.variables` a column, which may be empty."
             raise self._sheet.lacks(f"`{name}`", fix)
         self._every = [row for _, row in every]
-        self._held_out_column = ""
-        if not wanted.is_for_a_test:  # which scores every row
-            self._find_sides()
+        self.splits = SplitColumns(self._sheet, scans, arithmetic)
+        if wanted.needs_splits:
+            self.splits.find(self._spare(), self._cells, self._every)
         if arithmetic >= 2:
             self._restore_text(self.file_column, self.patient_column, self.mask_column)
         self._number = functools.lru_cache(4096)(self._number_in)
@@ -121,29 +118,36 @@ class Table:
                     self.doubts.note(problem)
         return self.doubts.label(self._task, given, self._findings)
 
-    def is_held_out(self, row: Row) -> bool | None:
-        """Returns the study's side, or None if the table leaves that to `scans.held_out_share`."""
-        column, word = self._held_out_column, row[self._split_column] if self._split_column else ""
-        if (split := cells.side(word)) is None and self._split_column:
-            # Beside `held_out`, the column may number the folds of a cross-validation.
-            is_harmless = cells.is_blank(word, 2) or cells.number(word) is not None
-            if not column or (self._arithmetic >= 3 and not is_harmless):
-                others = [*self._scans.other_columns, self._split_column]
-                raise ValueError(
-                    f"`{self._split_column}` cannot be {word!r}. Write train, validate or test, or "
-                    "leave such rows out with `scans.only`. If that column means something else, "
-                    f"rename it, or set `{line_for('other_columns', others)}`."
-                )
-        if not column:
-            return split
-        if (is_held_out := self._is_marked(row[column])) is None:
-            raise ValueError(f"`{column}` cannot be {row[column]!r}. Write 1, 0 or nothing.")
-        if split and not is_held_out:
-            raise ValueError(
-                f"`{self._split_column}` says {row[self._split_column]!r}, but `{column}` would "
-                "have it trained on. Make the two columns agree, or remove one."
-            )
-        return is_held_out
+    def split(self, row: Row) -> Split | None:
+        """Returns the study's split, or None if the table leaves that to the draw."""
+        if self._wanted.is_for_a_test:
+            return self.splits.as_far_as_said(row, may_be_empty=True)
+        return self.splits.split(row)
+
+    def repeats(self, rows: list[Row]) -> int:
+        """Returns how many of a file's rows say nothing that an earlier one has not said.
+
+        Where rows name findings, as VinDr's do, two readers may well name the same one.
+        """
+        if len(rows) == 1 or self._arithmetic < 4:
+            return 0
+        columns = self._sheet.columns if self._names_column else self._label_columns()
+        return len(rows) - len({tuple(row[column] for column in columns) for row in rows})
+
+    def names_again(self, rows: list[Row]) -> int:
+        """Returns how many of a file's other rows name only what an earlier one has named."""
+        if len(rows) == 1 or self._arithmetic < 4 or not self._names_column:
+            return 0
+        return len(rows) - self.repeats(rows) - len({row[self._names_column] for row in rows})
+
+    def rows_left_out(self, kept: list[Row]) -> list[Row]:
+        """Returns the other rows, if they could show that a patient is in two splits."""
+        if self._arithmetic < 4 or not self.splits.headings:
+            return []
+        are_kept = set(map(id, kept))
+        others = [row for row in self._every if id(row) not in are_kept]
+        texts = [*filter(None, (self.file_column, self.patient_column))]
+        return [row | {column: restored(row[column]) for column in texts} for row in others]
 
     def patient(self, row: Row, name: str) -> tuple[str, str]:
         """Returns the IDs in the row's cell and in the path of its file. Either may be empty."""
@@ -194,8 +198,7 @@ class Table:
             **dict.fromkeys(self._variable_columns.values(), _number_or_word),
             self._study_column: patients.digest_of,
             self.patient_column: patients.digest_of,
-            self._held_out_column: self._is_marked,
-            self._split_column: cells.side,
+            **self.splits.meanings,
             self.mask_column: str,
         }
         merged = dict(rows[0])
@@ -232,24 +235,24 @@ class Table:
 
     def lend(self, own: list[Row], others: list[Row], drafts: list[Row]) -> None:
         """Gives a study the labels or the side that only a view which is left out has."""
-        labels, sides = self._label_columns(), self._side_columns()
+        labels, sides = self._label_columns(), self.splits.headings
         for column in (*labels, *self._variable_columns.values(), *self.subgroup_columns, *sides):
             said = (sure := self._said(others, column)) or self._said(drafts, column)
             if not said or self._said(own, column):
                 continue
             if column in sides:
-                own[0][column] = max(said, key=lambda c: (self._is_marked(c) is not False, c))
+                own[0][column] = max(said, key=lambda c: (is_marked(c) is not False, c))
             else:
                 own[0][column] = sure.pop() if len(sure) == 1 else _UNKNOWN
 
     def require_no_need(self, studies: list[list[Row]], strays: list[Row]) -> None:
         """Refuses an empty cell that would be misread if one of the `strays` were of its study."""
-        is_protected, sides = self.doubts.is_protected, self._side_columns()
+        is_protected, sides = self.doubts.is_protected, self.splits.headings
         is_misread = self._scans.blank != "unknown" and self._task.label_kind == "yes or no"
 
         def matters(cell: str, column: str) -> bool:
             if column in sides:
-                return self._is_marked(cell) is not False
+                return is_marked(cell) is not False
             # One protected label must decide nothing about the labels of other studies.
             is_absent = cells.truth(cell) == 0 or says_no_finding(cell)
             is_absent &= "present" not in map(self._scans.blank_of, self._findings)
@@ -273,9 +276,6 @@ class Table:
     def _label_columns(self) -> list[str]:
         return [*filter(None, [self._names_column] if self._names_column else self._own_columns)]
 
-    def _side_columns(self) -> list[str]:
-        return [*filter(None, (self._held_out_column, self._split_column))]
-
     def _said(self, rows: list[Row], column: str) -> set[str]:
         given = {row[column] for row in rows}
         return {cell for cell in given if self._has_a_value(cell, column) or self._is_unread(cell)}
@@ -289,9 +289,7 @@ class Table:
         are_classes = isinstance(self._task, Classes)
         if not (found := [c for c in self._spare() if mentions.plainly_says(c, self._arithmetic)]):
             mentions.require_some_left_out()
-        usual = {
-            *map(cells.bare, itertools.chain(_HELD_OUT, _ALSO_HELD_OUT, USUAL["study_column"]))
-        }
+        usual = {*map(cells.bare, (*split_columns.HEADINGS, *USUAL["study_column"]))}
         unknown = [each for each in self._spare() if is_new and each not in (*known, *found)]
         unknown = [each for each in unknown if cells.bare(each) not in usual]
         if found := found + [each for each in unknown if mentions.may_say(each, are_classes)]:
@@ -315,11 +313,6 @@ class Table:
 
     def _is_unread(self, cell: str) -> bool:
         return cells.is_unread(cell, self._scans.unread, self._arithmetic)
-
-    def _is_marked(self, cell: str) -> bool | None:
-        if (truth := cells.truth(cell)) in (0, 1):
-            return bool(truth)
-        return False if cells.is_blank(cell, 2) else cells.side(cell)
 
     def _compared(self, cell: str, column: str) -> str:
         try:
@@ -352,55 +345,9 @@ class Table:
     def _spare(self) -> list[str]:
         """Returns the columns that are not read for anything else."""
         read = [self.file_column, self.patient_column, self.mask_column, self._names_column]
-        read += self._held_out_column, self._split_column, *self._own_columns
+        read += *self.splits.headings, *self._own_columns
         unread = (column for column in self._sheet.columns if column and column not in read)
         return [column for column in unread if not self._headings.is_other(column)]
-
-    def _find_sides(self) -> None:
-        self._held_out_column = self._sheet.find(_HELD_OUT)
-        if self._arithmetic < 2:  # which passed the other columns over
-            return
-        if not self._held_out_column and self._sheet.find(_ALSO_HELD_OUT) in self._spare():
-            self._held_out_column = self._sheet.find(_ALSO_HELD_OUT)
-        usual = set(map(cells.bare, _HELD_OUT + _ALSO_HELD_OUT)) if self._arithmetic >= 3 else ()
-        for rival in [column for column in self._spare() if cells.bare(column) in usual]:
-            first = self._held_out_column = self._held_out_column or rival
-            if any(
-                self._is_marked(r[rival]) and not self._is_marked(r[first]) for r in self._cells
-            ):
-                raise BadInputError(
-                    f"{self.path}: `{rival}` holds out studies that `{first}` would have trained "
-                    "on. Make the two columns agree, or remove one."
-                )
-        self._split_column = self._column_of_sides()
-
-    def _column_of_sides(self) -> str:
-        """Returns the column `split`, or one of any name that says `train` and `test` as it does.
-
-        A column that says only `train` holds nothing out, and so leaves that to the share.
-        """
-        named, found, halves = self._sheet.find(["split"]), [], []
-        for column in self._spare():
-            sides, others = set[bool | None](), set[str]()
-            for _, row in self.rows:
-                sides.add(side := cells.side(row[column]))
-                if side is None and column != named and not cells.is_blank(row[column], 2):
-                    others.add(row[column])
-                    if len(others) > _MOST_OTHER_WORDS:
-                        break
-            else:
-                if sides >= {True, False} or (column == named and sides - {False}):
-                    found.append(column)
-                elif self._arithmetic >= 3 and len(sides) > 1 and (others or True in sides):
-                    halves.append(column)
-        if not found:  # `train_val` and `test`, for example. But `valid` may go with `invalid`.
-            found = [c for c in halves if all(cells.bare(r[c]) != "valid" for r in self._cells)]
-        if len(found) > 1 and named not in found:
-            raise BadInputError(
-                f"{self.path}: `{found[0]}` and `{found[1]}` both say which studies to hold out. "
-                "Rename the one that counts to `split`."
-            )
-        return named if named in found else next(iter(found), "")
 
     def _column_of_studies(self) -> str:
         """Returns that column, which a table does not need if its paths name the studies."""

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, NamedTuple
 import numpy as np
 
 from splitledger.config.job import Job
+from splitledger.config.scans import Split
 from splitledger.config.versions import NEWEST
 from splitledger.errors import BadInputError
 from splitledger.learning.packing import PLAIN, Packing
@@ -28,12 +29,18 @@ class Wanted(NamedTuple):
     by: Sequence[str] = ()  # the columns by which the studies form subgroups
     packing: Packing = PLAIN
     is_protected: bool = False  # so no label may decide whether the job fails: see `doubts.py`
+    needs_splits: bool = True  # which scans that are only to be predicted do not
+    skipped: tuple[Split | None, ...] = ()  # the splits whose labels and scans are not to be read
 
     def of(self, job: Job) -> "Wanted":
-        """Returns the same under that job's arithmetic and privacy."""
+        """Returns the same under that job's arithmetic and privacy. A job reads no test study."""
         arithmetic = job.versions.arithmetic
         is_protected = arithmetic >= 3 and job.privacy.label_epsilon is not None
-        return self._replace(arithmetic=arithmetic, is_protected=is_protected)
+        return self._replace(
+            arithmetic=arithmetic,
+            is_protected=is_protected,
+            skipped=("test",) if arithmetic >= 4 else (),
+        )
 
     @property
     def may_reveal_numbers(self) -> bool:

@@ -12,8 +12,9 @@ import numpy as np
 
 from splitledger.config.job import Job
 from splitledger.config.network import range_of
-from splitledger.config.scans import Scans
-from splitledger.data import answers, patients, sources, variables
+from splitledger.config.scans import SPLITS, Scans
+from splitledger.data import answers, patients, repeats, sources, variables
+from splitledger.data.marked_splits import MarkedSplits
 from splitledger.data.own_studies import require_understood, some_of
 from splitledger.data.tables import YES_OR_NO
 from splitledger.data.wanted import Wanted
@@ -38,7 +39,8 @@ def describe(job: Job, name: str, scans: Scans | None, are_numbers: bool) -> dic
         )
     scans, task = scans.of(name), _ANY_NUMBERS if are_numbers else Findings()
     wanted = _wanted(job, task)
-    origin, studies, problems, names, unchosen_rows, doubts, _ = sources.list_folder(scans, wanted)
+    listing = sources.list_folder(scans, wanted)
+    origin, studies, problems, names, unchosen_rows, doubts, *_ = listing
     names.check(origin)
     problems, by_patient = [*problems, *doubts], Counter[bytes | None]()
     for study in studies:
@@ -52,11 +54,17 @@ def describe(job: Job, name: str, scans: Scans | None, are_numbers: bool) -> dic
         hint = " If the findings are numbers, add `--numbers`." if may_be_numbers else ""
         heading = f"{origin}: {len(problems):,} of {name}'s studies cannot be used.{hint}"
         raise BadInputError("\n  ".join([heading, *some_of(problems, scans)]))
+    marks = Counter(study.split for study in (*studies, *listing.skipped))
+    if is_marked := wanted.arithmetic >= 4 and None not in marks and bool(marks):
+        MarkedSplits.of_undecoded(listing, wanted.arithmetic).require_apart()
+    repeated_rows = sum(study.repeats for study in studies)
     labels = np.array([study.labels for study in studies]).reshape(-1, len(wanted.findings))
     summed_up = _of_numbers if are_numbers else _of_answers
     return {
         "studies": len(studies),
         **({"unchosen_rows": unchosen_rows} if scans.only else {}),
+        **({"splits": {split: marks[split] for split in SPLITS}} if is_marked else {}),
+        **({"repeated_rows": repeated_rows} if repeated_rows else {}),
         "planned_studies": job.planned_of(name),
         "patients": len(by_patient.keys() - {None}),
         "studies_without_patient": by_patient[None],
@@ -81,6 +89,7 @@ def require_labels_understood(job: Job, name: str, scans: Scans | None) -> None:
             refusals.append(refusal)
         else:
             training = [study for study in listing.studies if not study.is_held_out]
+            repeats.require_decided(listing.origin, training, wanted, scans)
             answers.require_both(listing.origin, training, wanted, scans)
             return
     if refusals:
@@ -102,6 +111,11 @@ def lines(name: str, counts: dict[str, Any]) -> Iterator[str]:
     )
     if "unchosen_rows" in counts:
         yield f"`scans.only` leaves out {counts['unchosen_rows']:,} rows of the table."
+    if splits := counts.get("splits"):
+        marked = ", ".join(f"{count:,} {split}" for split, count in splits.items())
+        yield f"The table marks {marked}. The other counts leave the test studies out."
+    if "repeated_rows" in counts:
+        yield f"{counts['repeated_rows']:,} rows only repeat an earlier row of their file."
     rows = [[finding, *map(_spelt, own.values())] for finding, own in counts["findings"].items()]
     headings = map(str.capitalize, next(iter(counts["findings"].values())))
     yield from tables.aligned([["Finding", *headings], *rows])

@@ -4,7 +4,8 @@ from pathlib import Path
 
 from splitledger.audit.baseline import check_hospital
 from splitledger.config.folder import RunFolder
-from splitledger.data.opening import open_own, open_studies
+from splitledger.config.scans import Split
+from splitledger.data.opening import open_own, open_studies, open_test_of
 from splitledger.learning.network.approval import load_approved_job, require_approved
 from splitledger.learning.studies import Identity
 from splitledger.results.places import hospital_in
@@ -20,7 +21,7 @@ def folder_for(place: Path) -> Path:
     return place
 
 
-def held_out_in(place: Path, name: str | None) -> list[Identity]:
+def held_out_in(place: Path, name: str | None, split: Split = "val") -> list[Identity]:
     """Returns the held-out studies of a job file that has not run yet, a run's folder or a kit."""
     if place.is_file():
         job = load_approved_job(place)
@@ -32,6 +33,9 @@ def held_out_in(place: Path, name: str | None) -> list[Identity]:
         require_approved(job, config.policy)
         past = with_secret(past_at(RunFolder(place), config, job), Path(config.credentials))
     if not job.data.findings:
-        return open_studies(job, name, past).held_out_identities()
+        made = open_test_of(job, name) if split == "test" else open_studies(job, name, past)
+        return made.held_out_identities()
     (own := open_own(job, name, past, is_watched=place.is_dir())).require_untrained()
+    if split == "test":
+        own.turn_to_the_test()
     return own.identify(own.held_out)

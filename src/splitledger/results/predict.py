@@ -96,7 +96,7 @@ def _with_columns_of(own: Scans, scans: Scans, table: Path) -> Scans:
 def _listed(listing_of: Callable[[Wanted], sources.Listing], model: Model) -> NewScans:
     packing = model.network.packing
     wanted = Wanted((), Findings(), packing.view_shape(model.network.input_shape))._replace(
-        arithmetic=model.reading.version, is_for_a_test=True, packing=packing
+        arithmetic=model.reading.version, is_for_a_test=True, needs_splits=False, packing=packing
     )
     origin, studies, problems, *_ = listing_of(wanted)
     if not (studies or problems):

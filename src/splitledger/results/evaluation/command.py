@@ -3,10 +3,12 @@
 A hospital's kit gives that hospital's evaluation. If its policy allows, it puts the shareable part
 in the log, and is then told the others' in return. A run's folder gives every hospital's, and there
 the table is made of those that would share. An operator's kit gives only the table, from the log.
+
+The log has one evaluation for each hospital and snapshot, which is that of the validation studies.
+So the figures of the test split stay in the folder.
 """
 
 import contextlib
-import io
 import logging
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
@@ -22,8 +24,8 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
+from splitledger.config.scans import Split
 from splitledger.data.opening import findings_of
-from splitledger.data.spreadsheets import write_rows
 from splitledger.errors import BadInputError, FatalError, PendingError
 from splitledger.hospital import metrics
 from splitledger.hospital.gate import has_declined
@@ -33,12 +35,12 @@ from splitledger.learning.network.building import network_of
 from splitledger.protocol.entries import MOST_FINDINGS, Evaluation
 from splitledger.protocol.signatures import Signer
 from splitledger.results import places
-from splitledger.results.evaluation import alliance, page, site, tables
+from splitledger.results.evaluation import alliance, files, page, site, tables
+from splitledger.results.evaluation.files import Out
 from splitledger.results.model import open_model
 from splitledger.results.rechecking import rechecked
 from splitledger.results.trunks import OverTheWire, choose_in
-from splitledger.storage.files import read_line, with_checksum, write_durably
-from splitledger.whole_files import make_folder
+from splitledger.storage.files import read_line, with_checksum
 
 
 @dataclass
@@ -52,9 +54,10 @@ async def of_hospitals(
     name: str | None,
     number: int | None,
     specificities: Sequence[float],
-    out: Path,
+    out: Out,
     tell: Callable[[str], None],
     is_once: bool = False,
+    split: Split = "val",
 ) -> Outcome:
     from_disks = places.has_stopped(folder)
     log = read_facts(folder) if places.has_several_nodes(folder) else None
@@ -73,14 +76,23 @@ async def of_hospitals(
             if is_once and isinstance(model.trunk, OverTheWire) and model.trunk.may_change_best:
                 raise PendingError("The best epoch is not known yet.")
             is_silent = not log and has_declined(config)
+            if is_silent and split == "test":
+                raise BadInputError(
+                    "This hospital has declined the job, so it sends no study to the trunk. Ask "
+                    "the operator for the trunk, give that to `export --trunk`, and evaluate the "
+                    "exported model."
+                )
             if is_silent and model.chosen.snapshot.final and (noted := _as_scored(config)):
                 return noted
-            evaluated = await site.evaluate(await rechecked(model), specificities)
+            evaluated = await site.evaluate(await rechecked(model), specificities, split)
             sites.append(site.for_own_eyes(evaluated, specificities))
             own, others = await _share(evaluated, is_once)
             shared |= {config.name: own} if own else {}
     everyone = [*shared.values(), *([] if log else others)]
-    table = _table(model.job, model.findings, everyone, out)
+    table = _table(model.job, model.findings, everyone)
+    written: dict[Path, Iterable[Iterable[object]]] = {_of_all(out): table} if table else {}
+    written |= {_of_one(each, out): files.with_heading([*each.predictions()]) for each in sites}
+    out.write_tables(written)
     outcome = Outcome()
     for each in sites:
         tell(f"drawing {(name := each.model.config.name)}'s page")
@@ -106,16 +118,17 @@ def _as_scored(config: NodeConfig) -> Outcome | None:
     return Outcome({config.name: figures}, tables.aligned([["finding", metric], *rows]))
 
 
-def of_the_alliance(operator: NodeConfig, number: int | None, out: Path) -> Outcome:
+def of_the_alliance(operator: NodeConfig, number: int | None, out: Out) -> Outcome:
     with TrunkServers(operator) as servers:
         state = (log := servers.read_log(Findings())).state
     number, job = choose_in(log, number).number, operator.own_job()
     shared, findings = state.evaluations_of(number), findings_of(job, job.hospitals[0])
-    if not (table := _table(job, findings, shared, out)):
+    if not (table := _table(job, findings, shared)):
         raise FatalError(
             f"No hospital has shared an evaluation of snapshot {number}. To share, a hospital sets "
             "`share_evaluation = true` under `[policy]`, and runs `splitledger evaluate KIT`."
         )
+    out.write_tables({_of_all(out): table})
     network = network_of(job, len(findings))
     key, outline = network.task.metric.lower(), alliance.outline_of(network, findings)
     figures = {e.hospital: tables.as_json(alliance.named(e, key, outline)) for e in shared}
@@ -133,6 +146,8 @@ async def _share(
     own = alliance.shareable(name, model.chosen.number, results, policy.fewest_shared_patients)
     if not isinstance(model.trunk, OverTheWire):
         return own, []
+    if evaluated.split == "test":
+        return None, []
     if is_once:
         own = _first(own, Path(model.config.credentials), policy.fewest_shared_patients)
     return own, await model.trunk.share(Signer(model.secret, model.config.run).signed(own))
@@ -151,33 +166,36 @@ def _first(own: Evaluation, credentials: Path, fewest_patients: int) -> Evaluati
     return own
 
 
-def _table(
-    job: Job, findings: tuple[str, ...], shared: list[Evaluation], out: Path
-) -> tables.Table | None:
+def _table(job: Job, findings: tuple[str, ...], shared: list[Evaluation]) -> tables.Table | None:
     if not shared:
         return None
     network = network_of(job, len(findings))
     outline, task = alliance.outline_of(network, findings), network.task
-    table = tables.of_the_alliance(task, alliance.pooled(shared, task.metric.lower(), outline))
-    _write(out / "alliance.csv", _as_csv(table))
-    return table
+    return tables.of_the_alliance(task, alliance.pooled(shared, task.metric.lower(), outline))
 
 
-def _spoken(table: tables.Table, out: Path) -> list[str]:
+def _of_all(out: Out) -> Path:
+    return out.folder / "alliance.csv"
+
+
+def _of_one(evaluated: site.Evaluated, out: Out) -> Path:
+    return out.folder / f"{evaluated.model.config.name}.csv"
+
+
+def _spoken(table: tables.Table, out: Out) -> list[str]:
     heading = f"Across the alliance. {page.ALLIANCE_MEANS}"
-    return [heading, *tables.aligned(table), f"That table is also in {out / 'alliance.csv'}."]
+    return [heading, *tables.aligned(table), f"That table is also in {_of_all(out)}."]
 
 
-def _written(evaluated: site.Evaluated, table: tables.Table | None, out: Path) -> list[str]:
-    """Writes one hospital's files, and returns what to say of it."""
-    model, results, rows = evaluated.model, evaluated.results, list(evaluated.predictions())
+def _written(evaluated: site.Evaluated, table: tables.Table | None, out: Out) -> list[str]:
+    """Writes one hospital's page, and returns what to say of it."""
+    model, results, count = evaluated.model, evaluated.results, len(evaluated.identities)
     name, (number, snapshot) = model.config.name, model.chosen
-    predictions, its_page = out / f"{name}.csv", out / f"{name}.html"
-    write_predictions(predictions, rows)
-    _write(its_page, page.page(evaluated, table))
+    its_page = (predictions := _of_one(evaluated, out)).with_suffix(".html")
+    files.write(its_page, page.page(evaluated, table))
     return [
         f"{name}, snapshot {number}, after {snapshot.steps:,} steps: "
-        f"{len(rows):,} held-out studies of {evaluated.patients:,} patients.",
+        f"{count:,} {evaluated.studies_in_words} of {evaluated.patients:,} patients.",
         *(f"Warning: {words}" for words in page.warnings_of(evaluated)),
         *tables.aligned(tables.at_a_glance(model.network.task, results)),
         *([tables.THIN_MEANS] if any(map(tables.is_thin, results.values())) else []),
@@ -185,22 +203,3 @@ def _written(evaluated: site.Evaluated, table: tables.Table | None, out: Path) -
         f"{predictions}.",
         "",
     ]
-
-
-def write_predictions(path: Path, rows: list[dict[str, object]]) -> None:
-    _write(path, _as_csv([rows[0], *(row.values() for row in rows)]))
-
-
-def _as_csv(rows: Iterable[Iterable[object]]) -> str:
-    write_rows(text := io.StringIO(), rows)
-    return text.getvalue()
-
-
-def _write(path: Path, text: str) -> None:
-    try:
-        if not path.parent.is_dir():
-            make_folder(path.parent).chmod(0o700)
-        write_durably(path, text.encode())
-        path.chmod(0o600)
-    except OSError as error:
-        raise BadInputError(f"{path}: {error.strerror}. Give `--out` another folder.") from None

@@ -1,4 +1,4 @@
-"""Measures an exported model on all the studies of a labelled folder, on this machine alone.
+"""Measures an exported model on the studies of a labelled folder, on this machine alone.
 
 Nothing is trained, chosen or sent, so this is an external test of a fixed model.
 """
@@ -14,11 +14,12 @@ import numpy as np
 import torch
 from msgspec.structs import replace
 
-from splitledger.config.scans import Scans
+from splitledger.config.scans import Scans, Split
 from splitledger.config.versions import NEWEST
-from splitledger.data import sources, split
+from splitledger.data import repeats, sources, split
 from splitledger.data.cache import Known
 from splitledger.data.decoders import from_decoders
+from splitledger.data.marked_splits import MarkedSplits
 from splitledger.data.own_studies import identities_of, scan_and_digests, some_of
 from splitledger.data.sides import Past
 from splitledger.data.wanted import Wanted
@@ -31,6 +32,7 @@ from splitledger.learning.untrained import is_grey
 from splitledger.protocol.models import Measure
 from splitledger.results.about import ONLY_GREY
 from splitledger.results.evaluation import tables
+from splitledger.results.evaluation.cohort import Cohort
 from splitledger.results.evaluation.subgroups import Grouping
 from splitledger.results.exported import EXTERNAL, ExportedModel
 
@@ -80,6 +82,7 @@ def evaluate(
     thresholds: dict[str, float],
     specificities: Sequence[float],
     tell: Callable[[str], None],
+    cohort: Cohort = Cohort(),  # noqa: B008
 ) -> Tested:
     task, findings = model.network.task, model.findings
     columns = [grouping.column for grouping in groupings]
@@ -89,6 +92,7 @@ def evaluate(
     wanted = Wanted(findings, task, packing.view_shape(model.network.input_shape))._replace(
         arithmetic=model.reading.version, is_for_a_test=True, by=columns, packing=packing
     )
+    wanted = wanted._replace(skipped=cohort.skipped, needs_splits=not cohort.record)
     scans = replace(scans, window=scans.window or model.reading.window)
     try:
         listing = sources.list_studies(scans, EXTERNAL, wanted)
@@ -101,14 +105,18 @@ def evaluate(
             f"`folder` and that setting. {error}"
         ) from None
     studies, known = listing.studies, dict[str, Known]()
-    marks = listing.doubtful_marks or [","] * len(groupings)
-    members = {
-        grouping.column: grouping.members(
-            [study.subgroups[place] for study in studies], marks[place]
-        )
-        for place, grouping in enumerate(groupings)
-    }
+    marks: Sequence[Split | None] = [study.split for study in studies]
+    if not cohort.record:  # which can tell only once the scans are read
+        cohort.places(listing.origin, marks, [study.split for study in listing.skipped])
+    members = _members(groupings, listing, studies)  # as a mistake should cost no time
     predictions, labels = _scored(model, listing, scans, wanted, known, tell)
+    if cohort.record:
+        kept = cohort.places(listing.origin, marks := cohort.recorded(studies, known))
+        studies, marks = [studies[place] for place in kept], [marks[place] for place in kept]
+        predictions, labels = predictions[kept], labels[kept]
+        members = _members(groupings, listing, studies)
+    elif cohort.split not in ("train", "all") and any(marks):
+        MarkedSplits(listing, known, NEWEST.arithmetic, Past(), reads_files=True).require_apart()
     related = split.Relations(studies, known, NEWEST.arithmetic, Past())
     identities = identities_of(studies, related, known)
     groups, numbers = np.array([each.group for each in identities]), np.nan_to_num(predictions)
@@ -129,9 +137,25 @@ def evaluate(
         for column, own in members.items()
     }
     whole, warnings = results_of(np.arange(len(studies))), [*_warnings(listing, identities, scans)]
+    warnings += filter(None, [repeats.warning(listing.origin, studies, scans)])
+    if trained := marks.count("train"):
+        warnings.append(
+            f"{trained:,} of these studies are in the split `train`. If they trained this model, "
+            "the figures are too good."
+        )
     if isinstance(task, Findings) and np.isnan(labels).any():
         warnings.append(_about_unknown(dict(zip(findings, np.isnan(labels).sum(0), strict=True))))
     return Tested(identities, predictions, labels, whole, subgroups, warnings)
+
+
+def _members(
+    groupings: Sequence[Grouping], listing: sources.Listing, studies: list[sources.Study]
+) -> dict[str, dict[str, Indices]]:
+    marks = listing.doubtful_marks or [","] * len(groupings)
+    return {
+        grouping.column: grouping.members([each.subgroups[place] for each in studies], marks[place])
+        for place, grouping in enumerate(groupings)
+    }
 
 
 def _scored(

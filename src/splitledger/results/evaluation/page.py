@@ -50,10 +50,11 @@ def warnings_of(site: Evaluated) -> Iterator[str]:
     job, snapshot = site.model.job, site.model.chosen.snapshot
     if untrained := site.model.untrained.warning():
         yield untrained
-    if snapshot.is_best:
+    if snapshot.is_best and site.split != "test":
         yield (
             f"This is epoch {snapshot.epochs}, which was chosen for its score on the hospitals' "
-            "held-out studies. So the figures are slightly optimistic. Confirm them on new studies."
+            "held-out studies. So the figures are slightly optimistic. Confirm them on new "
+            "studies, as `--split test` does."
         )
     if not (job.data.findings or job.data.npz):
         yield "These studies are synthetic, so the figures say nothing about real patients."
@@ -68,7 +69,7 @@ def _body(site: Evaluated, alliance: tables.Table | None) -> Iterator[str]:
     model, results, (predictions, labels, _) = site.model, site.results, site.held_out
     task, (number, snapshot) = model.network.task, model.chosen
     yield _paragraph(
-        f"{_so_many(len(site.identities), 'held-out studies')} of "
+        f"{_so_many(len(site.identities), site.studies_in_words)} of "
         f"{_so_many(site.patients, 'patients')}. Network "
         f"{model.job.network.build}, snapshot {number} of run {model.config.run}, after "
         f"{snapshot.steps:,} steps. This page has exact counts: keep it in the hospital.",

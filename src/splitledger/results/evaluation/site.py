@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 
 from splitledger.audit.models import open_as_trained
+from splitledger.config.scans import Split
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead, HeldOut
@@ -23,7 +24,10 @@ from splitledger.results.model import TrainedModel
 
 @dataclass(frozen=True)
 class Evaluated:
+    """Has each study's predictions, labels and patient, in the same order for every model."""
+
     model: TrainedModel
+    split: Split
     identities: list[Identity]
     held_out: HeldOut
     results: dict[str, Result]  # by finding
@@ -31,6 +35,10 @@ class Evaluated:
     @property
     def patients(self) -> int:
         return len({each.group for each in self.identities})
+
+    @property
+    def studies_in_words(self) -> str:
+        return "test studies" if self.split == "test" else "held-out studies"
 
     def predictions(self) -> Iterator[dict[str, object]]:
         return rows_of(self.model, self.identities, *self.held_out[:2])
@@ -52,17 +60,19 @@ def rows_of(
         yield row
 
 
-async def evaluate(model: TrainedModel, specificities: Sequence[float]) -> Evaluated:
+async def evaluate(
+    model: TrainedModel, specificities: Sequence[float], split: Split = "val"
+) -> Evaluated:
     name, credentials = model.config.name, Credentials(Path(model.config.credentials))
     site = open_as_trained(
-        BottomAndHead, model.job, name, credentials, Path(model.config.state), is_for_scores=True
+        BottomAndHead, model.job, name, credentials, Path(model.config.state), scored=split
     )
     if not site.held_out_batches:
         raise BadInputError(
             f"{name} has no held-out studies. For the next run, set `scans.held_out_share`."
         )
     held_out = site.held_out([await _results(model, site, n) for n in range(site.held_out_batches)])
-    return _measured(model, site.held_out_identities(), held_out, specificities)
+    return _measured(model, split, site.held_out_identities(), held_out, specificities)
 
 
 def for_own_eyes(evaluated: Evaluated, specificities: Sequence[float]) -> Evaluated:
@@ -70,11 +80,12 @@ def for_own_eyes(evaluated: Evaluated, specificities: Sequence[float]) -> Evalua
     own = evaluated.model.for_own_eyes()
     if own.untrained.findings == evaluated.model.untrained.findings:
         return evaluated
-    return _measured(own, evaluated.identities, evaluated.held_out, specificities)
+    return _measured(own, evaluated.split, evaluated.identities, evaluated.held_out, specificities)
 
 
 def _measured(
     model: TrainedModel,
+    split: Split,
     identities: list[Identity],
     held_out: HeldOut,
     specificities: Sequence[float],
@@ -86,7 +97,7 @@ def _measured(
         return model.untrained.measured(figures)
 
     groups = np.array([each.group for each in identities])
-    return Evaluated(model, identities, held_out, estimate(task, measuring, groups))
+    return Evaluated(model, split, identities, held_out, estimate(task, measuring, groups))
 
 
 async def _results(model: TrainedModel, site: BottomAndHead, batch: int) -> bytes:
