@@ -2,12 +2,13 @@
 
 import json
 import subprocess
+import time
 from pathlib import Path
 from typing import Any
 
 from splitledger.config.folder import RunFolder
 from splitledger.console.web.store import Store
-from tests.clusters import SPLITLEDGER, splitledger, wait_until, write_job
+from tests.clusters import SPLITLEDGER, Run, splitledger, wait_until, write_job
 from tests.console.test_live import LIGHT, get, serving, values
 from tests.installation.served import OWN_NETWORK, Served
 
@@ -72,11 +73,15 @@ def test_the_console_follows_a_run_that_is_resumed(tmp_path: Path) -> None:
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as first:
         try:
             wait_until(lambda: folder.history(SITE).exists())
+            wait_until(lambda: folder.history(SITE).read_text().count('"saved"') > 20)
         finally:
             first.terminate()
+    stopped_at = time.time()
     with serving("console", folder.root, "--listen", "127.0.0.1:0") as (link, _):
         wait_until(lambda: "No trunk server answers" in said(link))
+        wait_until(lambda: shown(link)["time"] > stopped_at)
         before = shown(link)["saved"]
+        assert before == sum(step["outcome"] == "saved" for step in Run(folder).steps())
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as second:
             try:
                 wait_until(lambda: shown(link)["saved"] > before)

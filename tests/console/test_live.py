@@ -130,8 +130,17 @@ def test_a_run_serves_its_console_and_leaves_it_as_a_file(page: Page, tmp_path: 
             assert get(link, path, Host="rebound.example")[0] == 421
         assert folder.run_id() not in get(link, "", Authorization="")[1]
         assert (folder.console / "token").stat().st_mode & 0o77 == 0
-        process.communicate()
+        page.goto(link)
+        printed, _ = process.communicate()
         assert process.returncode == 0
+    with page.expect_event("requestfailed"):
+        page.evaluate("refresh()")
+    report = Run(folder).report
+    assert "The run is finished" in page.inner_text("#verdict.good, #verdict.bad")
+    assert f"{report['auroc']['mean']:.3f}" in page.inner_text("#figures")
+    assert "awaits" not in page.inner_text("#snapshots")
+    [speed] = re.findall(r"s: (\S+) steps/s\.", printed)
+    assert f"{speed}on average" in page.text_content("#figures")
     (folder.console / "seen.sqlite").write_bytes(b"damaged" * 1000)
     splitledger("console", folder.root, "--html", tmp_path / "again.html")
     last = [step for step in Run(folder).steps() if step["outcome"] == "saved"][-1]

@@ -196,7 +196,7 @@ def test_a_researcher_sees_the_network_the_epoch_and_only_shared_scores(
     run.write(*(NoScore("hospital-0", epoch, "withheld") for epoch in (1, 2)))
     assert not run.look().learning.losses
     page.goto(run.write_page(tmp_path / "page.html"))
-    for words in ("Epoch3of 10", "Time left38 s", "Disk free1.0 GiB"):
+    for words in ("Epoch3of 10", "Time left30 s", "Disk free1.0 GiB"):
         expect(page.locator("#figures")).to_contain_text(words)
     expect(page.locator("#network")).to_contain_text("the stand-in")
     expect(page.locator("#losses")).to_contain_text("never leave")

@@ -48,15 +48,16 @@ def run(
 
     outlive_the_terminal()
     logging.basicConfig(level=logging.INFO, handlers=[Printer()])
-    try:
-        losses = asyncio.run(_train(job_file, root, console))
-    except (KeyboardInterrupt, asyncio.CancelledError):
-        raise FatalError(
-            "Stopped, with no saved step lost. Run the same command to resume."
-        ) from None
-    folder = RunFolder(root)
-    print(*summary(report := write_report(folder)), sep="\n")
-    asyncio.run(write_page(folder, folder.page))
+    with contextlib.ExitStack() as until_reported:
+        try:
+            losses = asyncio.run(_train(job_file, root, console, until_reported))
+        except (KeyboardInterrupt, asyncio.CancelledError):
+            raise FatalError(
+                "Stopped, with no saved step lost. Run the same command to resume."
+            ) from None
+        folder = RunFolder(root)
+        print(*summary(report := write_report(folder)), sep="\n")
+        asyncio.run(write_page(folder, folder.page))
     print(f"The report is {folder.report}. To see it in a browser, open {folder.page}.")
     print(
         f"For each finding's metrics, confidence intervals and plots: splitledger evaluate {root}"
@@ -89,12 +90,14 @@ def drill(
     print(f"Wrote a job with {len(job.event)} faults. To run it: splitledger run {out} --dir DIR")
 
 
-async def _train(job_file: Path, root: Path, console: str | None) -> list[Exception]:
+async def _train(
+    job_file: Path, root: Path, console: str | None, until_reported: contextlib.ExitStack
+) -> list[Exception]:
     """Returns the errors of hospitals that have finished without a part of some snapshot."""
     from splitledger.cluster.launcher import launch
     from splitledger.console.terminal.progress import show_progress
     from splitledger.console.web.following import Following
-    from splitledger.console.web.server import serve
+    from splitledger.console.web.server import served_beside
     from splitledger.console.web.watch import keep_watch
     from splitledger.learning.network.approval import load_approved_job
     from splitledger.process import in_background
@@ -120,8 +123,9 @@ async def _train(job_file: Path, root: Path, console: str | None) -> list[Except
             elif verb == "Starting":
                 _advise(cluster.job, root)
             following = Following(cluster.folder)
-            serving = [serve(following, console)] if console else []
-            await race(cluster.finish(), show_progress(cluster), keep_watch(following), *serving)
+            if console:
+                until_reported.enter_context(served_beside(following, console))
+            await race(cluster.finish(), show_progress(cluster), keep_watch(following))
         return [node.loss for node in cluster.nodes.values() if node.loss]
 
 

@@ -59,6 +59,7 @@ TOO_SLOW_LATER_S = 3600.0  # or after this, if they have been quick enough befor
 FOLLOW_APART_S = 0.005  # however fast a server answers, it is asked for news no more often
 NO_NEWS_S = 1.0  # a hospital is told that nothing has happened after this long
 HERE_S = 1.5  # and counts as being at that server for this long
+SEEN_S = 3.0  # or this long for the console, so that no call falls between two of its looks
 AVOID_S = 3.0  # it avoids a server that has failed it until the others have noticed too
 SLOW_PATH_S = 60.0  # and one whose path was slow, for this long
 FEWER_LANES_S = 600.0  # after it could not open a lane, as a proxy may limit its connections

@@ -87,7 +87,7 @@ class Routes:
             except (OSError, OverflowError) as error:
                 how = "refuses" if isinstance(error, ConnectionRefusedError) else "does not answer"
                 if how == "refuses" and ipaddress.ip_address(number).is_loopback:
-                    raise LinkError(f"{where} refuses, as nothing listens there yet") from None
+                    raise LinkError(f"{where} refuses, as nothing listens there") from None
                 raise LinkError(
                     f"{where} {how}. If it is running, open port {port} towards it in the firewall"
                     + ("" if self._proxy else ", or set `proxy` in the node file")

@@ -15,11 +15,11 @@ from rich.text import Text
 
 from splitledger.cluster.launcher import Cluster
 from splitledger.concurrency import now_s
+from splitledger.console.pace import Pace, outlook
 from splitledger.console.terminal.status import describe_steps, describe_waits, some_of
 
 _REFRESH_S = 0.5
 _PLAIN_EVERY_S = 5.0
-_RATE_OVER_S = 20.0
 _MOST_WAITS = 6
 
 
@@ -51,8 +51,10 @@ async def show_progress(cluster: Cluster) -> None:
     console, meter = Console(), _Meter(cluster)
     if not console.is_terminal:
         while True:
-            await asyncio.sleep(_PLAIN_EVERY_S)
-            print(meter.headline(), *_holdups(cluster), sep="\n  ", flush=True)
+            for _ in range(round(_PLAIN_EVERY_S / _REFRESH_S)):  # as each is a reading of the pace
+                await asyncio.sleep(_REFRESH_S)
+                headline = meter.headline()
+            print(headline, *_holdups(cluster), sep="\n  ", flush=True)
     with Live(console=console, auto_refresh=False, transient=True) as live:
         while True:
             status = cluster.progress.newest
@@ -64,28 +66,30 @@ async def show_progress(cluster: Cluster) -> None:
 
 
 class _Meter:
-    """Measures the recent rate of steps, and from that the time that is left."""
+    """Measures each hospital's pace, and from those the time that is left."""
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
-        self._readings: collections.deque[tuple[float, int]] = collections.deque()
+        self._pace, self._paces = Pace(), collections.defaultdict[str, Pace](Pace)
 
     def headline(self) -> str:
-        status, readings = self._cluster.progress.newest, self._readings
-        if status is None:
+        if (status := self._cluster.progress.newest) is None:
             return "starting the nodes"
-        readings.append((now_s(), status.saved))
-        while len(readings) > 2 and readings[0][0] < now_s() - _RATE_OVER_S:
-            readings.popleft()
-        since_s, saved_then = readings[0]
         if not status.steps_left:
             awaited = list(self._cluster.awaited()) or ["the drill"]
             return f"{describe_steps(status)}; nodes yet to finish: {some_of(awaited)}"
-        if status.saved <= saved_then:
+        self._pace.note(status.saved, now_s(), status.paused)
+        needs_s = {}
+        for name, saved in status.saved_by_hospital.items():
+            if name not in status.retired:
+                self._paces[name].note(saved, now_s(), status.paused)
+                needs_s[name] = self._paces[name].time_for_s(status.steps_by_hospital[name] - saved)
+        if status.paused or (rate := self._pace.steps_per_s) is None:
             return describe_steps(status)
-        rate = (status.saved - saved_then) / (now_s() - since_s)
-        left = datetime.timedelta(seconds=round(status.steps_left / rate))
-        return f"{describe_steps(status)}; {rate:.1f} steps/s, {left} left"
+        words, (left_s, behind) = f"{describe_steps(status)}; {rate:.1f} steps/s", outlook(needs_s)
+        if left_s is not None:
+            words += f", {datetime.timedelta(seconds=round(left_s))} left"
+        return f"{words} at the pace of {some_of(behind)}" if behind else words
 
 
 def _holdups(cluster: Cluster) -> list[str]:

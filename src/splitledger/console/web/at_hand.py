@@ -1,4 +1,4 @@
-"""What only the folder of a `run` shows: the hospitals' own losses and scores, and its size.
+"""What only the folder of a `run` shows: the hospitals' losses and scores, its speed and size.
 
 Whoever can read that folder has every hospital's records anyway. On separate machines none of this
 reaches the console, which then has only the scores that hospitals share.
@@ -11,6 +11,8 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
+import msgspec
+
 from splitledger.config.folder import RunFolder
 from splitledger.console.web.overview import Overview, by_epoch
 from splitledger.hospital.metrics import Note, metrics_path, notes_in
@@ -18,6 +20,10 @@ from splitledger.hospital.metrics import Note, metrics_path, notes_in
 _CURVE_POINTS = 100  # over the steps that the job has planned
 _FEWEST_STEPS_A_POINT = 8  # as one batch's loss is mostly noise
 _MEASURE_EVERY_S = 30.0
+
+
+class _Report(msgspec.Struct):
+    steps_per_s: float
 
 
 class AtHand:
@@ -41,10 +47,17 @@ class AtHand:
             or overview.phase == "finished"
         ):
             self._size_bytes, self._measured_at = self._size(), overview.time
+        overview.mean_steps_per_s = self._reported_speed()
         learning = overview.learning
         learning.is_at_hand, overview.folder_bytes = True, self._size_bytes
         learning.losses = sorted((at / n, loss / n) for n, at, loss in self._losses.values())
         learning.scores = by_epoch(self._scores, [each.name for each in overview.hospitals])
+
+    def _reported_speed(self) -> float | None:
+        """The report's is from the hospitals' own histories, and is the one that `run` prints."""
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            return msgspec.json.decode(self._folder.report.read_bytes(), type=_Report).steps_per_s
+        return None
 
     def _new_notes(self, hospital: str) -> Iterator[Note]:
         with (

@@ -10,6 +10,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from splitledger.console.pace import Pace
 from splitledger.protocol.entries import (
     Admitted,
     Closed,
@@ -36,12 +37,13 @@ from splitledger.protocol.steps import Reason
 MOST_EVENTS = 500
 MOST_SAMPLES = 400
 LATEST_REFUSALS = 50
-RECENT_SAMPLES = 10
 RECENT_OUTCOMES = 20  # of each hospital
 LATEST_EPOCHS = 200
 _UNWATCHED_S = 7.0  # between two readings of the log, which is over three looks
+ATTENTIVE_S = 15.0  # facts that may be older than this when they are read get no time
 
 Lane = Literal["run", "drill", "ledger", "trunk", "hospital"]
+Launcher = Literal["running", "stopped"] | None  # None unless the folder is that of a `run`
 
 
 class Look(NamedTuple):
@@ -53,6 +55,7 @@ class Look(NamedTuple):
     serving: Mapping[str, bool] = {}  # whether each server's `serve` answers, if there is a queue
     has_ended: bool = False  # the queue says that the job is over, whatever its log says
     machines: Machines | None = None  # of the alliance's present servers, between jobs
+    launcher: Launcher = None
 
 
 class Decided(NamedTuple):
@@ -99,6 +102,7 @@ class Activity(msgspec.Struct):
     refused: int = 0
     reason: Reason | None = None  # of the last refusal, if no step has been saved since
     lately: list[Reason | None] = []  # its last outcomes, with None for a saved step
+    pace: Pace = msgspec.field(default_factory=Pace)
 
     def is_on_time(self, time: float, guessed_gap_s: float = math.inf) -> bool:
         usual_s = max(self.gaps_s, default=guessed_gap_s)
@@ -121,10 +125,12 @@ class Chronicle(msgspec.Struct):
     leader: str | None = None
     samples: list[Sample] = []  # of the whole run, evenly thinned
     sample_s: float = 1.0
-    recent: list[Sample] = []
+    pace: Pace = msgspec.field(default_factory=Pace)  # of all hospitals together
     scores: dict[int, dict[str, float]] = {}  # those that were shared, by epoch
     unwatched: list[tuple[float, float]] = []
-    excused_at: float = 0.0  # the last look at which nobody's steps could be saved
+    excused_at: float = 0.0  # the last look at which nobody's steps could be saved, or be seen
+    few_since: float | None = None  # too few servers or members have answered since then
+    has_heard: bool = False  # from any server, since this watch began
     stands_still: bool = False  # every hospital's next step is overdue, by its own pace
 
     def activity(self, hospital: str) -> Activity:
@@ -205,7 +211,31 @@ class Chronicle(msgspec.Struct):
                 self.note(self.troubles.pop(node))
         self.troubles = troubles | self.troubles
 
+    def begin_watch(self, time: float) -> None:
+        """Nothing is known of the time since the last watch, but which steps were saved in it."""
+        self.has_heard = False
+        if self.read_at and not self.date(time):
+            self.note_troubles({}, self.read_at)
+            for name, batches in self.state.batches_by_hospital().items():
+                if self.state.paused or not batches.left:
+                    self.activity(name).seen_at = None
+
+    def date(self, now: float) -> float | None:
+        """The time to give new facts: none, if they may have happened long before this look."""
+        return now if self.read_at and now - self.read_at < ATTENTIVE_S else None
+
+    def is_out_of_date(self, time: float) -> bool:
+        return self.read_at is None or time - self.read_at > _UNWATCHED_S
+
+    def note_paces(self, time: float, is_held: bool) -> None:
+        """A hospital that has finished keeps the pace that it had."""
+        is_held |= time - (self.pace.read_s or time) > ATTENTIVE_S
+        self.pace.note(self.state.saved, time, is_held)
+        for name, batches in self.state.batches_by_hospital().items():
+            self.activity(name).pace.note(batches.saved, time, is_held or not batches.left)
+
     def note_look(self, look: Look) -> None:
+        self.has_heard |= bool(look.vitals)
         for name, vitals in look.vitals.items():
             self.peaks_bytes[name] = max(vitals.peak_held_bytes, self.peaks_bytes.get(name, 0))
         around = look.surroundings
@@ -226,8 +256,7 @@ class Chronicle(msgspec.Struct):
         if leaders := [member for member, raft_role in raft_roles.items() if raft_role == "leader"]:
             self._note_leader(min(leaders), look.time)
 
-    def excuse_hospitals(self, time: float) -> None:
-        self.excused_at = time
+    def forget_outcomes(self) -> None:
         for activity in self.sites.values():
             activity.lately = []
 
@@ -239,14 +268,14 @@ class Chronicle(msgspec.Struct):
 
     def note_all_read(self, time: float) -> None:
         """It has all of the log that is final, so its counts are a sample for the chart."""
-        if self.read_at and time - self.read_at > _UNWATCHED_S and not self.state.finished:
+        has_last_step = self.samples and self.samples[-1].saved == self.state.saved
+        is_over = self.state.finished and has_last_step
+        if self.read_at and self.is_out_of_date(time) and not is_over:
             self.unwatched = [*self.unwatched, (self.read_at, time)][-MOST_EVENTS:]
         self.read_at = time
-        is_over = self.state.finished and self.recent and self.recent[-1].saved == self.state.saved
         if is_over or not self.state.saved:
             return
         sample = Sample(time, self.state.saved, self.state.refused)
-        self.recent = [*self.recent, sample][-RECENT_SAMPLES:]
         if not self.samples or time - self.samples[-1].time >= self.sample_s:
             self.samples.append(sample)
         if len(self.samples) > MOST_SAMPLES:

@@ -1,6 +1,7 @@
 """An overview as Prometheus reads it. deploy/alerts.yml has rules for these."""
 
-from splitledger.console.web.overview import UNHEALTHY, Overview
+from splitledger.console.web.health import UNHEALTHY
+from splitledger.console.web.overview import Overview
 from splitledger.monitoring.metrics import Metrics
 
 

@@ -3,7 +3,8 @@
 from collections.abc import Iterator
 
 from splitledger.console.terminal.status import some_of
-from splitledger.console.web.overview import UNHEALTHY, Notice, Overview
+from splitledger.console.web.health import UNHEALTHY
+from splitledger.console.web.overview import Notice, Overview
 from splitledger.protocol.stragglers import SYMPTOMS
 from splitledger.storage.room import LEAST_FREE_BYTES
 
@@ -23,15 +24,8 @@ def notices(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
         return
     has_begun = overview.phase != "starting"
     answers = [server.vitals for server in overview.servers if server.vitals]
-    if not answers and any(server.answers for server in overview.servers):
-        yield Notice(False, "The trunk servers are opening this job", "See `splitledger jobs DIR`.")
-        yield from _silent_servers(overview, has_begun=False)
-        yield from _ledger(overview)
-        return
     if not answers:
-        fix = f"The console needs {obstacle}." if obstacle else "Are they running?"
-        have_run = has_begun or any(server.answers is False for server in overview.servers)
-        yield Notice(have_run, "No trunk server answers", fix)
+        yield from _no_answer(overview, obstacle)
         return
     if not any(vitals.ready for vitals in answers):
         waits = sorted({vitals.waiting for vitals in answers if vitals.waiting})[:3]
@@ -42,7 +36,8 @@ def notices(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
         yield from _silent_servers(overview, has_begun)
         yield from _ledger(overview)
         return
-    yield from _hospitals(overview)
+    if not (overview.lacks_servers or overview.lacks_members):
+        yield from _hospitals(overview)
     yield from _servers(overview, has_begun)
     yield from _ledger(overview)
     for name, cause in sorted(overview.slow.items()):
@@ -53,12 +48,35 @@ def notices(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
         yield Notice(False, "The run is paused", f"To continue, run `splitledger resume {folder}`.")
     for snapshot in overview.snapshots:
         if snapshot.final and snapshot.awaited:
-            words = f"The final snapshot awaits {some_of(snapshot.awaited)}"
-            yield Notice(
-                False,
-                words,
-                f"If a site will never return, run `splitledger retire {folder} SITE`.",
+            fix = (
+                "Each hospital settles its model, and files its part. If that seems too slow, ask "
+                "the site what its `waiting` file says."
             )
+            if any(each.health == "absent" for each in overview.hospitals):
+                fix = (
+                    "If a site is out of touch and will never return, run `splitledger retire "
+                    f"{folder} SITE`."
+                )
+            yield Notice(False, f"The final snapshot awaits {some_of(snapshot.awaited)}", fix)
+
+
+def _no_answer(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
+    """What a server's `serve` has said is some seconds old, so it may have been killed since."""
+    words = "No trunk server answers"
+    if overview.launcher == "stopped":
+        yield Notice(True, words, "The run has stopped. To resume it, repeat `splitledger run`.")
+    elif overview.launcher and not overview.has_heard:
+        yield Notice(False, f"{words} yet", "`splitledger run` is starting them.")
+    elif any(server.answers for server in overview.servers):
+        words += " for this job"
+        opening = "The trunk servers are opening this job"
+        yield Notice(False, words if overview.has_heard else opening, "See `splitledger jobs DIR`.")
+        yield from _silent_servers(overview, has_begun=False)
+        yield from _ledger(overview)
+    else:
+        fix = f"The console needs {obstacle}." if obstacle else "Are they running?"
+        have_failed = any(server.answers is False for server in overview.servers)
+        yield Notice(overview.phase != "starting" or have_failed, words, fix)
 
 
 def _hospitals(overview: Overview) -> Iterator[Notice]:
@@ -73,6 +91,19 @@ def _hospitals(overview: Overview) -> Iterator[Notice]:
     if names := [each.name for each in overview.hospitals if each.health == "awaited"]:
         fix = "If a site has started, have it run `splitledger preflight KIT`."
         yield Notice(False, f"{_are(names)} yet to join", fix)
+    yield from _slow_hospitals(overview)
+
+
+def _slow_hospitals(overview: Overview) -> Iterator[Notice]:
+    """A hospital that is far behind only because it has the most studies needs nobody's help."""
+    paces = {each.name: each.steps_per_s or 0.0 for each in overview.hospitals}
+    quickest = max(paces.values(), default=0.0)
+    if names := [name for name in overview.behind if 2 * paces[name] < quickest]:
+        fix = (
+            f"{names[0]} saves {paces[names[0]]:.2g} steps a second, and the quickest hospital "
+            f"{quickest:.3g}. Ask the site to check its link and its processor."
+        )
+        yield Notice(False, f"{_are(names)} slow, and will finish long after the others", fix)
 
 
 def _silent_servers(overview: Overview, has_begun: bool) -> Iterator[Notice]:
@@ -83,7 +114,9 @@ def _silent_servers(overview: Overview, has_begun: bool) -> Iterator[Notice]:
             "DIR SERVER`."
         )
         if overview.lacks_servers:
-            fix = "The servers that work are too few to save a step. Start the others again."
+            fix = "That leaves too few servers to save a step. Start the others again."
+        elif overview.has_few_servers:
+            fix = "If steps go on being saved, only the console cannot reach them."
         is_urgent = has_begun and overview.lacks_servers
         yield Notice(is_urgent, f"{_are(names)} not answering", fix if has_begun else "")
 
@@ -92,7 +125,9 @@ def _servers(overview: Overview, has_begun: bool) -> Iterator[Notice]:
     yield from _silent_servers(overview, has_begun)
     if names := [each.name for each in overview.failing_servers if each.trouble == "not ready"]:
         fix = "`splitledger status` says what each server waits for."
-        yield Notice(False, f"{_are(names)} not ready", fix if has_begun else "")
+        is_urgent = has_begun and overview.lacks_servers and not overview.is_over
+        fix = f"That leaves too few servers to save a step. {fix}" if is_urgent else fix
+        yield Notice(is_urgent, f"{_are(names)} not ready", fix if has_begun else "")
     disks = {each.name: each.vitals.disk for each in overview.servers if each.vitals}
     if names := [
         name for name, disk in disks.items() if disk and disk.free_bytes < LEAST_FREE_BYTES

@@ -1,11 +1,6 @@
-"""How the run stands at one moment: all that the page and the metrics show, but for old steps.
+"""How the run stands at one moment: all that the page and the metrics show, but for old steps."""
 
-A hospital is healthy only while it saves steps. Every step is decided within about a lease, so one
-that has saved none for a lease and a little more is in trouble, however well it is connected.
-So is one that saves some steps while many of its others are refused. Neither is held against it
-while the servers or the ledger could save nobody's steps.
-"""
-
+import itertools
 import math
 import statistics
 from pathlib import Path
@@ -15,50 +10,15 @@ import msgspec
 
 from splitledger.config.job import MEMBERS, Job
 from splitledger.config.network import STAND_IN
-from splitledger.console.web.chronicle import Chronicle, Decided, Event, Look, Sample
+from splitledger.console.pace import Outlook, outlook
+from splitledger.console.web.chronicle import Chronicle, Decided, Event, Launcher, Look, Sample
+from splitledger.console.web.health import GRACE_S, UNHEALTHY, Hospital, hospital
 from splitledger.ledger.member.rules import QUORUM
 from splitledger.protocol.messages import Cause, RaftRole, Vitals
 from splitledger.protocol.steps import Reason
+from splitledger.trunk.replicas.placement import FEWEST_REPLICAS
 
-GRACE_S = 5.0  # for failing over, and for the console's own delay
 _QUICK_S = 2.0  # between two looks, each of which finds a new step
-OFTEN = 5  # refusals among a hospital's recent outcomes: more than one fault usually costs it
-
-Health = Literal[
-    "saving",
-    "struggling",  # it saves steps, but many are refused
-    "done",
-    "paused",
-    "stopped",  # with its job
-    "retired",
-    "unknown",  # it has not been watched for long enough, or all training stands still
-    "awaited",  # it has never joined
-    "stalled",  # connected, and saving nothing
-    "refused",  # likewise, and its steps are being refused
-    "absent",
-]
-UNHEALTHY: dict[Health, str] = {
-    "absent": "out of touch",
-    "stalled": "connected, but saving nothing",
-    "refused": "having steps refused, and saving none",
-}
-
-
-class Hospital(msgspec.Struct):
-    name: str
-    health: Health
-    saved: int
-    total: int
-    refused: int
-    reason: Reason | None
-    last_saved: str | None
-    saved_at: float | None
-    quiet_since: float
-    score: float | None
-    next_step: tuple[int, int]  # the incarnation and sequence of its oldest undecided step
-    lately: list[Reason | None]  # its last outcomes, with None for a saved step
-    own_score: float | None = None  # shared or not, if its records are at hand
-    epoch_steps: int = 1
 
 
 class Server(msgspec.Struct):
@@ -104,12 +64,13 @@ class Learning(msgspec.Struct):
     """What is trained, and how that is going, as far as whoever has this folder may know."""
 
     network: list[tuple[str, str]]  # a table for people
-    epoch: int  # that is being trained, from 1
+    epoch: int  # of the hospital that is furthest behind, from 1
     epochs: int
     best_epoch: int | None
     scores: list[EpochMean]
     losses: list[tuple[float, float]] = []  # a saved step, and the mean loss of those around it
     is_at_hand: bool = False  # the hospitals' own records are, so not only shared scores count
+    furthest_epoch: int = 0  # of any hospital
 
 
 class Notice(msgspec.Struct):
@@ -126,7 +87,7 @@ class Overview(msgspec.Struct):
     version: int
     saved: int
     total: int
-    steps_per_s: float
+    steps_per_s: float | None  # lately
     metric: str  # the name of the hospitals' scores
     budget_bytes: int
     patience_s: float
@@ -146,9 +107,15 @@ class Overview(msgspec.Struct):
     slow: dict[str, Cause] = {}  # the servers and members that are slow beside their peers
     read_at: float | None = None  # when the console last had the whole log
     unwatched: list[tuple[float, float]] = []  # times in which it could not read the log
-    lacks_servers: bool = False  # those that work are too few to keep a step
+    has_few_servers: bool = False  # those that are seen to work are too few to keep a step
+    lacks_servers: bool = False  # and no step shows that the others work too
     lacks_members: bool = False
     is_stopped: bool = False  # before its last epoch's end, so `total` is what was left by then
+    left_s: float | None = None  # of training
+    behind: list[str] = []  # the few hospitals that need far longer than all the others
+    mean_steps_per_s: float | None = None  # once the job is over
+    launcher: Launcher = None
+    has_heard: bool = False  # from any of the job's servers, since the console began to watch them
 
     @property
     def failing_servers(self) -> list[Server]:
@@ -190,13 +157,22 @@ def _overview(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
     ]
     staying = [each.name for each in servers if each.stage in ("serving", "draining")]
     working = [each.name for each in servers if each.name in staying and not each.trouble]
-    # A step that was saved on time shows that only the console cannot reach those nodes.
-    is_idle = not any(each.is_on_time(look.time, _QUICK_S) for each in chronicle.sites.values())
     machines = look.machines or state.roster.machines
-    lacks_servers = is_idle and not machines.survive_a_loss(working, staying)
-    lacks_members = is_idle and sum(not member.trouble for member in members) < QUORUM
-    if lacks_servers or lacks_members:
-        chronicle.excuse_hospitals(look.time)
+    has_few_servers = not machines.are_enough(working, FEWEST_REPLICAS, staying)
+    has_few_members = sum(not member.trouble for member in members) < QUORUM
+    is_halted = _is_halted(chronicle, look.time, has_few_servers or has_few_members)
+    is_held = is_halted or chronicle.is_out_of_date(look.time)
+    if is_held:
+        chronicle.excused_at = look.time
+    if look.time < chronicle.excused_at + patience_s:  # the steps that were open are refused now
+        chronicle.forget_outcomes()
+    chronicle.note_paces(look.time, is_held or state.paused)
+    hospitals = [
+        hospital(name, chronicle, look, patience_s, job.batch_size) for name in state.accounts
+    ]
+    left_s = {each.name: each.left_s for each in hospitals if each.health != "retired"}
+    ahead = Outlook() if is_held else outlook(left_s)
+    is_still = state.paused or state.is_trained or chronicle.pace.is_overdue
     overview = Overview(
         run=run,
         time=look.time,
@@ -205,13 +181,11 @@ def _overview(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
         version=state.version,
         saved=state.saved,
         total=state.saved + state.steps_left,
-        steps_per_s=_rate(chronicle.recent) if look.vitals else 0.0,
+        steps_per_s=None if is_held else 0.0 if is_still else chronicle.pace.steps_per_s,
         metric=state.metric,
         budget_bytes=job.trunk_memory_mib << 20,
         patience_s=patience_s,
-        hospitals=[
-            _hospital(name, chronicle, look, patience_s, job.batch_size) for name in state.accounts
-        ],
+        hospitals=hospitals,
         servers=servers,
         members=members,
         snapshots=snapshots,
@@ -222,9 +196,14 @@ def _overview(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
         slow={name: cause for each in look.vitals.values() for name, cause in each.slow.items()},
         read_at=chronicle.read_at,
         unwatched=chronicle.unwatched,
-        lacks_servers=lacks_servers,
-        lacks_members=lacks_members,
+        has_few_servers=has_few_servers,
+        lacks_servers=is_halted and has_few_servers,
+        lacks_members=is_halted and has_few_members,
         is_stopped=state.stopped,
+        left_s=ahead.left_s,
+        behind=ahead.behind,
+        launcher=look.launcher,
+        has_heard=chronicle.has_heard,
     )
     if look.has_ended and not state.finished:
         overview.phase = "ended"
@@ -232,7 +211,28 @@ def _overview(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
         overview.phase = "finished" if state.finished else "closing"
     elif state.paused:
         overview.phase = "paused"
+    if overview.is_over:
+        overview.mean_steps_per_s = _mean_while_watched(chronicle)
     return overview
+
+
+def _is_halted(chronicle: Chronicle, time: float, are_too_few: bool) -> bool:
+    """Steps that go on being saved show that only the console cannot reach the other nodes."""
+    chronicle.few_since = since = min(chronicle.few_since or time, time) if are_too_few else None
+    return since is not None and not any(
+        each.is_on_time(time, _QUICK_S) and (each.saved_at or 0) > min(since, time - 1.5 * _QUICK_S)
+        for each in chronicle.sites.values()
+    )
+
+
+def _mean_while_watched(chronicle: Chronicle) -> float | None:
+    spans = [
+        (after.time - before.time, after.saved - before.saved)
+        for before, after in itertools.pairwise(chronicle.samples)
+        if not any(start < after.time and before.time < end for start, end in chronicle.unwatched)
+    ]
+    watched_s = sum(span_s for span_s, _ in spans)
+    return sum(steps for _, steps in spans) / watched_s if watched_s > 0 else None
 
 
 def _servers(chronicle: Chronicle, look: Look) -> list[Server]:
@@ -267,12 +267,15 @@ def _learning(job: Job, chronicle: Chronicle) -> Learning:
         "Labels": "not protected" if epsilon is None else f"protected, with ε = {epsilon:g}",
     }
     # By their studies, as a stop shortens what is left, and not the epochs that were done.
-    staying = [account for name, account in state.accounts.items() if name not in state.retired]
-    epoch_steps = sum(math.ceil(account.studies / job.batch_size) for account in staying)
-    saved = sum(account.batches.saved for account in staying)
+    epochs = [
+        min(job.epochs, 1 + of.batches.saved // max(1, math.ceil(of.studies / job.batch_size)))
+        for name, of in state.accounts.items()
+        if name not in state.retired
+    ]
     return Learning(
         network=[(name, words) for name, words in table.items() if words],
-        epoch=min(job.epochs, 1 + saved // max(1, epoch_steps)),
+        epoch=min(epochs, default=1),
+        furthest_epoch=max(epochs, default=1),
         epochs=job.epochs,
         best_epoch=next((each.epochs for each in state.snapshots if each.is_best), None),
         scores=by_epoch(chronicle.scores, list(state.batches_by_hospital())),
@@ -288,7 +291,7 @@ def by_epoch(scores: dict[int, dict[str, float]], hospitals: list[str]) -> list[
 
 def _troubles(overview: Overview) -> dict[str, Event]:
     """Each node's trouble now. Not being up is no trouble before the run begins, or after it."""
-    if overview.phase == "starting" or overview.is_over:
+    if overview.phase == "starting" or overview.is_over or overview.launcher == "stopped":
         return {}
     now, saved, found = overview.time, overview.saved, {}
     for name in overview.slow:
@@ -300,69 +303,7 @@ def _troubles(overview: Overview) -> dict[str, Event]:
         found[member.name] = Event("ledger", f"{member.name} {member.trouble}", saved, now, None)
     for each in overview.hospitals:
         if each.health in UNHEALTHY:
-            words = f"{each.name} saving nothing"
+            is_idle = overview.phase == "paused" or each.saved == each.total
+            words = f"{each.name} {UNHEALTHY['absent'] if is_idle else 'saving nothing'}"
             found[each.name] = Event("hospital", words, saved, each.quiet_since, None)
     return found
-
-
-def _rate(recent: list[Sample]) -> float:
-    if not recent or recent[-1].time <= recent[0].time:
-        return 0.0
-    return (recent[-1].saved - recent[0].saved) / (recent[-1].time - recent[0].time)
-
-
-def _health(name: str, chronicle: Chronicle, look: Look, patience_s: float) -> Health:
-    state, activity = chronicle.state, chronicle.activity(name)
-    if name in state.retired:
-        return "retired"
-    assert activity.quiet_since is not None and activity.seen_at is not None  # by `note_look`
-    quiet_s, unseen_s = look.time - activity.quiet_since, look.time - activity.seen_at
-    has_filed_all = state.is_trained and name not in state.snapshots[-1].awaited
-    is_expected = state.accounts[name].incarnation and not (has_filed_all or look.has_ended)
-    if is_expected and look.vitals and min(quiet_s, unseen_s) > GRACE_S:
-        return "absent"
-    if not (state.accounts[name].batches.left or (state.stopped and look.has_ended)):
-        return "done"
-    if look.has_ended:
-        return "stopped"
-    if state.paused:
-        return "paused"
-    if not state.accounts[name].incarnation:
-        return "awaited"
-    if len(activity.gaps_s) > 1:  # a site on a thin link has longer leases than the usual
-        patience_s = max(patience_s, 3 * min(activity.gaps_s))
-    if (
-        activity.quiet_since <= chronicle.excused_at
-        and look.time < chronicle.excused_at + patience_s
-    ):
-        return "unknown"
-    # Coming back does not end a trouble: only a saved step does.
-    trouble = chronicle.troubles.get(name)
-    if quiet_s > patience_s or (trouble and trouble.start == activity.quiet_since):
-        return "refused" if activity.reason else "stalled"
-    if sum(map(bool, activity.lately)) >= OFTEN:
-        return "struggling"
-    is_seen_saving = activity.saved_at == activity.quiet_since and not chronicle.stands_still
-    return "saving" if is_seen_saving else "unknown"
-
-
-def _hospital(
-    name: str, chronicle: Chronicle, look: Look, patience_s: float, batch_size: int
-) -> Hospital:
-    state, activity = chronicle.state, chronicle.activity(name)
-    account = state.accounts[name]
-    return Hospital(
-        name=name,
-        health=_health(name, chronicle, look, patience_s),
-        saved=account.batches.saved,
-        total=account.batches.total,
-        refused=activity.refused,
-        reason=activity.reason,
-        last_saved=activity.last_saved,
-        saved_at=activity.saved_at,
-        quiet_since=activity.quiet_since or look.time,
-        score=account.score.value if account.score else None,
-        next_step=(account.incarnation, account.sequence),
-        lately=activity.lately,
-        epoch_steps=math.ceil(account.studies / batch_size),
-    )

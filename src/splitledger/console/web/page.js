@@ -6,12 +6,13 @@ const SHEET_STEPS = 256; // as in store.py
 const REFRESH_MS = 2000;
 const LATE_S = 4; // older news is no reason for green
 const STALE_S = 20;
+const LETTER_PX = 7; // at most, in a chart's label
 const LISTED_SNAPSHOTS = 50;
 const HEALTH = { // the tone, and the word for it
   absent: ["bad", "out of touch"], stalled: ["bad", "not saving"], refused: ["bad", "refused"],
   struggling: ["wary", "struggling"],
   awaited: ["wary", "not joined"], unknown: ["idle", "unknown"], paused: ["idle", "paused"], stopped: ["idle", "stopped"],
-  saving: ["good", "saving"], done: ["plain", "done"], retired: ["idle", "retired"],
+  saving: ["good", "saving"], finishing: ["plain", "finishing"], done: ["plain", "done"], retired: ["idle", "retired"],
 };
 const REASONS = {
   "lease-expired": "not done within its lease",
@@ -55,12 +56,17 @@ function bar(share) {
   return make("div", "bar", filled);
 }
 
-function stepLink(id) {
-  const link = make("button", "link", id);
-  link.dataset.step = id;
-  return link;
+// One with an `id` is used again at each refresh, so that it can keep the keyboard's focus.
+function stepButton(step, classes, children, id = null) {
+  const button = $(id) ?? make("button", "");
+  if (id) button.id = id;
+  button.className = classes;
+  button.dataset.step = step;
+  button.replaceChildren(...children.filter((child) => child !== null));
+  return button;
 }
 
+const stepLink = (step, id) => stepButton(step, "link", [step], id);
 const row = (...children) => make("div", "row", ...children);
 const small = (words) => make("small", "", words);
 const toned = (tone, words) => make("span", `toned ${tone}`, words);
@@ -75,7 +81,12 @@ const mib = (bytes) => count(Math.round(bytes / 2 ** 20));
 const size = (bytes) => (bytes < 2 ** 30 ? `${mib(bytes)} MiB` : `${(bytes / 2 ** 30).toFixed(1)} GiB`);
 const clock = timeFormat({ timeStyle: "medium" });
 const dated = timeFormat({ dateStyle: "medium", timeStyle: "medium" });
+const daily = timeFormat({ day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" });
 const isOver = () => ["finished", "ended"].includes(overview.phase);
+const isAtRest = () => overview.launcher === "stopped";
+const isUnread = () => !isOver() && !isAtRest() && overview.time - (overview.read_at ?? overview.time) > STALE_S;
+const someOf = (names) => (names.length <= 3 ? names.join(", ") : `${names[0]} and ${names.length - 1} others`);
+const speed = (steps) => (steps > 0 && steps < 0.1 ? steps.toPrecision(1) : steps.toFixed(1));
 const scoreOf = (hospital) => hospital.own_score ?? hospital.score;
 const isServing = (server) => ["serving", "draining"].includes(server.stage);
 
@@ -101,43 +112,46 @@ function showVerdict(tone, headline, notices = []) {
 }
 
 function drawVerdict() {
-  const { notices, phase, is_stopped } = overview, isLate = consoleTime - overview.time > LATE_S;
+  const { notices, phase, is_stopped, left_s, behind } = overview, isLate = consoleTime - overview.time > LATE_S;
   if (notices.some((notice) => notice.is_urgent)) showVerdict("bad", "This run needs you", notices);
   else if (phase === "ended") showVerdict("wary", "The job was cancelled or has failed, and has no final snapshot", notices);
   else if (isOver()) showVerdict(notices.length ? "wary" : "good", `The run ${is_stopped ? "was stopped early" : "is finished"}, and its final snapshot is complete`, notices);
   else if (phase === "starting") showVerdict("plain", "Waiting for the first step", notices);
+  else if (phase === "closing") showVerdict("plain", "Every step is saved, and the final snapshot is being made", notices);
   else if (notices.length) showVerdict("wary", "Worth a look", notices);
-  else if (isLate || overview.hospitals.some((each) => each.health === "unknown")) showVerdict("plain", "Watching for steps");
+  else if (isLate || left_s === null || overview.hospitals.some((each) => each.health === "unknown")) showVerdict("plain", "Watching for steps");
+  else if (behind.length) showVerdict("plain", `Every hospital with work left is saving steps, and ${someOf(behind)} will finish long after the others`);
   else showVerdict("good", "All is well: every hospital with work left is saving steps");
 }
 
 function drawFigures() {
-  const { saved, total, hospitals, servers, members, samples } = overview;
+  const { saved, total, hospitals, servers, members, left_s, behind } = overview;
   const figure = (label, value, note, tone = "", ...more) =>
     make("div", tone, make("div", "quiet", label), make("b", "", value), small(note), ...more);
-  const outOf = (label, all, isWell, tone) => {
+  const outOf = (label, all, isWell, tone, isUnknown = () => false) => {
+    if (all.length && all.every(isUnknown)) return figure(label, "unknown", "");
     const well = all.filter(isWell).length;
     return figure(label, count(well), `of ${count(all.length)}`, well < all.length ? tone : "");
   };
   const refused = Object.values(overview.reasons).reduce((sum, each) => sum + each, 0);
-  const [first, last] = [samples[0], samples.at(-1)];
-  const mean = samples.length > 1 ? (last[1] - first[1]) / (last[0] - first[0]) : null;
-  const rate = isOver() ? mean : overview.steps_per_s;
-  const working = hospitals.filter((each) => !["done", "stopped", "retired"].includes(each.health));
+  const rate = isOver() ? overview.mean_steps_per_s : overview.steps_per_s, isLive = !isOver() && !isAtRest();
+  const whose = saved === total ? "while the models are settled" : left_s === null ? ""
+    : `${overview.phase === "paused" ? "once resumed" : "of training"}${behind.length ? `, at the pace of ${someOf(behind)}` : ""}`;
+  const working = hospitals.filter((each) => each.saved < each.total && !["done", "stopped", "retired"].includes(each.health));
   const scores = hospitals.map(scoreOf).filter((each) => each !== null);
   const score = scores.reduce((sum, each) => sum + each, 0) / scores.length;
-  const { epoch, epochs, best_epoch, is_at_hand } = overview.learning;
+  const { epoch, furthest_epoch, epochs, best_epoch, is_at_hand } = overview.learning;
   const [fullest] = servers.filter((each) => each.vitals?.disk).sort((a, b) => a.vitals.disk.free_bytes - b.vitals.disk.free_bytes);
   const hasBad = working.some((each) => HEALTH[each.health][0] === "bad");
   fill("figures", [
     figure("Saved steps", count(saved), overview.is_stopped ? "when it was stopped" : `of ${count(total)}`, "", bar(total ? saved / total : 1)),
-    figure("Epoch", count(epoch), `of ${count(epochs)}${best_epoch ? `; the best is ${best_epoch}` : ""}`),
-    saved < total && !isOver() && figure("Time left", rate ? span((total - saved) / rate) : "unknown", rate ? "at this pace" : ""),
-    rate !== null && figure("Steps a second", rate.toFixed(1), isOver() ? "on average" : ""),
+    figure("Epoch", count(epoch), `of ${count(epochs)}${furthest_epoch > epoch ? `; some are in epoch ${count(furthest_epoch)}` : ""}${best_epoch ? `; the best is ${best_epoch}` : ""}`),
+    isLive && figure("Time left", left_s ? span(left_s) : "unknown", whose),
+    rate !== null && figure("Steps a second", speed(rate), !isOver() ? "" : overview.launcher ? "on average" : "on average, while watched"),
     figure("Refused steps", count(refused), `${((100 * refused) / (saved + refused || 1)).toFixed(1)}%`),
-    working.length && outOf("Hospitals saving", working, (each) => each.health === "saving", hasBad ? "bad" : ""),
-    !isOver() && outOf("Trunk servers ready", servers.filter(isServing), (each) => each.vitals?.ready, "wary"),
-    !isOver() && outOf("Ledger members voting", members, (each) => ["leader", "follower"].includes(each.raft_role), "wary"),
+    working.length && outOf("Hospitals saving", working, (each) => each.health === "saving", hasBad ? "bad" : "", (each) => each.health === "unknown"),
+    isLive && outOf("Trunk servers ready", servers.filter(isServing), (each) => each.vitals?.ready, "wary"),
+    isLive && outOf("Ledger members voting", members, (each) => ["leader", "follower"].includes(each.raft_role), "wary", (each) => each.raft_role === "unknown"),
     overview.folder_bytes !== null && figure("Disk used", size(overview.folder_bytes), "in the run's folder"),
     fullest && figure("Disk free", size(fullest.vitals.disk.free_bytes), `at ${fullest.name}, the least`),
     scores.length && figure(`Latest ${is_at_hand ? "" : "shared "}${overview.metric}`, score.toFixed(3), `mean of ${scores.length}`),
@@ -145,20 +159,22 @@ function drawFigures() {
 }
 
 function hospitalTile(hospital) {
-  const { name, health, saved, total, saved_at, last_saved, reason, lately } = hospital;
+  const { name, health, saved, total, saved_at, last_saved, reason, lately, steps_per_s, left_s } = hospital;
   const score = scoreOf(hospital), refusals = lately.filter(Boolean);
   const [tone, word] = HEALTH[health];
   let when = saved_at ? `${span(overview.time - saved_at)} ago` : "";
   if (saved_at && overview.time - saved_at < 1) when = "just now";
   if (health === "done") when = saved_at ? clock(saved_at) : "";
-  const tile = make("button", `tile ${tone}`,
+  const hasPace = ["saving", "struggling"].includes(health) && left_s !== null;
+  const tile = stepButton(last_saved ?? `${name}/${hospital.next_step[0] || 1}/0`, `tile ${tone}`, [
     row(make("b", "", name), toned(tone, word)), bar(saved / total),
     row(small(`${count(saved)} / ${count(total)}`), small(when)),
+    hasPace ? row(small(`${speed(steps_per_s)} steps/s`), small(`${span(left_s)} left`)) : null,
     health === "refused" ? row(small(reason)) : null,
     health === "struggling" ? row(small(`${refusals.length} of ${lately.length}: ${refusals.at(-1)}`)) : null,
-    score === null ? null : row(small(`${overview.metric} ${score.toFixed(3)}`)));
+    score === null ? null : row(small(`${overview.metric} ${score.toFixed(3)}`)),
+  ], `tile/${name}`);
   tile.title = `${name}. Last saved step: ${last_saved ?? "none"}. Refused: ${count(hospital.refused)}.`;
-  tile.dataset.step = last_saved ?? `${name}/${hospital.next_step[0] || 1}/0`;
   return tile;
 }
 
@@ -177,6 +193,7 @@ function serverTile(server) {
   const title = row(make("b", "", name));
   if (!isServing(server)) return make("div", "tile idle", title, bar(0), row(small(stage)));
   if (isOver() && server.answers !== false) return make("div", "tile", title, bar(peak_bytes / budget), row(small(peak_bytes ? `${mib(peak_bytes)} MiB` : "not seen")));
+  if (isAtRest()) return make("div", "tile idle", title, bar(0), row(toned("idle", "stopped")));
   if (!vitals) return make("div", "tile wary", title, bar(0), row(toned("wary", server.answers ? "not ready" : "no answer")));
   const bytes = vitals.held_bytes;
   const state = vitals.ready ? (name in overview.slow ? "slow" : stage) : "not ready";
@@ -199,7 +216,7 @@ function drawCore() {
   fill("members", overview.members.map(({ name, raft_role }) => {
     if (name in overview.slow && !isOver()) return make("div", "tile wary", row(make("b", "", name)), row(toned("wary", "slow")));
     const tone = { leader: "good", follower: "good", unknown: "idle" }[raft_role] ?? "wary";
-    const word = { silent: "no answer", unknown: isOver() ? "stopped" : raft_role }[raft_role] ?? raft_role;
+    const word = { silent: "no answer", unknown: isAtRest() ? "stopped" : raft_role }[raft_role] ?? raft_role;
     return make("div", `tile ${tone}`, row(make("b", "", name)), row(toned(tone, word)));
   }));
   fill("snapshots", overview.snapshots.slice(-LISTED_SNAPSHOTS).toReversed().map(({ number, steps, final, awaited, is_best }) => {
@@ -213,9 +230,10 @@ function drawRefusals() {
   const reasons = Object.entries(overview.reasons).sort((a, b) => b[1] - a[1]);
   fill("reasons", reasons.map(([reason, times]) =>
     line(cell(count(times)), cell(toned("idle", reason)), aside(REASONS[reason] ?? ""))));
-  fill("refusals", overview.refusals.toReversed().map(([hospital, incarnation, sequence, , , time, reason]) =>
-    line(aside(time ? clock(time) : "earlier"), cell(stepLink(`${hospital}/${incarnation}/${sequence}`)), aside(reason))),
-  "None.");
+  fill("refusals", overview.refusals.toReversed().map(([hospital, incarnation, sequence, , , time, reason]) => {
+    const step = `${hospital}/${incarnation}/${sequence}`;
+    return line(aside(time ? clock(time) : "earlier"), cell(stepLink(step, `refusal/${step}`)), aside(reason));
+  }), "None.");
 }
 
 // What is trained, and how it learns.
@@ -260,8 +278,18 @@ function toneOf({ lane, is_fault }) {
   return lane === "hospital" ? "bad" : "wary";
 }
 
+// An event that nobody saw has no time, so it follows the latest of those before it in the log.
+function newestFirst(events) {
+  let latest = 0;
+  const dates = new Map(events.toSorted((a, b) => a.saved - b.saved).map((event) => {
+    latest = Math.max(latest, event.start ?? 0);
+    return [event, event.start ?? latest];
+  }));
+  return [...dates.keys()].sort((a, b) => dates.get(a) - dates.get(b)).reverse();
+}
+
 function drawEvents() {
-  const events = overview.events.toSorted((a, b) => (b.start ?? 0) - (a.start ?? 0) || b.saved - a.saved);
+  const events = newestFirst(overview.events);
   fill("events", events.map((event) => {
     const { lane, words, start, end, saved } = event;
     const lasted = start === end || lane === "drill" ? "" : end === null ? "ongoing" : span(end - start);
@@ -284,6 +312,9 @@ function drawChart() {
   const edge = rates.map(([at, rate], n) => `${x(samples[n][0])},${y(rate)} ${x(at)},${y(rate)}`).join(" ");
   const label = (at, words) => shape("text", { x: left - 8, y: at + 4, "text-anchor": "end" }, words);
   const rule = (at) => shape("line", { x1: left, x2: right, y1: at, y2: at });
+  // A label at either end lies wholly on one side of its place, so a gap takes one and a half.
+  const spelt = last - first > 86400 ? daily : clock, labelWidth = LETTER_PX * spelt(last).length;
+  const gaps = Math.max(1, Math.min(4, Math.floor((right - left) / (1.5 * labelWidth + 8))));
   const laneY = (lane) => floor + 13 + 14 * lanes.indexOf(lane);
   fill("chart", [
     ...[0, top / 2, top].flatMap((rate) => [rule(y(rate)), label(y(rate), count(rate))]),
@@ -296,9 +327,9 @@ function drawChart() {
       class: toneOf(event), x: x(event.start), y: laneY(event.lane) - 4, rx: 2, height: 8,
       width: Math.max(4, x(event.end ?? time) - x(event.start)),
     }, shape("title", {}, `${dated(event.start)}: ${event.words}`))),
-    ...["start", "middle", "middle", "middle", "end"].map((anchor, n) => {
-      const at = first + ((last - first) * n) / 4, words = last - first > 86400 ? dated(at) : clock(at);
-      return shape("text", { x: x(at), y: axis + 2, "text-anchor": anchor }, words);
+    ...Array.from({ length: gaps + 1 }, (_, n) => {
+      const at = first + ((last - first) * n) / gaps, anchor = n === 0 ? "start" : n === gaps ? "end" : "middle";
+      return shape("text", { class: "time", x: x(at), y: axis + 2, "text-anchor": anchor }, spelt(at));
     }),
   ]);
 }
@@ -329,11 +360,12 @@ function decidedLife([name, , , batch, position, time, reason, place, server, sh
 function undecidedLife(name, incarnation, sequence) {
   const hospital = overview.hospitals.find((each) => each.name === name);
   if (!hospital) return [["wary", "Unknown", `This run has no ${name}.`]];
+  if (isUnread()) return [["idle", "Not known", `The console has read the log only as far as ${dated(overview.read_at)}.`]];
   if (incarnation < hospital.next_step[0] || hospital.health === "retired") {
     return [["idle", "Never saved", "The log does not name it, and its incarnation is fenced, so it never will."]];
   }
   if (overview.phase === "finished") return [["idle", "Never saved", "The run is finished, and its log does not name it."]];
-  return [["idle", "Not decided", "The log does not name it so far. It may be in flight."]];
+  return [["idle", "Not decided", `The log does not name it so far.${isAtRest() || isOver() ? "" : " It may be in flight."}`]];
 }
 
 async function lifeOf(text) {
@@ -385,31 +417,42 @@ function askForToken() {
   fill("verdict", []);
 }
 
-async function refresh() {
-  try {
-    overview = await ask("overview");
-  } catch (error) {
-    if (error.cause === 401) return askForToken();
-    return showStale("No news from the console", error.message, error.cause !== 503);
-  }
-  const main = document.querySelector("main");
+function draw() {
+  const main = document.querySelector("main"), focused = document.activeElement;
   if (main.matches(":active")) return; // or a click that has begun would end on nothing
   main.hidden = $("find").hidden = false;
   main.classList.remove("stale");
   $("run").textContent = `${overview.job ? `job ${overview.job}, ` : ""}run ${overview.run}`;
   $("clock").textContent = `${isFile ? "a record of" : "as of"} ${dated(overview.time)}`
-    + (!isOver() && overview.time - (overview.read_at ?? overview.time) > STALE_S ? `; the steps are as of ${dated(overview.read_at)}` : "");
-  for (const draw of [drawVerdict, drawFigures, drawLearning, drawChart, drawEvents, drawHospitals, drawCore, drawRefusals]) draw();
+    + (isUnread() ? `; the steps are as of ${dated(overview.read_at)}` : "");
+  for (const part of [drawVerdict, drawFigures, drawLearning, drawChart, drawEvents, drawHospitals, drawCore, drawRefusals]) part();
+  if (focused !== document.activeElement) focused.focus({ preventScroll: true });
   if (consoleTime - overview.time > STALE_S && (!isOver() || overview.servers.some((each) => each.answers !== null))) {
-    showStale("This page is out of date", "The console is catching up, or cannot write to its disk.");
+    showStale("This page is out of date", "The console is still reading the log, or has stopped looking. Its own output may say why.");
   }
 }
 
-async function keepFresh() {
+// Returns whether the console has answered. That of a `run` goes once it has shown the end.
+async function refresh(name = "overview") {
   try {
-    await refresh();
+    overview = await ask(name);
+  } catch (error) {
+    if (error.cause === 401) askForToken();
+    else if (overview && isOver() && isAtRest()) draw();
+    else showStale("No news from the console", error.cause ? error.message : "It has stopped, or cannot be reached.", error.cause !== 503);
+    return false;
+  }
+  draw();
+  return true;
+}
+
+async function keepFresh(name) {
+  let hasAnswered = false;
+  try {
+    hasAnswered = await refresh(name);
   } finally {
-    if (!isFile) setTimeout(keepFresh, REFRESH_MS);
+    if (hasAnswered && !isFile) keepFresh("overview?next");
+    else if (!isFile) setTimeout(keepFresh, REFRESH_MS);
   }
 }
 
@@ -439,7 +482,7 @@ addEventListener("click", ({ target }) => {
   const link = target.closest("[data-step]");
   if (link) showLife(link.dataset.step);
 });
-addEventListener("resize", () => overview && [drawChart, drawLearning].forEach((draw) => draw()));
+addEventListener("resize", () => overview && [drawChart, drawLearning].forEach((part) => part()));
 addEventListener("hashchange", takeToken);
 takeToken();
 keepFresh();

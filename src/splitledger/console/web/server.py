@@ -7,6 +7,8 @@ only under its own names: a stranger's name that has been pointed at it is turne
 """
 
 import asyncio
+import concurrent.futures
+import contextlib
 import hmac
 import ipaddress
 import math
@@ -15,18 +17,21 @@ import re
 import secrets
 import sqlite3
 import ssl
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from splitledger.concurrency import now_s
 from splitledger.config.node import split_address
 from splitledger.console.web.following import Following
 from splitledger.console.web.metrics import exposition
 from splitledger.console.web.overview import Overview
 from splitledger.console.web.page import page
 from splitledger.console.web.store import Store
+from splitledger.console.web.watch import LOOK_EVERY_S
 from splitledger.errors import BadInputError
 
 _HEADERS = {
@@ -40,6 +45,40 @@ _SHORTEST_TOKEN = 16
 
 async def serve(following: Following, listen: str, tls: tuple[Path, Path] | None = None) -> None:
     """Until it is cancelled."""
+    async with _listening(following, listen, tls):
+        await asyncio.sleep(math.inf)
+
+
+@contextlib.contextmanager
+def served_beside(following: Following, listen: str) -> Iterator[None]:
+    """Serves from a thread, so it can outlast a run's nodes and the writing of its report.
+
+    If the block ends well, the pages that are open get the last overview before the console goes.
+    """
+    started, ended_well = concurrent.futures.Future[None](), concurrent.futures.Future[bool]()
+
+    async def serve_until_the_end() -> None:
+        async with _listening(following, listen, None) as routes:
+            started.set_result(None)
+            if await asyncio.wrap_future(ended_well) and routes.has_an_open_page:
+                await asyncio.sleep(2 * LOOK_EVERY_S)
+
+    with concurrent.futures.ThreadPoolExecutor(1, "console") as thread:
+        serving, has_ended_well = thread.submit(asyncio.run, serve_until_the_end()), False
+        try:
+            concurrent.futures.wait([started, serving], return_when="FIRST_COMPLETED")
+            if serving.done():
+                serving.result()
+            yield
+            has_ended_well = True
+        finally:
+            ended_well.set_result(has_ended_well)
+
+
+@contextlib.asynccontextmanager
+async def _listening(
+    following: Following, listen: str, tls: tuple[Path, Path] | None
+) -> AsyncIterator["_Routes"]:
     if not (match := re.fullmatch(r"[^:]+:([0-9]{1,5})", listen)) or int(match[1]) > 65535:
         raise BadInputError(f"The console cannot listen on {listen!r}. Give it HOST:PORT.")
     host, port = split_address(listen)
@@ -59,7 +98,7 @@ async def serve(following: Following, listen: str, tls: tuple[Path, Path] | None
             raise BadInputError(f"The console cannot listen on {listen}: {error}.") from None
         link = f"{'https' if tls else 'http'}://{host}:{runner.addresses[0][1]}/#token={token}"
         print(f"The console is at {link}", flush=True)
-        await asyncio.sleep(math.inf)
+        yield routes
     finally:
         await runner.cleanup()
 
@@ -70,6 +109,11 @@ class _Routes:
         self._expected = f"Bearer {token}".encode()
         self._is_local = is_local
         self._page = "".join(page())
+        self._page_asked_s = -math.inf
+
+    @property
+    def has_an_open_page(self) -> bool:
+        return now_s() < self._page_asked_s + 3 * LOOK_EVERY_S
 
     @property
     def _store(self) -> Store:
@@ -99,7 +143,11 @@ class _Routes:
     async def _front(self, _: web.Request) -> web.Response:
         return web.Response(text=self._page, content_type="text/html")
 
-    async def _overview(self, _: web.Request) -> web.Response:
+    async def _overview(self, request: web.Request) -> web.Response:
+        """A page waits here for the next one, as a browser slows the timers of a hidden tab."""
+        if "next" in request.query:
+            self._page_asked_s = now_s()
+            await asyncio.sleep(LOOK_EVERY_S)
         return web.json_response(body=await self._latest())
 
     async def _metrics(self, _: web.Request) -> web.Response:

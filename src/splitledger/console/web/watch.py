@@ -1,7 +1,8 @@
 """Watches a run as an operator can: it reads the log through any server, and asks each how it is.
 
-Each server is asked on its own, so that none holds up a look. Of several processes in one folder,
-the one with the lock watches, and the others show what it stores until it is their turn.
+Each server is asked on its own, and the log is read beside the looks, so that no server holds one
+up. Of several processes in one folder, the one with the lock watches, and the others show what it
+stores until it is their turn.
 """
 
 import asyncio
@@ -24,7 +25,7 @@ from splitledger.concurrency import Waits, both, now_s, race, stop
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.console.certificates import certificate_warnings
 from splitledger.console.web.at_hand import AtHand
-from splitledger.console.web.chronicle import Chronicle, Decided, Event, Look
+from splitledger.console.web.chronicle import Chronicle, Decided, Event, Launcher, Look
 from splitledger.console.web.following import Following
 from splitledger.console.web.notices import notices
 from splitledger.console.web.overview import Notice, Overview, survey
@@ -47,7 +48,6 @@ LOOK_EVERY_S = 2.0
 _ANSWER_S = 3.0
 _OTHERS_LOOK_S = 120.0  # how long another process may take over one look
 _TRIES = 3  # how many servers one look may ask for the same thing
-_ATTENTIVE_S = 15.0  # facts that may be older than this when they are read get no time
 _UNSTORED_STEPS = 5000
 _CERTIFICATES_EVERY_S = 600.0
 
@@ -132,6 +132,8 @@ class Watch:
         self._forked: set[str] = set()  # servers whose log does not continue what has been read
         self._certificates: list[Notice] = []
         self._looks = 0
+        self._changing = asyncio.Lock()  # the chronicle, which is stored together with its steps
+        self._has_read_folder = False  # since anything last ran in it
         self._is_of_a_later_job = bool(Credentials(Path(folder.node(OPERATOR).credentials)).job)
         self._at_hand = AtHand(folder, self._job.total_steps) if folder.is_on_one_machine else None
 
@@ -150,20 +152,23 @@ class Watch:
             return None
 
     async def run(self) -> None:
-        await self.catch_up()
+        await self._begin()
         await race(self._keep_looking(), self._mind_certificates(), keep_up(self._network, Waits()))
 
     async def catch_up(self) -> None:
-        """One look, after a time in which nobody may have been watching."""
-        chronicle = self._chronicle
-        if chronicle.read_at and not self._date(time.time()):
-            chronicle.note_troubles({}, chronicle.read_at)
+        """One look, which waits for the whole log."""
+        await self._begin()
+        surroundings, _ = await both(self._look_around(), self._read())
+        await self._conclude(surroundings)
+
+    async def _begin(self) -> None:
+        self._chronicle.begin_watch(time.time())
         if not self._folder.report.exists():
             await asyncio.gather(*map(self._examine, self._network.servers))
-        await self._look()
 
     async def _keep_looking(self) -> None:
         examining: dict[str, asyncio.Task[None]] = {}
+        reading: asyncio.Task[None] | None = None
         try:
             while True:  # scores still come once the run has finished
                 if self._following.has_ended(self._run, self._chronicle.state.position):
@@ -178,10 +183,23 @@ class Watch:
                 next_s = now_s() + LOOK_EVERY_S
                 if examining:
                     await asyncio.wait(examining.values(), timeout=LOOK_EVERY_S / 4)
-                await self._look()
+                reading = reading or asyncio.create_task(self._read())
+                surroundings, is_read = await both(self._look_around(), self._await(reading))
+                reading = None if is_read else reading
+                await self._conclude(surroundings)
                 await asyncio.sleep(next_s - now_s())
         finally:
-            await stop(*examining.values())
+            await stop(*examining.values(), *filter(None, [reading]))
+
+    async def _await(self, reading: asyncio.Task[None]) -> bool:
+        """Waits for as long as the reading gets further. Returns whether it has ended."""
+        while not reading.done():
+            position = self._chronicle.state.position
+            await asyncio.wait([reading], timeout=LOOK_EVERY_S)
+            if not reading.done() and self._chronicle.state.position == position:
+                return False
+        reading.result()
+        return True
 
     async def _examine(self, server: str) -> None:
         if examined := await self._ask(server, Examine(), messages.Examined):
@@ -189,12 +207,15 @@ class Watch:
         else:
             self._vitals.pop(server, None)
 
-    async def _look(self) -> None:
+    async def _read(self) -> None:
         for name in self._chronicle.state.retired:
             self._vitals.pop(name, None)
-        reading = self._read_folder() if self._folder.report.exists() else self._read_log()
-        surroundings, _ = await both(self._look_around(), reading)
-        await self._conclude(surroundings)
+        if not (self._folder.report.exists() or is_at_rest(self._folder)):
+            self._has_read_folder = False
+            await self._read_log()
+        elif not self._has_read_folder:
+            await self._read_folder()
+            self._has_read_folder = True
 
     async def _look_around(self) -> Surroundings | None:
         """Through each server in turn, the ready ones first."""
@@ -213,24 +234,35 @@ class Watch:
         """From the server that has the most of it on disk or, if that fails, from the next."""
         if await self._has_been_restored():
             log.warning("the servers have been restored, so the log is read again from the start")
-            self._store.path.unlink(missing_ok=True)
-            self._chronicle = Chronicle(State.initial(self._job, self._run))
-            self._steps, self._rounds, self._forked = [], [], set()
-        state, date = self._chronicle.state, self._date(time.time())
+            async with self._changing:
+                self._store.path.unlink(missing_ok=True)
+                self._chronicle = Chronicle(State.initial(self._job, self._run))
+                self._steps, self._rounds, self._forked = [], [], set()
+        state = self._chronicle.state
         final = {name: vitals.durable for name, vitals in self._vitals.items()}
         for server in sorted(final, key=final.__getitem__, reverse=True)[:_TRIES]:
             while state.position < final[server]:
-                page = await self._ask(server, FetchLog(state.position), messages.Log)
+                page = await self._fetch(server, state.position)
                 if page is None or not page.entries:
                     break
                 if not self._continues(page.entries, page.chain_hash):
                     self._forked.add(server)
                     break
                 self._forked.discard(server)
+                date = self._chronicle.date(time.time())
                 await self._take(page.entries[: final[server] - state.position], date)
             else:
                 self._chronicle.note_all_read(time.time())
                 return
+
+    async def _fetch(self, server: str, after: int) -> messages.Log | None:
+        """A page may take long on a thin link, so it is awaited while its server still answers."""
+
+        async def until_silent() -> None:
+            while server in self._vitals:
+                await asyncio.sleep(LOOK_EVERY_S / 4)
+
+        return await race(self._ask(server, FetchLog(after), messages.Log), until_silent())
 
     def _continues(self, entries: list[bytes], chain_hash: bytes) -> bool:
         own = self._chronicle.state.chain_hash
@@ -242,7 +274,7 @@ class Watch:
         if not state.position:
             return False
         for server in sorted(vitals, key=lambda name: -vitals[name].durable):
-            page = await self._ask(server, FetchLog(state.position - 1), messages.Log)
+            page = await self._fetch(server, state.position - 1)
             if page is None or (
                 page.entries and self._continues(page.entries[1:], page.chain_hash)
             ):
@@ -251,33 +283,34 @@ class Watch:
         return 2 * without > len({*self._network.servers} - {*state.retired})
 
     async def _read_folder(self) -> None:
-        """A run on this machine that is over has no servers, but the log is in its folder."""
-        logbook = self._launchers_logbook()
-        date = self._date(logbook.stretches[-1].end) if logbook else None
+        """A `run` that has finished or stopped has no servers, but the log is in its folder."""
+        logbook, read_at = self._launchers_logbook(), self._chronicle.read_at
+        ends = [stretch.end for stretch in logbook.stretches] if logbook else []
+        date = self._chronicle.date(max([read_at or 0.0, *ends]))
         rows = await asyncio.to_thread(longest_copy, self._folder, self._run)
         for start in range(self._chronicle.state.position, len(rows), 100):
             await self._take([row.entry for row in rows[start : start + 100]], date)
         if date:
             self._chronicle.note_all_read(date)
 
-    def _date(self, now: float) -> float | None:
-        """The time to give new facts: none, if they may have happened long before this look."""
-        read_at = self._chronicle.read_at
-        return now if read_at and now - read_at < _ATTENTIVE_S else None
-
     async def _take(self, entries: list[bytes], date: float | None) -> None:
-        steps, rounds = self._chronicle.read(entries, date)
-        self._steps += steps
-        self._rounds += rounds
-        if len(self._steps) >= _UNSTORED_STEPS and not self._chronicle.state.finished:
-            await self._write(None)
+        async with self._changing:
+            steps, rounds = self._chronicle.read(entries, date)
+            self._steps += steps
+            self._rounds += rounds
+            if len(self._steps) >= _UNSTORED_STEPS and not self._chronicle.state.finished:
+                await self._write(None)
 
     async def _conclude(self, surroundings: Surroundings | None) -> None:
+        async with self._changing:
+            await self._write(await self._overview(surroundings))
+
+    async def _overview(self, surroundings: Surroundings | None) -> Overview:
         queue = self._following
         of_the_nodes = dict(self._vitals), queue.surroundings or surroundings, queue.serving
         has_ended = queue.has_ended_unfinished(self._run)
         machines = queue.machines if has_ended or self._chronicle.state.finished else None
-        look = Look(time.time(), *of_the_nodes, has_ended, machines)
+        look = Look(time.time(), *of_the_nodes, has_ended, machines, self._launcher())
         overview = survey(self._job, self._run, self._chronicle, look)
         overview.events += self._drill()
         overview.job = self._folder.root.name if self._is_of_a_later_job else ""
@@ -295,7 +328,12 @@ class Watch:
             overview.notices.insert(
                 0, Notice(True, words, "For details, run `splitledger verify DIR`.")
             )
-        await self._write(overview)
+        return overview
+
+    def _launcher(self) -> Launcher:
+        if not self._folder.is_on_one_machine:
+            return None
+        return "stopped" if is_at_rest(self._folder) else "running"
 
     async def _write(self, overview: Overview | None) -> None:
         steps, rounds, self._steps, self._rounds = self._steps, self._rounds, [], []

@@ -14,7 +14,14 @@ from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass
 
 from splitledger.concurrency import Ration, Signal, now_s, race
-from splitledger.config.timing import FEW_STEPS, GRACE_S, HEARTBEAT_S, REPORT_S_A_SERVER, timing
+from splitledger.config.timing import (
+    FEW_STEPS,
+    GRACE_S,
+    HEARTBEAT_S,
+    HERE_S,
+    REPORT_S_A_SERVER,
+    timing,
+)
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import Save, Seal
 from splitledger.protocol.messages import (
@@ -239,7 +246,7 @@ class Attachment:
             waiting=waiting,
             running=running,
             entries=entries,
-            hospitals=self._attendance.lately_here(),
+            hospitals=self._attendance.lately_here(HERE_S),
             absences=self._attendance.absences,
             present=[*self._attendance.roll.present],
             stopped=[*self._attendance.roll.stopped],

@@ -21,7 +21,7 @@ import math
 from collections.abc import Awaitable, Callable, Iterator
 
 from splitledger.concurrency import Waits, now_s
-from splitledger.config.timing import AWAY_S, HERE_S, LOOK_S
+from splitledger.config.timing import AWAY_S, HERE_S, LOOK_S, SEEN_S
 from splitledger.config.versions import FIRST
 from splitledger.protocol.messages import Absence, Absences, Departures, Report
 from splitledger.protocol.ports import Channel
@@ -63,13 +63,14 @@ class Attendance:
     def is_here(self, hospital: str) -> bool:
         return now_s() - self._here_s.get(hospital, -math.inf) < HERE_S
 
-    def lately_here(self) -> list[str]:
-        since_s = now_s() - HERE_S
-        self._here_s = {name: at_s for name, at_s in self._here_s.items() if at_s > since_s}
+    def lately_here(self, within_s: float = SEEN_S) -> list[str]:
+        since_s, oldest_s = now_s() - within_s, now_s() - SEEN_S
+        self._here_s = {name: at_s for name, at_s in self._here_s.items() if at_s > oldest_s}
+        here = (name for name, at_s in self._here_s.items() if at_s > since_s)
         recomputing = (channel.peer for channel in self._recomputing if channel.silent_s() < HERE_S)
         callers = self._sightings.turned_away_since(since_s)
         not_upgraded = (name for name in callers if name in self._state.accounts)
-        return list(dict.fromkeys([*self._here_s, *recomputing, *not_upgraded]))
+        return list(dict.fromkeys([*here, *recomputing, *not_upgraded]))
 
     def learn(self, absences: Absences | None) -> None:
         """Takes over the counts in a heartbeat."""
