@@ -27,8 +27,9 @@ predictions for either split in one way.
 The marks are checked by a second `Relations`, over the read and the unread studies. The draw has its own, without the test studies, so
 reading the test can never change which studies are trained on.
 
+A hospital rewrites its record at each start. The record keeps every study that was ever held out in the job, or validation rows could be
+marked `test` after they had chosen the epoch.
+
 ## Left open
 
-- Without `--record`, `evaluate MODEL` compares the unread training rows by ID and by their files' bytes, but does not decode them.
-- A hospital rewrites its record at each start. If validation rows are marked `test` and the hospital is then restarted in the same job, the
-  record no longer shows that they had been scored.
+Without `--record`, `evaluate MODEL` compares the unread training rows by ID and by their files' bytes, but does not decode them.

@@ -165,6 +165,8 @@ def test_a_patient_whom_the_job_has_used_cannot_be_moved_to_the_test(tmp_path, p
     past = Past(OwnStudies(JOB, NAME, scans, WANTED).sides())
     for label in "01":
         edit(tmp_path, f",{patient},{label},{was}", f",{patient},{label},test")
+    if was == "val":  # which lets the hospital start again, and write its record anew
+        past = Past(OwnStudies(JOB, NAME, scans, WANTED, past).sides())
     with pytest.raises(BadInputError, match=f"2 test studies, .* this job was {was}"):
         splits(scans, past=past)
 

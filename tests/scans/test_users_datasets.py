@@ -62,7 +62,7 @@ def split(hospital: str) -> list:
 
 def test_the_list_from_random_split_is_taken_for_a_pair() -> None:
     found = own_datasets.datasets(Scans(dataset=f"{__name__}:split"), "hospital-0", "")
-    assert [(is_held_out, len(each)) for _, is_held_out, each in found] == [(False, 8), (True, 2)]
+    assert [(split, len(each)) for _, split, each in found] == [("train", 8), ("val", 2)]
 
 
 def shuffled(hospital: str) -> tuple[list, ...]:

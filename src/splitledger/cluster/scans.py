@@ -41,7 +41,7 @@ def check_scans(job: Job, folder: RunFolder) -> None:
         else:
             warnings += [(name, words) for words in warnings_of(job, name, own)]
             nowhere = [finding for finding in nowhere if finding in own.names.unnamed]
-            idle_shares += own.has_idle_share
+            idle_shares += own.splits.has_idle_share
     if nowhere and not problems:
         raise BadInputError(f"At every hospital, {own.names.about(nowhere)}")
     if idle_shares == len(job.hospitals):

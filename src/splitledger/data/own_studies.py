@@ -16,11 +16,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from splitledger.config.job import Job
-from splitledger.config.scans import HELD_OUT_SHARE, Scans, line_for
+from splitledger.config.scans import Scans, line_for
 from splitledger.data import answers, channels, common_window, patients, repeats, sources, split
 from splitledger.data.cache import Cache, Known
 from splitledger.data.decoders import attempt, from_decoders, raise_if_passing, why
-from splitledger.data.marked_splits import MarkedSplits
+from splitledger.data.own_splits import OwnSplits
 from splitledger.data.repeatable import require_repeatable
 from splitledger.data.sides import Past, Sides
 from splitledger.data.sources import Study
@@ -33,7 +33,6 @@ from splitledger.protocol.steps import digest
 log = logging.getLogger(__name__)
 
 _SAY_EVERY_S = 10
-_OVERRULE = "If headers or paths do not tell patients apart, add a column `patient` to the labels."
 _MOST_PROBLEMS_LISTED = 100
 _TRAINS_ON = "To refuse this job would tell the operator something about the labels."
 _AS_UNKNOWN = (
@@ -81,8 +80,10 @@ class OwnStudies:
             self._refuse_unless_watched(error)
         self.known: dict[str, Known] = {}  # by the name of a study, or of one of its further views
         self._take(listing)
-        self._past = Past(own.keyed(secret), inherited.keyed(secret), secret)
-        self._divide(listing)
+        past = Past(own.keyed(secret), inherited.keyed(secret), secret)
+        self.splits = OwnSplits(hospital, scans, listing, self.known, wanted.arithmetic, past)
+        self.training, self.held_out = self.splits.training, self.splits.held_out
+        self._relations = self.splits.relations
         self._check_label_names()
         for require in (repeats.require_decided, answers.require_both) if is_first else ():
             try:
@@ -107,35 +108,6 @@ class OwnStudies:
         if wanted.arithmetic >= 2 and (nameless := self.patients_warning()):
             raise BadInputError(nameless)
 
-    def _divide(self, listing: sources.Listing) -> None:
-        scans, arithmetic, past = self._scans, self._wanted.arithmetic, self._past
-        marks = {study.split for study in (*listing.studies, *listing.skipped)}
-        test_share = (scans.test_share or 0) if arithmetic >= 4 else 0
-        if test_share and marks & {"val", "test"}:
-            raise BadInputError(
-                f"{self.origin}: `scans.test_share` would have no effect, because {self._hospital} "
-                "marks its splits itself. Remove the key, and mark some studies `test`."
-            )
-        if arithmetic >= 4 and "val" not in marks:  # so some that are marked `train` are drawn
-            self._listed = [study._replace(split=None) for study in self._listed]
-        is_share_set = arithmetic >= 4 and scans.held_out_share != HELD_OUT_SHARE
-        self.has_idle_share = is_share_set and "val" in marks
-        self._relations = split.Relations(self._listed, self.known, arithmetic, past)
-        self._division = self._relations.divide(scans.held_out_share, past, test_share)
-        self.training, self.held_out = self._division.training, self._division.held_out
-        self._check_overlap(is_folder=scans.folder is not None)
-        self._check_unseen(self._relations.seen(self.held_out, past.inherited))
-        self._parted = self._relations.parted_spellings(self.held_out, self.training)
-        if listing.skipped or listing.left_out:
-            self._parted += self._check_marks(listing).parted_spellings()
-        self._check_sides()
-
-    def _check_marks(self, listing: sources.Listing) -> MarkedSplits:
-        marked = MarkedSplits(listing, self.known, self._wanted.arithmetic, self._past)
-        marked.require_apart()
-        self._check_unseen(marked.seen(self._past.inherited))
-        return marked
-
     def turn_to_the_test(self) -> None:
         """Reads the test studies, which then take the place of the held-out ones."""
         if self._wanted.arithmetic < 4:
@@ -143,11 +115,11 @@ class OwnStudies:
                 "An earlier release began this job. It had no test split, and has scored any rows "
                 "marked `test` with the other held-out studies. Leave `--split` out."
             )
-        if not (test := self._division.test or self._marked_for_the_test()):
+        if not (test := self.splits.drawn_test or self._marked_for_the_test()):
             raise BadInputError(
                 f"{self.origin}: {self._hospital} has no test study. Add new patients' studies and "
                 "mark them `test` in the column that `scans.split` names, or as a third `Dataset`. "
-                "For the next job, `scans.test_share` can draw some."
+                "Let `scans.only` keep them. For the next job, `scans.test_share` can draw some."
             )
         self.held_out = test
 
@@ -156,16 +128,7 @@ class OwnStudies:
         listing = sources.list_studies(self._scans, self._hospital, every)
         require_understood(listing, self._scans)
         self._take(listing)
-        marked, own = self._check_marks(listing), self._past.own
-        self._relations = marked.relations
-        test = [study for study in listing.studies if study.split == "test"]
-        for record, use in (own, "was trained on"), (own.of_validation(), "was validated on"):
-            if seen := marked.relations.seen(test, record):
-                raise BadInputError(
-                    f"{self.origin}: {len(seen):,} test studies, such as {seen[0]}, have patients "
-                    f"or pictures that this job {use}. Put their rows back as they were, or remove "
-                    "them."
-                )
+        test, self._relations = self.splits.marked_test(listing)
         if words := repeats.warning(self.origin, test, self._scans):
             log.warning("Warning: %s", words)
         return test
@@ -214,21 +177,14 @@ class OwnStudies:
 
         scored = digest(b"".join(sorted(map(content, self.held_out))))
         window = (self.window or ()) if self._scans.folder else None
-        return replace(self._relations.sides(self._division), scored=scored, window=window)
-
-    def require_untrained(self) -> None:
-        """The hospital may have moved studies to the other side since it noted them."""
-        if seen := self._relations.seen(self.held_out, self._past.own):
-            raise BadInputError(
-                f"{self.origin}: {len(seen):,} studies that are now held out, such as {seen[0]}, "
-                f"have patients or pictures that {self._hospital} trains this job on. Put them "
-                "back as they were. For the list of a new job, name that job."
-            )
+        return replace(self.splits.sides(), scored=scored, window=window)
 
     def warnings(self) -> list[str]:
         usual = *self._doubts, self.patients_warning(), self.names_warning()
-        usual += (repeats.warning(self.origin, self.held_out + self._division.test, self._scans),)
-        return [*filter(None, usual), *self._answer_warnings(), *self._division_warnings()]
+        usual += (
+            repeats.warning(self.origin, self.held_out + self.splits.drawn_test, self._scans),
+        )
+        return [*filter(None, usual), *self._answer_warnings(), *self.splits.warnings()]
 
     def _answer_warnings(self) -> Iterator[str]:
         lone = answers.lone_answers(self.training, self._wanted, self._scans)
@@ -239,39 +195,6 @@ class OwnStudies:
                 f"{self.origin}: among {self._hospital}'s studies to train on, "
                 f"{'; '.join(map(str, said))}. Its labels cannot teach the other answer. If that "
                 f"is right, put `{line_for('one_answer', accepted)}` under `[scans]`."
-            )
-
-    def _division_warnings(self) -> Iterator[str]:
-        if self.has_idle_share:
-            yield (
-                f"{self.origin}: `scans.held_out_share` has no effect at {self._hospital}, which "
-                "marks its validation studies itself."
-            )
-        if linked := self._relations.linking_most():
-            yield (
-                f"{self.origin}: {linked[0]:,} of {self._hospital}'s studies are linked by their "
-                f"patients and by identical pictures, such as {linked[1].name}. They must all be "
-                "on one side, so fewer studies may be held out. Leave out any placeholder pictures."
-            )
-        if parted := self._parted:
-            yield (
-                f"{self.origin}: {len(parted):,} of {self._hospital}'s held-out studies, such as "
-                f"{parted[0][0]}, have nearly the same patient ID as a study that is trained on, "
-                f"such as {parted[0][1]}. If those are one patient, the score will be too good: "
-                "spell the IDs alike, and put the patient on one side."
-            )
-        if kept_in := self._division.kept_in:
-            keys = "`scans.held_out_share`" + " and `test_share`" * bool(self._scans.test_share)
-            yield (
-                f"{self.origin}: {keys} would hold out {len(kept_in):,} more of "
-                f"{self._hospital}'s studies, such as {kept_in[0].name}. They are trained on "
-                "instead, because the starting weights were trained on their patients or pictures."
-            )
-        if left_out := self._division.left_out:
-            yield (
-                f"{self.origin}: {len(left_out):,} of {self._hospital}'s held-out studies, such as "
-                f"{left_out[0].name}, now have the patient or the picture of a study that is "
-                "trained on. They are no longer scored, and they are not trained on."
             )
 
     def patients_warning(self) -> str | None:
@@ -370,46 +293,6 @@ class OwnStudies:
                 said_s = time.monotonic()
                 # A warning, so that `preflight` and `run`, which keep no log, show it too.
                 log.warning("read %d of %d scans", len(self.known), total)
-
-    def _check_overlap(self, is_folder: bool) -> None:
-        pairs = self._relations.overlaps(self.held_out, self.training)
-        if overlaps := [
-            f"{a} is held out, and has the same {same} as {b}." for a, same, b in pairs
-        ]:
-            fix = (
-                "Give all of a patient's studies, and all copies of a scan, the same `held_out` "
-                f"or split, or remove that column to have them divided by patient. {_OVERRULE}"
-                if is_folder
-                else "Put all of a patient's studies, and all copies of a scan, in the same "
-                "`Dataset`, or return one to be divided."
-            )
-            heading = (
-                f"{self.origin}: {len(overlaps):,} of {self._hospital}'s held-out studies overlap "
-                f"with those to train on, so its score would be too good. {fix}"
-            )
-            raise BadInputError("\n  ".join([heading, *overlaps]))
-
-    def _check_unseen(self, seen: list[str]) -> None:
-        if seen:
-            heading = (
-                f"{self.origin}: the starting weights were trained on the patients or pictures of "
-                f"{len(seen):,} of {self._hospital}'s held-out studies, so its score would be too "
-                "good. Train on these studies or leave them out, or start from other weights."
-            )
-            raise BadInputError("\n  ".join([heading, *seen[:_MOST_PROBLEMS_LISTED]]))
-
-    def _check_sides(self) -> None:
-        if not self.training:
-            fix = "List some studies that are not held out, and check that their files are there."
-            if any(study.is_held_out is None for study in self._listed):
-                keys = "`scans.held_out_share`" + " or `test_share`" * bool(self._scans.test_share)
-                fix = f"Lower {keys} to leave a whole patient. {_OVERRULE}"
-            raise BadInputError(f"{self.origin}: {self._hospital} has no study to train on. {fix}")
-        if not self.held_out:
-            fix = "Hold out some studies for scoring."
-            if any(study.is_held_out is None for study in self._listed):
-                fix = f"Add a patient that the weights have not been trained on. {_OVERRULE}"
-            raise BadInputError(f"{self.origin}: no study is held out. {fix}")
 
     def _read(self, studies: list[Study], indices: Indices) -> Batch:
         chosen = [studies[index] for index in indices]

@@ -89,9 +89,7 @@ class Listing(NamedTuple):
     unchosen_rows: int = 0  # which `scans.only` has left out
     doubts: Sequence[str] = ()  # the problems of a protected job's labels: see `doubts.py`
     doubtful_marks: Sequence[str] = ()  # in each column of `Wanted.by`: see `cells.doubtful_marks`
-    skipped: Sequence[
-        Study
-    ] = ()  # of `Wanted.skipped`. They have no labels, and cannot be decoded.
+    skipped: Sequence[Study] = ()  # of `Wanted.skipped`, without their labels and scans
     left_out: Sequence[Study] = ()  # likewise, the rows that are unchosen or missing, with a split
 
 

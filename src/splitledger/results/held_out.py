@@ -35,7 +35,7 @@ def held_out_in(place: Path, name: str | None, split: Split = "val") -> list[Ide
     if not job.data.findings:
         made = open_test_of(job, name) if split == "test" else open_studies(job, name, past)
         return made.held_out_identities()
-    (own := open_own(job, name, past, is_watched=place.is_dir())).require_untrained()
+    (own := open_own(job, name, past, is_watched=place.is_dir())).splits.require_untrained()
     if split == "test":
         own.turn_to_the_test()
     return own.identify(own.held_out)
