@@ -23,7 +23,7 @@ apt_install = $(if $(shell command -v apt-get), \
 		apt-get install -qq --yes --no-install-recommends $(1), \
 	@echo "There is no apt-get here. Install what Debian calls: $(1)" >&2; exit 1)
 
-.PHONY: demo test docs drills mutants promises bench wheel lint install system-packages browser container-tools \
+.PHONY: demo test docs reference drills mutants promises bench wheel lint install system-packages browser container-tools \
 	monitoring-tools namespace-tools openssl
 
 demo: install  ## trains a small alliance, kills nodes on the way, and checks the promises
@@ -35,6 +35,9 @@ test: lint docs browser monitoring-tools  ## everything but the full-size and ti
 docs: install  ## builds the documentation into build/site/index.html; a warning is an error
 	rm -rf build/site
 	$(BIN)/sphinx-build --quiet --fail-on-warning --conf-dir docs . build/site
+
+reference: install  ## writes the pages of keys and commands from the code; a test fails while they are stale
+	$(BIN)/python -m tests.docs.reference
 
 drills: install container-tools  ## the full-size and timed checks, one at a time so that their times mean something
 	$(BIN)/pytest -m drill $(DRILLS)

@@ -144,12 +144,16 @@ Other pages have [the targets that we missed](missed-targets.md), [how long the 
 | [Kits](kits.md) | a folder for each node, and keys made on site | a script that made every key |
 | [Packaging](packaging.md) | an extra for each role; a range of PyTorch, and a short lock file | one version for all; a full lock; tensorboardX; python-socks |
 | [Refusing release 0.1](first-release.md), since replaced | recognise its folders wherever one is read | a mark in every folder; reading its log |
+| [Late upgrades](late-upgrades.md) | an entry at which an earlier release stops reading, unless the others' handshakes deny it | stopping at every unknown entry; a signed entry |
 | [Versions](versions.md) | a number each for the wire, the rules and the arithmetic | one release, to the letter |
 | [Upgrades](upgrades.md) | folders that open as they are, and `rewind` after a restore | a command that converts them |
 | [Deploying](deploying.md) | a drill under podman and systemd-nspawn; a container that waits to be mended | a limit on restarts; hiding the exit status |
 | [Scans](scans.md) | decode first, in processes, and fingerprint the result | threads; a digest of each file |
 | [Reading tables](reading-tables.md) | every spelling of a value or an ID, and a refusal where it is ambiguous | three words for no value |
 | [Checking pictures](pictures.md) | check the picture that a file gives | believing its header |
+| [Physical units](physical-units.md) | a fixed window for CT, and a named one where the unit is unknown | the header's window; guessing from the pixels |
+| [Three splits](three-splits.md) | a test split that no node reads | two sides, and a filter |
+| [Idle keys](idle-keys.md) | refusing a key that cannot act | a warning; writing the rate into the user's optimiser |
 | [Tasks](tasks.md) | one object, given with the network's code | a table in the job |
 | [Cutting a whole model](cutting.md) | record a real run into a `torch.fx` graph | symbolic tracing; `torch.export` |
 | [Using the result](using-the-result.md) | a `torch.export` program | a state dict; TorchScript |
@@ -162,6 +166,7 @@ Other pages have [the targets that we missed](missed-targets.md), [how long the 
 | [Wrong answers and lost runs](wrong-answers.md) | whole patients; flagged scores; corrections once joined; watched builds | leaving findings out; a mark on disk; copying the folder |
 | [Hospitals' names](names.md) | any short DNS label that is no other role's; a table's order does not count | a prefix on every name; display names over numbers |
 | [The console](console.md) | read the log; healthy means saving steps | polling the servers |
+| [Time left](time-left.md) | each hospital's own recent pace | the whole job's speed |
 | [First use](first-use.md) | a newcomer on ten machines, another from a clone to an evaluation, and each stumble | trusting the tutorial's test |
 
 | testing | we chose | over |

@@ -52,7 +52,7 @@ The columns for the labels depend on [the task](../docs/how-to/tasks.md):
 | `Segmentation` | A column `mask` with the path of [a mask](#masks). |
 
 If your columns have other names, set `scans.file_column`, `scans.findings_column`, `scans.mask_column` or
-`scans.patient_column`. If a table has two of [a key's usual headings](../docs/reference/files.md#a-hospitals-scans-and-policy),
+`scans.patient_column`. If a table has two of [a key's usual headings](../docs/reference/files.md#scans),
 such as `patient` and `subject_id`, and those columns disagree, an error gives you the line that chooses one.
 
 **Unknown labels.** A cell with no value means that the label is unknown. For the task `Findings`, -1 or `uncertain` also
@@ -302,6 +302,60 @@ the pixel's index in the palette. It is an error if two indices of a mask have t
 Pillow has saved without a palette. A grey PNG mask of 2 or 4 bits is an error, because programs disagree on its numbers.
 So is a mask whose structures are drawn in its transparency (the alpha channel).
 
+## Several views
+
+Rows with the same patient and the same `study` are the views of one study. The column may also be called `study_id`,
+`StudyInstanceUID` or `accession`, or have the name in `scans.study_column`. CheXpert's table needs no such column,
+because its paths have a folder such as `study1/`. The rows of a study must agree on its labels and variables, or be
+empty there. If the table has two such columns that divide the rows differently, an error asks you for `scans.study_column`.
+
+Every view goes through the same bottom, trunk and head, and the study's logits are the mean of its views' logits. The
+order of the views therefore makes no difference. If your model ends with a sigmoid or a softmax, the mean is of the logits before
+that function. Release 0.3.0 trained such a model on the mean of its outputs, and a job that it began keeps that mean.
+
+| Case | What happens |
+|---|---|
+| A study has fewer views than `network.views`. | It is trained and scored on the views that it has. |
+| A study has more views. | The first views by file name are used, and you get a warning. Use [`scans.only`](../docs/how-to/scans.md#choose-rows) to choose others. |
+| A view is left out by `scans.only`, or its file is skipped as missing. | The study keeps the labels and the `held_out` of that view's row. |
+| Such a view has no patient, and several patients have its `study`. | An error asks for a column `patient` if that view's row could change an empty label or an empty `held_out` of one of those studies. |
+| A row's `study` is empty. | That picture is a study by itself. |
+| Rows without a patient have the same `study`. | They are one study if the ID is a long one, such as an accession number. A small number is an error if other patients may have it too. |
+| The network has [`augment`](../docs/how-to/tasks.md#add-data-augmentation). | Each view is augmented by itself. |
+| A view is also a view of another study. | The two studies are both trained on, or both held out. |
+
+`studies` and `batch_size` count studies. A step with two views takes twice the computing and twice the bytes, even for
+a study with one view. A trunk server can tell how many views a study has.
+
+A job with `[start]` may have another number of views than the earlier job. Without variables, though, it cannot go from one view
+to several, or back.
+
+## Which models can be cut
+
+splitledger runs your model, and records (*traces*) the operations of its `forward` method as a `torch.fx` graph. If a
+named layer is inside another module, splitledger traces that module's `forward` too. All other modules run unchanged,
+so the table's limits on a traced `forward` do not apply to them. Before training, splitledger checks that the three
+parts give the same logits and gradients as the whole model, and that a traced `forward` makes the same calls for every
+size of batch up to `batch_size`. It also runs the parts as the nodes do, and compares them with plain PyTorch on one study,
+on four, and on a full batch. The full batch goes only forward. A large network's checks run side by side, on several cores. `run` checks the network once for all
+its nodes, and on separate machines each node checks the network when the node starts.
+
+| In your model | What happens |
+|---|---|
+| Several tensors cross the cut, as inside a residual block. | This works. Each tensor must be float32 and have the batch as its first dimension. |
+| The head uses a tensor from the bottom, as in a U-Net. | This works. The skip connection stays inside the hospital, unless the job trains [one model](../docs/how-to/one-model.md). |
+| A traced `forward` uses `len(x)`, a shape, `self.training` or `torch.autocast`. | This works, unless it branches on the batch's size. |
+| `forward` returns several tensors. | The first tensor is used as the logits. The other tensors are ignored. The model is rejected if a later tensor has the name `logits`. |
+| A function follows the named layer, as in `F.relu(self.bn1(x))`. | A cut after `bn1` puts `F.relu` into the next part. |
+| A layer runs more than once, such as a shared `self.relu`. | You cannot cut after that layer. Name another layer. |
+| The trunk would receive scans that have not passed through a convolution or a linear layer. | The cut is rejected, because the scans would leave the hospital. Cut later. |
+| Two parts use the same weight, buffer or random number. | The cut is rejected. Move the cut, or give each part a copy. |
+| A traced `forward` changes a gradient with `register_hook`, or seeds or rewinds the random generator. | The cut is rejected. Move that code into a layer of its own. |
+| A traced `forward` branches on a tensor's values or on the batch's size, counts the values that a mask selects, loops over the batch, or calls an `autograd.Function`. | The cut is rejected. Move that code into a layer of its own. |
+
+If your model cannot be traced, split it yourself. Pass `bottom`, `trunk` and `head` to `SplitNetwork` instead of
+`model`, and remove `cut_after` from the job file. [The tutorial](../docs/tutorial.md#write-the-network) shows an example.
+
 ## Rules for the build function
 
 splitledger must be able to compute every step again with exactly the same result. Your code must therefore follow these
@@ -335,6 +389,28 @@ rules:
 `run` and every node test the network for a few seconds before training. The test finds parts that do not fit together,
 results that differ between two calls, state that `forward` keeps, and a bottom that passes pixels on unchanged. Each
 error message says what to change.
+
+## The code digest
+
+A hospital runs only network code that it has [approved](../docs/how-to/hospital.md#set-your-scans-and-your-policy). The hospital
+identifies the code by a hash, the *code digest*. The digest covers:
+
+- the function's name, `options`, `cut_after` and `variables`;
+- every Python file of the function's module or top-level package;
+- every file in the code's folder that the function reads or imports, such as a file of weights.
+
+`run`, `provision` and `submit` find those files by calling your function, and by trying the network, its loss and its task
+once. They cannot see a library open a file from C or Rust code, so they also build the network from a copy of the files
+that they have found. If that build fails or gives other weights, they stop and name the files that it lacks. List those
+under `[network]`, as `files = { "table.bin" = "" }`. Also list any file that your code first reads later in training. The digest does not
+cover files outside the code's folder. A file that the digest covers takes the place of an installed module with the same
+name, also for a hospital's `Dataset`. Inside the code's folder, a hospital imports only the files that the digest
+covers. It refuses a Python file of the network that is a symbolic link, so put a copy of the file in its place.
+
+Every trunk server and every hospital needs the same code, either installed as a package or in the folder `path`. A node
+with different code does not join the run, and says why. splitledger's test of the network catches mistakes, but
+malicious code could still hide scans in its output. A hospital should therefore read the code before it approves the
+digest.
 
 ## Keep the best epoch
 
@@ -382,6 +458,102 @@ The report says under `trained` how many epochs each hospital had trained in eac
 - If you admit a hospital during the run, the best epoch is chosen from the later epochs, which include that hospital.
 - `privacy.label_epsilon` does not protect shared scores. A hostile trunk server can use the scores to
   [infer held-out labels](../docs/explanation/privacy.md#what-shared-scores-reveal).
+
+## Train for more epochs
+
+You cannot extend a run, because the learning rate schedule depends on the run's length. Instead, start a new run from
+the weights of the earlier run:
+
+```toml
+epochs = 10
+
+[start]
+run = "runs/mine"
+```
+
+The new run starts from the best epoch if the earlier run kept it, and otherwise from the last snapshot. The optimisers
+and the schedule start afresh. Each hospital keeps its secret seed. With the same `label_epsilon`, the hospital
+therefore adds the same noise to its labels, and the new run spends no additional privacy budget (ε).
+
+A hospital that was retired keeps its secret too. It also keeps its bottom and head, if the snapshot includes them and
+the hospital still has them. The same holds for a hospital of the earlier run that you admit to the new run later.
+
+A snapshot holds only parameters and running statistics. If your network has other constants, such as a random projection
+or pretrained buffers, the new job cannot change the key that decides them: `seed`, `privacy.common_start` or
+`network.weights`. Nor may you edit the code or its options so that a random constant changes, for example by drawing
+other random numbers before it. To check this, `run` and `submit` also build the earlier job's network, and compare the
+constants of the two networks.
+
+The new job must keep the names and the order of `data.findings`, and the range of a `Regression`. To train other outputs,
+export the earlier weights and give them as [`network.weights`](../docs/how-to/networks.md#start-from-pretrained-weights).
+
+The new run cannot freeze a BatchNorm layer of the trunk that the earlier run did not freeze, because
+[each hospital had its own statistics](../docs/explanation/learning.md#batchnorm-in-the-trunk) for that layer.
+
+You may add scans between the two runs. The new run
+[holds out no patient](../docs/how-to/scans.md#continuing-from-earlier-weights) that the earlier weights were trained on.
+
+## What `verify` checks
+
+| Record | What must be true |
+|---|---|
+| The log | Each step is decided once, in its hospital's order. Each batch is saved once, and a finished run lacks no batch. Each saved step enters exactly one update of the trunk. |
+| Each hospital's history | The hospital was told exactly the outcomes in the log, once each and in order. |
+| Each hospital's checkpoint | The weights are finite, and have had one update for each saved step. |
+| Each trunk server's records | Every checksum is correct, and the records agree with the longest copy of the log. |
+| The trunk's stored gradients, sums and checkpoints | Each file has the right digest. Each sum and checkpoint is in three zones, or in all that there are, and no gradient that is still needed is missing. |
+| Snapshots | Each party's file exists, has the digest in the log, and contains the right number of updates. Each hospital's settlement has the digest in the log too. |
+
+`verify` reports *problems* and *notes*. A problem names the file or the step, and makes the check fail. A note
+describes something that the promises allow:
+
+- The run is unfinished, or a snapshot is incomplete or lacks a retired hospital.
+- A disk is behind, or a file has too few replicas. The nodes repair this by themselves, so it counts as a problem only
+  once the log says that the run has finished, and the servers have stopped or report that they have stored all their data. If a
+  hospital lacks its weights while the run is unfinished or its node is running, those weights count as not checked.
+- The trunk [skipped an update](../docs/explanation/protocol.md#how-a-saved-step-is-applied) that would have made a weight
+  infinite or NaN, in a job that release 0.3.0 or 0.2.0 began. In any later job, that is a problem.
+- A retired hospital never returned to hear the outcomes of its last steps.
+- Old versions of the trunk have been [pruned](../docs/how-to/runbook.md#what-pruning-changes).
+
+## Check what left a hospital
+
+Before each message leaves, a hospital writes one line to its *egress record* and syncs that line to the disk. The line
+has the time, the recipient, the type of message, the step, the size and a digest of the content. If the line cannot be
+written, the message does not leave. The record is plain text, in the kit's folder `egress/`.
+[Each later job](../docs/how-to/jobs.md#use-a-jobs-results) has a record of its own in `jobs/NAME/`, and `egress` checks and adds up all of them. If a record is
+deleted while it is in use, the hospital puts it back whole before the next message leaves.
+
+```sh
+splitledger egress hospital-3               # checks the record, and adds it up by type and recipient
+splitledger egress hospital-3 --seal SEAL   # also checks that the record still has a seal that you noted earlier
+splitledger egress run                      # for a run on one machine: also finds every saved step in the record
+```
+
+Each line ends with a *seal*, which is a digest of this line and the previous seal, keyed with the hospital's secret.
+`egress` therefore notices if a line was changed, added, moved or removed. It also notices if the record lacks a saved step
+of the hospital's history. The hospital continues to train with a broken
+record. To begin a new record, stop the hospital and move the files in `egress/` elsewhere.
+
+A hospital stops, and writes nothing, if a record is well formed but none of its seals fits the hospital's secret. Restore
+the right secret, and the record is intact again. If the secret is the right one, the record was begun with a wrong one or
+has been forged. Keep that record as evidence, and begin a new one.
+
+**`egress` prints the last seal. Note that seal outside the machine, and pass it to the next check with `--seal`.**
+Otherwise, someone who has the hospital's secret could forge the whole record unnoticed, or someone could replace both the
+record and the history with old copies. Each job has up to four records: that of its node, that of `serve`, that of its answers to
+jobs, and that of commands such as `replay` and `predict`. The printed seal holds the last seal of each record,
+so note all of it.
+
+`egress` exits with status 3 if a kit has no record at all, because the kit cannot show whether the hospital has ever
+started. The status is also 3 if a record ends in a line that was only partly written.
+
+The record has these limits:
+
+- A line means that the message *may* have left. The link may have failed after the line was written.
+- On all but the thinnest links, the activations leave in stripes, on several
+  connections. One `Activations` line covers all of a step's stripes, and is on the disk before the first stripe leaves.
+- The record does not contain connections that the model's own code might open. Only your firewall can prevent those.
 
 ## How a model is settled
 
@@ -489,7 +661,7 @@ With Muon, the default learning rates of a pretrained bottom and trunk follow fr
 share = min(0.03, 0.06 / the number of matrices that the bottom and the trunk train)
 ```
 
-In a long job, these rates are lower by the same factors as [the usual rates](../docs/reference/job-file.md#optimiser-and-schedule).
+In a long job, these rates are lower by the same factors as [the usual rates](../docs/reference/job-file.md#training).
 The last three rows apply only if a tenth or more of the values in the part's matrices are pretrained.
 If you set a part's learning rate, that rate applies to all of the part's matrices.
 [The journal](pretrained-trunks.md) compares the results with pooled fine-tuning.
@@ -526,6 +698,178 @@ Time counts only while all of these hold:
 
 The time starts again from zero if all trunk servers restart at once. The servers cannot tell a hospital whose own link is down
 from one that is switched off, so choose a limit that outlasts such an outage.
+
+## Back up and restore all servers
+
+A backup helps only if you lose the trunk servers of more than one [zone](../docs/how-to/zones.md) at a time. If you have named no zones,
+the loss of one data centre may be enough for that. If the trunk servers still have their disks,
+[recover the ledger](../docs/how-to/runbook.md#recover-the-ledger) instead.
+
+To make a backup while a job is running:
+
+1. Run `splitledger pause DIR`, and then `splitledger snapshot DIR`. Note the number of the snapshot.
+2. Stop every trunk server and ledger member. Copy their whole kits, and any state folder that lies outside a kit.
+3. Start them again, and run `splitledger resume DIR`. The hospitals wait meanwhile, and need no restart.
+
+Make a new backup after every upgrade.
+
+A job that has failed or is waiting needs no snapshot. If such a job [can be pruned](#prune-automatically), each hospital
+keeps the checkpoint from which it next starts that job, and uses it after a restore. A hospital keeps as many of those checkpoints
+as fit into 128 MiB, and at least the last four. So make a new backup, with a snapshot, once the job runs again.
+
+**A restore loses everything that the servers stored after the backup.**
+
+| | After a restore |
+|---|---|
+| Steps and snapshots from before the backup | They are kept. |
+| Later steps and snapshots | They are lost, and the hospitals train those studies again. |
+| A job that finished after the backup | Its trunk is lost, unless you had exported it. Models that were exported still work. |
+| Certificates, secrets, approvals, withdrawals and spent ε | They are kept, because each hospital has its own. |
+| A hospital's history and egress record | Nothing is deleted. The history of the lost steps moves into a folder `rewound-TIME`. New steps may have the IDs of lost steps. |
+
+To restore:
+
+1. Stop any trunk server or ledger member that still runs. Restore all their kits from the same backup, and start them.
+   Keep your own folder `alliance/` as it is, if you still have it. If a server was added after the backup, move aside
+   its folders `nodes/` and `jobs/`, and any file `generation` in its credentials, before you start it again.
+2. If you have renewed the certificate of one of those nodes since the backup, [renew it again](../docs/how-to/machines.md#renew-a-certificate),
+   because the backup lacks its key. Then repeat every `certificate revoke` that you have run since the backup.
+   Also repeat the commands that have added, drained or retired a node.
+3. Run `splitledger jobs alliance`. Your folder remembers each `cancel`, `stop`, `leave-out` and `remove` that you have run since the backup,
+   and `jobs` names them. Run each `remove` again. Any command that changes the queue repeats the other orders, and so does `resume`
+   of a job that you had stopped. Such a job trains the lost steps again, and ends at about the step at which you stopped it. An additional
+   operator does the same with its own kit. To get a removed, cancelled or stopped job back instead, first delete its files
+   `alliance/jobs/.queue/RUN.*.order`, where `RUN` is the job's run ID.
+4. Deal with each job as this table says. The other jobs go on meanwhile.
+
+| The job | What to do |
+|---|---|
+| Was submitted after the backup | If you still want the job, submit it under a new name, because the hospitals keep their folders for the old name. |
+| Was running or waiting at the backup, and has trained or finished since | The job fails, because each hospital that has trained stops with the message `a log that differs`. Leave the job as it is, or continue it as follows. |
+
+To continue the job, every hospital that has stopped with that message takes these steps:
+
+1. Stop the hospital's program.
+2. Run `splitledger rewind KIT --snapshot 3`, with the number of the backup's last snapshot. For a later job, give
+   `KIT/jobs/NAME`. If the backup has no snapshot of the job, leave out `--snapshot`.
+3. Start the program. The hospital rebuilds its weights from that snapshot up to the backup.
+
+The operator then runs `splitledger retry alliance NAME`, and `splitledger resume DIR` if the backup is of a paused job.
+
+`rewind` prints the folders in which it has kept the hospital's weights, history and mirror. If it is interrupted, run it
+again. The hospital's new history lacks the earlier steps, so check that job with `splitledger verify KIT --history-lost`.
+If the hospital later restores its kit or its mirror from a backup of the lost time, it sets that copy aside and goes on from the other.
+
+## Limit the servers' disk use
+
+The trunk servers keep their *history*: the data from which they can compute every earlier version of the trunk. A
+hospital that has lost its disk needs those versions to rebuild its weights. The history
+grows throughout the job. To delete old history is to *prune* it. Pruning is safe if each
+hospital keeps a *mirror*, which is a second copy of its weights on another disk.
+
+`preflight` and `run` estimate the disk space before training. A new job that needs more than 1 GiB does not start if it
+cannot fit. The message says how much space the job needs, and names [a `history_mib`](#prune-automatically) with which it would fit.
+
+On one machine, `run` refuses such a job, and makes no folder. It never refuses to resume a run.
+
+On separate machines, the check is made as each hospital first joins, with the free space of every server that answers:
+
+| What fits on the servers' disks | What happens |
+|---|---|
+| The whole history | Every hospital can join. |
+| Only a pruned history | A hospital stops with the message, unless the job has `history_mib` and the hospital has a mirror. If the job has already saved a step, that hospital waits instead, while the others train. Set what the message names, or free some space. |
+| Not even a pruned history | Every hospital stops with the message. |
+
+During training, a node warns in its log when its disk
+has less than 2 GiB free, or will be full within two hours. A node with a full disk waits and loses nothing. But a
+hospital can send nothing while the disk of its egress record is full, and counts as absent meanwhile.
+
+Each trunk server keeps a reserve on its disk, because pruning needs room for a snapshot and for the log. The reserve is about:
+
+```text
+4 MiB + 17 × size of the trunk's trained weights + 2 × size of its frozen weights
+```
+
+A server with less free space says that it waits for `… MiB free`. If two other zones have room, training continues, and
+that server stores no further replicas. The growing log can then use up the server's reserve, but pruning still frees
+the disk. If fewer than two other zones have room, training waits until you free some space or [prune](#prune-history).
+If another program has filled the disk, free the amount in the message by hand before you prune.
+
+### Prune automatically
+
+By default, the servers keep a job's whole history, so that the job can be [replayed](#what-pruning-changes) in full.
+To limit the history on each server, set `history_mib`, and ask every hospital to [keep a mirror](../docs/how-to/hospital.md#keep-a-mirror).
+
+```toml
+studies = [8000, 16000]
+
+[disks]
+history_mib = 2048
+mirror = true   # only for `splitledger run`, which then makes the mirrors itself
+```
+
+The log and the snapshots are never pruned. The log takes about 400 bytes a step on every server. On every server, each snapshot
+takes three or four times the size of the trunk's trained weights, plus the size of its frozen weights. On three of the
+servers, a snapshot takes twice as much. With
+`keep_best` or `patience` there is a snapshot for every epoch. The estimates include both.
+
+A job that release 0.3.0 began is also pruned without `history_mib`, if every hospital has a mirror. That happens once its
+history takes half of the most room that a server has had for it during the last hour.
+
+Every node's copy of the job file must have `history_mib`. The servers then prune only the history of steps that the
+hospitals have already copied to their mirrors. A server needs additional space for the log, the snapshots and the
+newest gradients.
+
+If a hospital is absent, the servers keep the stretch of history that its last steps need, and go on pruning the rest.
+
+**The history can exceed the limit.** If a hospital trains without a working mirror, the servers keep the history
+and training continues while the disks have room. With `history_mib`, the run then reports that it waits for that hospital
+`to mirror old steps`.
+
+With `history_mib` and `prune_unmirrored = true`, the servers also prune for hospitals that have no mirror. **Such a hospital cannot
+survive the loss of its state disk,** and you would have to retire it. The setting applies to a hospital only if the
+hospital's own policy has `allow_pruning_without_mirror = true`.
+
+### Prune history
+
+You can also prune by hand, during a run or after it. Under [`serve`](../docs/how-to/jobs.md#use-a-jobs-results), you can prune a job
+only while it runs. `prune` waits until every hospital that has a mirror has copied the snapshot to it. After 20 s the
+command names the hospitals that have not, and prunes nothing.
+
+`prune` also refuses while a hospital has no mirror, because one lost disk would then destroy that hospital's model. The
+hospital can accept that risk with `allow_pruning_without_mirror = true` under `[policy]` in its node file. In the folder of a
+`splitledger run`, set `prune_unmirrored = true` under `[disks]` in `DIR/job.toml` instead.
+
+```sh
+splitledger snapshot DIR
+splitledger prune DIR                       # says what would be lost, and changes nothing
+splitledger prune DIR --snapshot 3 --yes
+```
+
+Without `--snapshot`, `prune` goes by the last complete snapshot, if there is one. If a hospital is absent, a new snapshot stays pending,
+but you can still give its number to `--snapshot`. The servers then keep only the older rounds that
+some hospital has not mirrored yet. To free those rounds too, prune to a new snapshot after the hospital has returned and trained on.
+
+Before you run the last command:
+
+- Have every hospital without a mirror copy its state folder, while the hospital is stopped or the run is
+  paused.
+- Run [`replay`](../docs/how-to/checking.md) in the operator's kit and in every hospital's kit. No kit can compute pruned steps later.
+
+On separate machines, the trunk servers and ledger members must be running.
+
+### What pruning changes
+
+| | After pruning |
+|---|---|
+| A hospital loses its state disk | The hospital continues from its mirror. If the mirror is unreachable, the hospital waits for it. |
+| A hospital loses its mirror | The hospital writes the mirror again. For a job that has finished, has failed or is waiting to continue, `serve` does so within a day, and `start` does so when you run it again. |
+| A hospital loses both together | The hospital stops with an error. Restore a recent copy of either, or retire the hospital. If it has lost only its part of an earlier snapshot, it finishes the job first, and then exits with status 1. |
+| Snapshots and the log | All snapshots and the whole log are kept. |
+| `verify` | It checks everything except the pruned data. |
+| `replay` of one kit | It continues from where the last `replay` of that kit ended. If steps were pruned before that kit had replayed them, it checks only the later steps, says so, and exits with status 3. |
+| `replay` of a folder with every hospital's studies and secret | It still begins at the first step. The folder must include the retired hospitals. |
+| The score of an earlier epoch | The score is skipped if its version of the trunk is pruned during the scoring. A larger `history_mib` prevents this. |
 
 ## Revoke a certificate
 
@@ -659,6 +1003,138 @@ the same noise, and together cost only the largest of their ε. Findings are cou
 hyphens and underscores, so do not give one label two columns in your table. A job can give any names to the labels of
 a `Dataset`. If your studies come from a `Dataset`, every job therefore counts towards one total for all labels.
 
+## Start without a hospital, cancel a job or try it again
+
+<!-- not run: as above -->
+```sh
+splitledger leave-out alliance effusion
+splitledger cancel alliance effusion
+splitledger retry alliance effusion
+```
+
+- `leave-out` lets the job begin without the hospitals that have not answered. You can also name hospitals to leave out,
+  even during the job.
+- `cancel` takes a waiting job out of the queue. A running job first takes a final snapshot, even if it is paused, and
+  **can then never train again**. The job
+  then waits for its hospitals' scores, until 60 s after the cancellation. With `keep_best`, the best epoch is chosen from
+  the epochs that all hospitals have scored.
+- `retry` queues a failed job again, unless the job has a final snapshot. The job continues from its last saved step. If the job is still being cancelled,
+  `retry` first waits for its end. If the job has no hospital left, `retry` brings back those that were left out with a
+  certificate that is now revoked, and names them.
+
+A cancelled job ends without a final snapshot if the snapshot takes more than 30 s, or if the job keeps stopping with an
+error. A large network is allowed more time. To get the snapshot afterwards, run `retry`. The job then only finishes the steps that
+were in flight, takes the
+snapshot, and is still shown as cancelled, even if you had first told it to `stop`. There are two exceptions. A job that had trained all
+its planned steps is shown as finished. And if no server could run the job while you cancelled it, the job's log has no record of the
+cancellation, so `retry` lets the job continue as if you had not cancelled it.
+
+A job fails by itself if more than half of its trunk servers keep stopping with an error, or if all hospitals that still
+have work keep stopping with an error. The next job then begins. `jobs` shows a trunk server's error. A hospital's error
+may name a study, so that error stays in the hospital's own log.
+
+## When a hospital is absent
+
+A machine that is merely down never makes a job fail. The job waits for the machine, and `jobs` or `status` says so.
+
+If only absent hospitals have work left and another job is ready, the job gives up its turn. That happens after 30 s,
+plus 15 s for each trunk server. The job is then `waiting` behind the jobs that are ready, and continues by itself from
+its last saved step. The 30 s double each time that a job gives up its turn. To finish the job without a hospital, name
+that hospital to `leave-out`.
+
+A hospital whose `serve` reaches any trunk server is not absent, however long it reads its scans. A job that sets
+[`retire_after_s`](../docs/how-to/runbook.md#retire-a-hospital) keeps its turn for twice that time, so that it can retire the hospital.
+
+## Start from an earlier job
+
+To continue from the weights of a job that has ended, add this to the new job file:
+
+```toml
+[start]
+run = "effusion"
+```
+
+A job that keeps its best epoch ends once its hospitals have scored every epoch, or after `retire_after_s` if that is set.
+The new job begins from the earlier job's best epoch if that job set `training.keep_best`, and otherwise from its final
+snapshot. Set `start.snapshot` to choose another snapshot.
+
+The earlier job needs a final snapshot in any case. If that job cannot train on, as when it has diverged, run `retry`, and then
+`splitledger retire alliance/jobs/NAME HOSPITAL` for each of its hospitals. The job then ends for good, and the new job can start from one of its earlier snapshots.
+
+Each hospital takes its bottom and head from its own disk, so no weights leave a hospital. A hospital that was not in
+the earlier job starts with a new bottom and head. No hospital
+[holds out a patient](../docs/how-to/scans.md#continuing-from-earlier-weights) that the earlier weights were trained on.
+
+**To approve such a job, a hospital needs a [mirror](../docs/how-to/hospital.md#keep-a-mirror) or a backup,** because it needs the
+starting weights again if it loses its disk. A mirror counts only if it is on another disk than the state folder. If you back up `credentials/` after each approval, say so with
+`has_backup = true` under `[policy]` in the node file. A kit from `provision --trial` needs neither.
+
+When a hospital has finished or left a job, it stores its last model as a *sealed model*. That is one file,
+`credentials/NAME/RUN.model-SNAPSHOT`, with a copy in the mirror. The file holds the hospital's weights, and its record of
+the patients that those weights were trained on. A checksum made with the hospital's secret reveals any damage, but the
+file is not encrypted. If an approved job starts from another snapshot, such as the best epoch, the hospital seals that
+snapshot too. It does so, and copies the file to its mirror, before its approval counts. A hospital that has left a job early seals all its
+snapshots of that job, because the trunk servers no longer help it to compute them. The new job copies the file, and then does not depend on the earlier jobs.
+
+| A hospital has lost | What happens | What to do |
+|---|---|---|
+| Every copy of the starting weights | The new job waits while the hospital rebuilds its weights of the earlier job. If that is impossible, the job fails at that hospital. | Restore the file that the hospital's log names. |
+| Its record of the earlier job's patients | The hospital takes the record from its mirror. Without a reachable mirror, the job fails at that hospital. Every hospital that saved a step in the earlier job needs this record, even if it was retired. | Restore the record or the mirror, and have the operator run `retry`. Or have the operator run `leave-out`. |
+
+## Use a job's results
+
+Each job after the first has its own folder, `jobs/NAME/`, in every kit and in the operator's folder. Give that folder
+to any command that takes a kit or a run. The kit itself always stands for the job `first`.
+
+<!-- not run: as above -->
+```sh
+splitledger status alliance/jobs/effusion
+splitledger verify alliance/jobs/effusion
+splitledger replay st-marys/jobs/effusion
+splitledger evaluate st-marys/jobs/effusion
+```
+
+The folder holds the job's state, history and egress record, so a hospital should [back it
+up](../docs/how-to/hospital.md#back-up-and-restore). If the node file puts one of those on another disk, the job uses a folder
+`jobs/NAME/` on that disk. A second operator gets a job's folder by running `splitledger jobs` with the job's name.
+
+As soon as a job has finished or failed, the job is *closed*, which means that its log takes no more entries. `verify`,
+`replay`, `evaluate`, `predict` and `export` still work on a closed job. The first such command takes some seconds
+longer, because the servers must open the job again. A command that changes a run, such as `stop` or `snapshot`, exits with
+status 1 on a closed job. Give such a command the folder of the running job, `jobs/NAME`.
+
+You cannot `prune` a closed job, or share [an evaluation](../docs/how-to/results.md#compare-results-across-hospitals) of it. A hospital
+whose policy has `share_evaluation` therefore shares its evaluation by itself, as soon as the job has finished. If the job
+keeps its best epoch, the hospital first waits until all hospitals have scored every epoch. It does not wait for one that
+has withdrawn, or for longer than `retire_after_s` if that is set. The job stays open for these evaluations until the servers
+have computed nothing for two minutes, and for an hour at most. A large network is allowed more time.
+
+## Remove a job from the servers
+
+Every job keeps its log and its history on the trunk servers' disks until you remove the job:
+
+<!-- not run: as above -->
+```sh
+splitledger remove alliance effusion --yes
+```
+
+**You cannot undo this.** [Export the trunk](../docs/how-to/results.md#export-the-model) first if you want to keep the model. If
+the trunk has BatchNorm, export one file for each hospital.
+
+- If another job starts from this job, remove that other job first. If such a job is submitted at the same moment
+  as the removal, one of the two commands is refused.
+- Give the command the alliance's folder, as it needs the keys in `authorities/`. An additional operator's kit will not do.
+- A trunk server that is down deletes its files when it comes back. A server whose disk is full deletes them too.
+- The job's code and its copy of the trunk that it started from are deleted too, at the servers and in the alliance's
+  folder. An additional operator's copies go when that operator next runs `splitledger jobs`. The code of the job `first`
+  is part of every kit, and stays.
+- A server deletes only that job's files. It keeps `foreign-TIME/` folders and the files of other runs. If the files
+  are too damaged to show whose they are, the server keeps them, and `jobs` names the folder for you to empty.
+- The command does not touch the hospitals' folders, and a hospital with a mirror goes on keeping its part of the model
+  in both places. Once it has exported its model, a hospital may stop `serve`, and delete both its `jobs/NAME/` and the
+  job's folder in its mirror. [The sealed models in `credentials/`](#start-from-an-earlier-job) also stay until the
+  hospital deletes them. `egress` then exits with status 3, because it cannot check that job's record.
+
 ## What happens when a machine fails
 
 The queue of jobs is kept in [the ledger](../docs/explanation/ledger.md), like every job's steps. A command that changes the
@@ -696,6 +1172,19 @@ reach them.
 
 A hospital that notices that its kit was restored or copied waits for every trunk server. If one stays down, and you did not
 decline the job, run `splitledger approve KIT NAME` again to end that wait.
+
+## Limits
+
+- While two ledger members are down, no job begins or ends, and no command but `decline` can change the queue.
+- An operator can offer 200 jobs with one certificate, not counting the jobs that have been removed. To offer more, remove
+  some jobs or [renew the certificate](../docs/how-to/machines.md#renew-a-certificate).
+- Whenever a trunk server is added, removed or replaced, or is away for over a minute, the servers read all their
+  earlier jobs again. The extra copies that they make meanwhile stay until the job is removed. So remove the jobs that
+  you no longer need.
+- `admit` works only on the job `first`. A hospital that is enrolled later takes part from the next job on.
+- At most 1,000 admitted hospitals can be left out of the job `first`.
+- The queue accepts 20,000 *notices* from one certificate. A notice is a signed statement, such as an approval. A hospital
+  signs one notice at each start, and a few for each job.
 
 ## Threat model
 

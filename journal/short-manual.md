@@ -4,7 +4,7 @@
 "So while any node calls with one, only hospitals whose last certificate at every server is still valid can count as absent." 48 lines named an old release. The
 reference was written by hand, and a test compared only its names and defaults with the code.
 
-**The decision.** A page says what its reader must do or decide, and leaves a rare case to the message that explains it. The pages kept their file names, because
+**The decision.** A page says what its reader must do or decide, and leaves a rare case to the message that explains it. The manual now has about 33,000 words. The pages kept their file names, because
 messages and [the list of promises](../tests/promises/PROMISES.md) name them. Only the page on upgrading names old releases, which a test checks.
 
 ## Where the rest went

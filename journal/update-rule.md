@@ -12,7 +12,7 @@ All figures are mean AUROC from `benchmarks/staleness.py` with the real network,
 otherwise. On the main job, settings that should not matter move the mean by about 0.001. They were
 recorded in 51f5a79. The first rule, with Adam for the bottoms, is aa83fd3. The rows without decay or
 look-ahead, with Adam for everything and with a frozen trunk are
-[settings of a job](../docs/reference/job-file.md#optimiser-and-schedule) at bceb240; the others were not committed.
+[settings of a job](../docs/reference/job-file.md#training) at bceb240; the others were not committed.
 
 ## The rules compared
 

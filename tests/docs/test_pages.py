@@ -4,25 +4,21 @@ import ast
 import re
 import shlex
 import tomllib
-from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
 import msgspec
 import pytest
 import typer
-from msgspec import inspect
 
 import splitledger
 from splitledger.cli.app import app
 from splitledger.config.alliance import Alliance
 from splitledger.config.job import Action, Job
-from splitledger.config.network import STAND_IN
 from splitledger.config.node import NodeConfig
 from tests.docs.pages import GUIDES, blocks, headings, prose
+from tests.docs.reference import REFERENCE, commands_of, pages
 from tests.repository import ROOT
 
-REFERENCE = ROOT / "docs/reference"
 PAGES = sorted({*GUIDES, *ROOT.glob("journal/**/*.md"), *ROOT.glob("tests/**/*.md")})
 each_guide = pytest.mark.parametrize("page", GUIDES, ids=lambda page: str(page.relative_to(ROOT)))
 
@@ -32,24 +28,6 @@ def rows_under(heading: str, page: Path) -> list[list[str]]:
     _, marks, rest = re.split(rf"(?m)^(#+) {heading}\n", prose(page))
     section = re.split(rf"(?m)^#{{1,{len(marks)}}} ", rest)[0]
     return [row.strip("| ").split(" | ") for row in re.findall(r"(?m)^\| `.*", section)]
-
-
-def keys_of(table: Any, prefix: str = "") -> Iterator[tuple[str, inspect.Field]]:
-    for field in table.fields:
-        kind = field.type.types[0] if isinstance(field.type, inspect.UnionType) else field.type
-        kind = getattr(kind, "item_type", kind)
-        if isinstance(kind, inspect.StructType):
-            yield from keys_of(kind, f"{prefix}{field.name}.")
-        else:
-            yield prefix + field.name, field
-
-
-def commands_of(group: Any, prefix: str = "") -> dict[str, Any]:
-    found = {}
-    for name, command in group.commands.items():
-        is_group = hasattr(command, "commands")
-        found |= commands_of(command, f"{name} ") if is_group else {prefix + name: command}
-    return found
 
 
 COMMANDS = commands_of(typer.main.get_command(app))
@@ -66,33 +44,9 @@ def split_command(line: str) -> tuple[str, str]:
     return name, line.removeprefix(name)
 
 
-@pytest.mark.parametrize(
-    ("heading", "schema"),
-    [("Job file", Job), ("The alliance file", Alliance), ("The node file", NodeConfig)],
-)
-def test_the_reference_has_each_key_and_its_default(heading: str, schema: type) -> None:
-    keys = dict(keys_of(inspect.type_info(schema)))
-    page = REFERENCE / ("job-file.md" if schema is Job else "files.md")
-    written = {key.strip("`"): default for key, default, *_ in rows_under(heading, page)}
-    if schema is Job:
-        del keys["counted"], keys["admitted"], keys["added_servers"]  # which no file may have
-        del written["scans"]  # whose keys are under the node file
-        keys = {key: field for key, field in keys.items() if not key.startswith("scans.")}
-    assert written.keys() == keys.keys()
-    for key, field in keys.items():
-        assert (written[key] == "required") == field.required, key
-        if field.default not in (None, (), msgspec.NODEFAULT, STAND_IN):
-            value = tomllib.loads(f"value = {written[key].strip('`')}")["value"]
-            assert msgspec.convert(value, type(field.default)) == field.default, key
-
-
-def test_the_reference_has_each_command_and_option() -> None:
-    rows = rows_under("Commands", REFERENCE / "commands.md")
-    usages = [usage for row in rows for usage in re.findall("`(.+?)`", row[0])]
-    written: dict[str, set[str]] = {}
-    for name, rest in map(split_command, usages):
-        written.setdefault(name, set()).update(re.findall("--[a-z-]+", rest))
-    assert written == {name: options_of(name) for name in COMMANDS}
+def test_the_reference_is_what_the_code_says() -> None:
+    for page, text in pages().items():
+        assert page.read_text() == text, f"{page.name} is stale. Run `make reference`."
 
 
 def test_the_reference_has_each_name_of_the_python_api() -> None:

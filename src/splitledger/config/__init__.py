@@ -1,4 +1,6 @@
-"""The TOML files that a user writes, as typed structs. docs/reference/ describes every key.
+"""The TOML files that a user writes, as typed structs.
+
+The docstring under each key is for users: `make reference` copies it into docs/reference/.
 
 job.py       what to train; network.py, training.py and scans.py are tables of it
 alliance.py  on which machines, from which `provision` makes the node files

@@ -27,7 +27,10 @@ _HOST = re.compile(r"[A-Za-z0-9]([A-Za-z0-9.-]*[A-Za-z0-9])?")
 
 class Threads(Section, frozen=True, kw_only=True):
     trunk: Count = 4
+    """The cores of each trunk server."""
+
     hospital: Count = 2
+    """The cores of each hospital."""
 
 
 def server_machine(cores: int = Threads().trunk, memory_gib: int | None = None) -> Machine:
@@ -38,14 +41,35 @@ def server_machine(cores: int = Threads().trunk, memory_gib: int | None = None) 
 
 class Alliance(Section, frozen=True, kw_only=True):
     job: str
-    hosts: dict[str, str]  # of each trunk server and ledger member. Hospitals listen nowhere.
-    zones: dict[str, tuple[str, ...]] = {}  # the servers and members that may be lost together
-    admitted: Sites = ()  # the studies of each hospital that joins a run under way
-    others: tuple[str, ...] = ()  # more operators
+    """The path of the job file."""
+
+    hosts: dict[str, str]
+    """A host name or IPv4 address for each trunk server, and for `ledger-0` to `ledger-3`. Add new
+    hosts at the end, because nodes on one host get their ports in this order."""
+
+    zones: dict[str, tuple[str, ...]] = {}
+    """The servers and members of each zone, such as `north = ["trunk-0", "ledger-0"]`. By default,
+    each machine is a zone."""
+
+    admitted: Sites = ()
+    """The hospitals that join after the start, such as `{ charite = 5000 }`. With `data.npz`, admit
+    them in this order."""
+
+    others: tuple[str, ...] = ()
+    """Further operators, such as `["operator-ann"]`. They cannot sign or revoke certificates, or
+    remove a job or a server."""
+
     port: Port = 7443
-    ledger_port: Port = 7380  # for trunk servers; the one after it is for other members
+    """The port on which the trunk servers listen."""
+
+    ledger_port: Port = 7380
+    """The port on which the ledger members listen. They also use the next higher port."""
+
     threads: Threads = Threads()
-    server_memory_gib: Annotated[int, Meta(ge=1, le=100_000)] | None = None  # of each trunk server
+    """How many cores the nodes compute on."""
+
+    server_memory_gib: Annotated[int, Meta(ge=1, le=100_000)] | None = None
+    """The memory of each trunk server. The default is 4 GiB for each of its cores."""
 
     def __post_init__(self) -> None:
         for name, host in self.hosts.items():

@@ -83,13 +83,25 @@ Action = Literal[
 
 
 class Data(Section, frozen=True, kw_only=True):
-    findings: tuple[str, ...] = ()  # if there are any, each hospital trains on its own scans
+    findings: tuple[str, ...] = ()
+    """The names of the model's outputs. With this key, each hospital trains on its own scans."""
+
     npz: str | None = None
+    """A MedMNIST file of 8-bit grey pictures. Its training split is divided according to `studies`,
+    and every hospital is scored on its test split."""
+
     # How many findings that file has. With one model the servers have the head, but not the file.
     npz_findings: Annotated[int, Meta(ge=1, le=10_000)] = 1
-    held_out: Count | None = None  # synthetic studies that each hospital is scored on
+    """The number of findings in `npz`. Only a job with `one_model` needs this key."""
+
+    held_out: Count | None = None
+    """The number of synthetic studies on which each hospital is scored. The default is 2 to 64
+    batches."""
+
     # With which the one model reads scans. `scans.window` gives it, but `[scans]` does not travel.
     window: Window = None
+    """With `one_model`: the window with which all scans are read. The default is the job's
+    `scans.window`."""
 
     def __post_init__(self) -> None:
         check_window(self.window)
@@ -119,23 +131,35 @@ class Privacy(Section, frozen=True, kw_only=True):
     # Set it if the hospitals do not trust the servers with their labels, and have many studies. See
     # journal/label-protection.md.
     label_epsilon: Annotated[float, Meta(ge=0.01, le=1e9)] | None = None
+    """Protects each label with differential privacy. By default, hospitals refuse a job without
+    this key, or with a value above 5."""
+
     # Adds noise to each scan, which spans about -2 to 2. On PneumoniaMNIST, 0.5 cut the fine detail
     # that a known bottom gives away from 1.00 to 0.52, and the AUROC from 0.939 to 0.921. It is off
     # because every recovered scan could still be matched to its original. Set it only if fine
     # detail must be hidden, and check it with `leakage`. See journal/leakage.md.
     scan_noise: Annotated[float, Meta(gt=0, le=100)] | None = None
+    """Adds noise to each scan, whose values run from -2 to 2. The noise does not prevent
+    reconstruction."""
+
     # Bottoms start from the seed, and not each from its site's secret. That gained about 0.008 of
     # AUROC with 100 sites, and 0.005 with 400, on one seed. It is off because a server can then
     # reconstruct the scans exactly. Turn it on for many small sites that trust the servers with
     # their scans. See journal/many-sites.md.
     common_start: bool = False
+    """Starts all bottoms from the same public weights. Small hospitals learn more, but the servers
+    can reconstruct scans exactly."""
 
 
 class Start(Section, frozen=True, kw_only=True):
     """The run begins with the weights of a snapshot, and with new optimisers."""
 
-    run: str  # the earlier run's folder
-    snapshot: Annotated[int, Meta(ge=0)] | None = None  # by default its best epoch, or its last
+    run: str
+    """The earlier run's folder, or for `submit` the earlier job's name."""
+
+    snapshot: Annotated[int, Meta(ge=0)] | None = None
+    """The snapshot to start from. The default is the best epoch if the run kept it, and otherwise
+    the last snapshot."""
 
 
 class Disks(Section, frozen=True, kw_only=True):
@@ -144,58 +168,125 @@ class Disks(Section, frozen=True, kw_only=True):
     # made about 3 steps a second. It is off because `run` keeps both copies in one folder. Turn it
     # on so that history can be pruned, or to rehearse a lost disk. See journal/disks.md.
     mirror: bool = False
+    """Only for `run`: gives each hospital a second copy of its weights."""
+
     # Limits the sums and checkpoints on any one trunk server. With 2,048, a job of DenseNet-121
     # kept at most 1,529 MiB instead of 6,650 MiB. It is off because a kit cannot replay pruned
     # steps, so by default a server prunes only once history has half of the room on its disk. Set
     # it to leave more room for later jobs, or to keep more history. See journal/disks.md.
     history_mib: Count | None = None
+    """Prunes each server's history to this size. By default, the servers keep all of it."""
+
     # Lets `history_mib` and `prune` delete history although a hospital has no mirror. Its gain was
     # not measured apart from theirs. It is off because such a hospital cannot then recover from the
     # loss of its state disk. Turn it on only if the hospitals accept that. See journal/disks.md.
     prune_unmirrored: bool = False
+    """Also prunes for hospitals that have no mirror and accept the risk."""
 
 
 class Pace(Section, frozen=True, kw_only=True):
     target: str
+    """A hospital's name, or `hospital-*` for all of them."""
+
     link_mbit_s: Positive | None = None
+    """The bandwidth in each direction."""
+
     rtt_ms: NonNegative = 0
+    """The round trip. `timing.silence_s` must be at least 2.2 round trips."""
 
 
 class Event(Section, frozen=True, kw_only=True):
     at: Annotated[float, Meta(ge=0, le=1)]
+    """The share of the job's steps, from 0 to 1, after which the fault happens."""
+
     action: Action
+    """The kind of fault."""
+
     target: str | None = None
+    """The node or the group of nodes."""
+
     for_s: NonNegative = 0
+    """How many seconds the fault lasts."""
 
 
 class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the cached properties
     studies: Sites  # as the file has it. Read `founding`, which is the same for a list and a table.
+    """The number of training studies at each hospital, as a list or as a table of names. With your
+    own scans, an estimate is enough."""
+
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
+    """The seed for the first weights of the trunk and the heads, and for synthetic studies. Each
+    bottom also depends on its hospital's secret."""
+
     epochs: Count = 1
-    batch_size: BatchSize = USUAL_BATCH_SIZE  # studies a step
+    """How many times each hospital trains on each of its studies."""
+
+    batch_size: BatchSize = USUAL_BATCH_SIZE
+    """The number of studies in one step, at most 4,096. A shorter last batch is trained too."""
+
     in_flight: Annotated[int, Meta(ge=1, le=MOST_IN_FLIGHT)] = USUAL_IN_FLIGHT
+    """How many steps each hospital runs at once, at most 64. For your own network, splitledger may
+    choose more if you leave this key out."""
+
     # Gives every step one time limit. The gain was not measured. It is off because a limit that is
     # too short for a hospital's link refuses all its steps, so each hospital measures its own. Set
     # it if you want one bound for all steps. See journal/measured-leases.md.
     lease_s: Positive | None = None
+    """The time limit for a step, in seconds. By default, each hospital measures what it needs."""
+
     trunk_servers: Annotated[int, Meta(ge=1, le=1000)] = 3
-    zones: Count | None = None  # for `run`, which deals the servers to so many: see `zone_by_node`
+    """The number of trunk servers. A submitted job uses all of them by default."""
+
+    zones: Count | None = None
+    """Only for `run`: the number of zones among which the servers are divided, in consecutive
+    blocks."""
+
     trunk_memory_mib: Count = USUAL_MEMORY_MIB
+    """The memory that each trunk server may use for steps and updates. For your own network,
+    splitledger may choose more if you leave this key out."""
+
     # Retires a hospital that is absent for this long while another has trained all its steps, so
     # that the job ends without an operator. It is off because retiring is final, and an outage may
     # last for days. Set it if the job must end by itself. See journal/one-log.md.
     retire_after_s: Positive | None = None
+    """Retires a hospital that is absent for this many seconds after another has finished. By
+    default, the run waits."""
+
     start: Start | None = None
+    """Starts from an earlier run's weights. `provision` does not accept this table."""
+
     network: NetworkChoice = msgspec.field(default_factory=NetworkChoice)
+    """See docs/how-to/networks.md."""
+
     data: Data = Data()
-    scans: Scans | None = None  # for one machine: a hospital has its own, in its node file
+    """A job with neither `findings` nor `npz` trains on synthetic studies."""
+
+    scans: Scans | None = None
+    """Where the scans are, on one machine. This table has the keys of `[scans]` in
+    docs/reference/files.md#scans. In a path, `{hospital}` stands for each hospital's name."""
+
     privacy: Privacy = Privacy()
+    """See docs/explanation/privacy.md."""
+
     training: Training = Training()
+    """See docs/explanation/learning.md. The default rates are tuned for Muon, and follow from the
+    job's numbers of `steps` and `rounds`."""
+
     numerics: Numerics = Numerics()
+    """See docs/explanation/learning.md#faster-kernels-for-the-trunk."""
+
     timing: Timing = Timing()
+    """Raise these timeouts if your links are slow or lose packets. All are in seconds."""
+
     disks: Disks = Disks()
+    """See docs/how-to/runbook.md#limit-the-servers-disk-use."""
+
     pace: tuple[Pace, ...] = ()
+    """Only for `run`: simulates a hospital's link. If several tables match, the last applies."""
+
     event: tuple[Event, ...] = ()
+    """Only for `run`: simulates a fault. See docs/how-to/one-machine.md#rehearse-faults."""
+
     written_in: str | None = None  # the folder of a `run`, at the time that it wrote this file
     # Who has come since the run began. The log says so, and never a job file: see `grown`.
     admitted: Sites = {}  # the studies of each later hospital, in the order in which they came

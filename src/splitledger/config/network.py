@@ -17,15 +17,33 @@ Variable = tuple[float | str, ...]  # a number's lowest and highest value, or a 
 
 
 class NetworkChoice(Section, frozen=True, kw_only=True):
-    build: Annotated[str, Meta(pattern=r"^\w+(\.\w+)*:\w+$")] = STAND_IN  # package.module:function
-    path: str | None = None  # a folder to import it from, if it is not installed
-    options: dict[str, Any] = {}  # passed to the function by keyword
-    cut_after: tuple[str, str] | None = None  # a whole model's last layers of bottom and trunk
-    weights: str | None = None  # a file beside the code, from which a whole model starts
-    # Each file beside the code that it reads, with its digest. `run` and `provision` fill this in.
+    build: Annotated[str, Meta(pattern=r"^\w+(\.\w+)*:\w+$")] = STAND_IN
+    """The function that builds your network, as `module:function`. The default is the built-in
+    network."""
+
+    path: str | None = None
+    """The folder from which to import that function, if it is not installed."""
+
+    options: dict[str, Any] = {}
+    """Keyword arguments for the function."""
+
+    cut_after: tuple[str, str] | None = None
+    """For a whole model: the names of the bottom's last layer and the trunk's last layer."""
+
+    weights: str | None = None
+    """For a whole model: a file of first weights, in the code's folder."""
+
     files: dict[str, str] = {}
-    views: Annotated[int, Meta(ge=1, le=64)] = 1  # the most pictures of one study
-    variables: dict[str, Variable] | None = None  # by the name of their column
+    """The files that the code reads, each with its digest or `""`. splitledger adds those that it
+    finds."""
+
+    views: Annotated[int, Meta(ge=1, le=64)] = 1
+    """The largest number of pictures in one study, at most 64."""
+
+    variables: dict[str, Variable] | None = None
+    """Clinical variables, each with its range or its categories, such as `{ age = [0, 120], sex =
+    ["F", "M"] }`."""
+
     # How activations and their gradient travel. If it is not set, `BuiltNetwork` chooses a format
     # that rounds nothing. At 20 Mbit/s, float32 gave 0.14 steps a second, bfloat16 0.26 and int8
     # 0.54. Those two are off because they round: that cost at most 0.003 of AUROC in short jobs,
@@ -33,13 +51,20 @@ class NetworkChoice(Section, frozen=True, kw_only=True):
     # journal/compression.md. A sparse format leaves out the zeros only of full training batches of
     # four or more studies, as a message's size would otherwise tell a watcher about one scan.
     cut: CutFormat | None = None
+    """The format of the activations: `"float32"`, `"bfloat16"`, `"int8"`, `"sparse"`,
+    `"sparse-bfloat16"` or `"sparse-int8"`. The default rounds nothing."""
+
     # Ends the job with one model for every site: the bottom is public and frozen, and the head is
     # trained with the trunk. No gradient comes back, which halves the bytes. It is off because a
     # server can then reconstruct the scans exactly. Turn it on if the model must serve a site
     # outside the run, and the hospitals trust the servers with their scans. See
     # journal/one-model.md.
     one_model: bool = False
-    outputs: OutputKind | None = None  # what the head gives. If it is not set, trials tell.
+    """Trains one model for every site. The servers can then reconstruct scans exactly."""
+
+    outputs: OutputKind | None = None
+    """What the model gives: `"logits"`, `"probabilities"` or `"log-probabilities"`. Set this key if
+    a message asks for it."""
 
     def __post_init__(self) -> None:
         _check_variables(self.variables or {})

@@ -34,35 +34,84 @@ class Member(Section, frozen=True, kw_only=True):
 
 class NodeConfig(Section, frozen=True, kw_only=True):
     name: str
-    run: str  # the first part of every step ID
+    """The node's name, which must match its certificate."""
+
+    run: str
+    """The ID of the run."""
+
     job: str
-    credentials: str  # a folder that outlasts `state`
+    """The path of the job file."""
+
+    credentials: str
+    """The folder for the node's key, certificate and secret. It must survive the loss of
+    `state`."""
+
     state: str
+    """The folder for the node's working data, on a local disk. To move this folder, `history` or
+    `egress`, stop the node and move it as a whole."""
+
     servers: dict[str, Address]
-    members: dict[str, Member] = {}  # a hospital never reaches the ledger
+    """Each trunk server's `HOST:PORT`. A node needs one working address, and learns the others."""
+
+    members: dict[str, Member] = {}
+    """Each ledger member's `client` and `peer` address. A hospital has none."""
+
     zones: Zones = NO_ZONES
-    listen: Address | None = None  # a hospital never listens
-    listen_peer: Address | None = None  # ledger members only
-    history: str | None = None  # hospitals only
-    egress: str | None = None  # hospitals only: the record of all that leaves
+    """`provision` writes this table. Change the zones only in the alliance file."""
+
+    listen: Address | None = None
+    """The address on which a server or a member listens."""
+
+    listen_peer: Address | None = None
+    """The address on which a member listens for the other members."""
+
+    history: str | None = None
+    """A hospital's file of its steps and their outcomes, outside `state`. Keep the `.progress` file
+    beside it."""
+
+    egress: str | None = None
+    """A hospital's file of all the messages that it sends."""
+
     # Hospitals only: a folder on another disk, for its checkpoints. It spares a hospital the
     # rebuild after a lost disk (`Disks.mirror` has the figures), and lets the servers prune. It is
     # off because only the site can name such a disk. Set it if the site has one. See
     # journal/disks.md.
     mirror: str | None = None
-    admitted: Sites = ()  # the studies of the hospitals that the job did not begin with
-    proxy: str | None = None  # through which trunk servers are dialled, by HTTP CONNECT
-    threads: Annotated[int, Meta(ge=1)] = 2  # how many passes are computed at once
-    credits: Annotated[int, Meta(ge=1)] | None = None  # servers only: steps run at once
+    """An existing folder on another disk, to which a hospital copies its weights."""
+
+    admitted: Sites = ()
+    """A copy of the alliance file's `admitted`."""
+
+    proxy: str | None = None
+    """An HTTP proxy, as `http://NAME:PASSWORD@HOST:PORT`. Percent-encode punctuation in the
+    password."""
+
+    threads: Annotated[int, Meta(ge=1)] = 2
+    """The number of cores that the node computes on."""
+
+    credits: Annotated[int, Meta(ge=1)] | None = None
+    """How many steps a server runs at once. Raise it if the hospitals are far away and a step needs
+    little computing."""
+
     server_machine: Machine | None = None  # operators only: for which `submit` sizes a job
     # Servers only: a run that this one begins may shrink to one machine, so that a test needs no
     # second machine. The gain was not measured. It is off because the run is lost with that
     # machine. `run` and `provision --trial` turn it on. See journal/machines.md.
     trial: bool = False
+    """Allows all servers to be on one machine. `run` and `provision --trial` set this key."""
+
     policy: Policy | None = None  # a hospital's, or the code of a later job at a server
+    """Which jobs a hospital accepts, and what it shares. See
+    docs/how-to/hospital.md#set-your-scans-and-your-policy."""
+
     policy_from: str | None = None  # in a later job's folder: the node file of the hospital's kit
-    scans: Scans | None = None  # hospitals only
+    scans: Scans | None = None
+    """Where a hospital's studies are. See docs/how-to/scans.md."""
+
     own_mark: str | None = None  # hospitals only: see `own_settings.py`
+    """A random text which shows that this file is the hospital's own. `certificate request` writes
+    it."""
+
     read_from: str | None = None  # set by `load_node`, so that the policy can be read again
 
     def __post_init__(self) -> None:

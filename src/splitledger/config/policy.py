@@ -24,52 +24,85 @@ ACCEPT_KNOWN_BOTTOM = (
 
 
 class Policy(Section, frozen=True, kw_only=True):
-    model_code: tuple[str, ...] = ("stand-in",)  # the digests of the networks that may run here
+    model_code: tuple[str, ...] = ("stand-in",)
+    """The digests of the networks that may run here. `"stand-in"` is the built-in network."""
+
     # Accepts a job without `privacy.label_epsilon`, which keeps the accuracy that the protection
     # costs (docs/explanation/privacy.md has the figures), and which a segmentation needs. It is off
     # because a trunk server can then read every label. Turn it on if the site trusts the servers
     # with its labels. See journal/consent-to-unprotected-labels.md.
     allow_unprotected_labels: bool = False
+    """Accepts jobs in which the servers can read the labels. The hospitals of a trial always accept
+    them."""
+
     # The weakest label protection that is accepted in one job, and for each finding over all the
     # site's jobs. These limits keep an operator from asking for less protection than the site
     # wants. The gain was not measured. They are off because no one limit suits every site. Set
     # them if the site does not trust the servers with its labels. See journal/egress.md and
     # journal/label-protection.md.
     max_label_epsilon: Positive | None = None
+    """Refuses a job whose `label_epsilon` is higher than this, or is not set."""
+
     max_total_label_epsilon: Positive | None = None
+    """Refuses a job that would raise a finding's total ε above this. Without this key, `serve`
+    leaves a total above 5 to a person."""
+
     # Lets `serve` decline a job that breaks these terms, and approve one of `model_code`, so that
     # no job waits for a person. The time that this saves was not measured. It is off because nobody
     # then reviews a job. Turn it on once the code, the findings and the limits here say all that
     # the site requires. See journal/queue.md and journal/boundary-review.md.
     answer_automatically: bool = False
-    findings: tuple[str, ...] = ()  # a job that names any other is not approved automatically
+    """Lets `serve` decline a job that breaks a limit, and approve a job whose code and findings are
+    listed."""
+
+    findings: tuple[str, ...] = ()
+    """The findings that `serve` may approve by itself, spelt exactly as in the jobs."""
+
     # Accepts a bottom that starts from weights that the servers know, so that the site can join
     # jobs with `privacy.common_start`, `network.one_model` or pretrained weights. The first gained
     # 0.005 to 0.008 of AUROC, and the second gives a model for any site. It is off because a server
     # can then reconstruct the scans exactly. Turn it on if the site trusts the servers with its
     # scans. See journal/many-sites.md, journal/one-model.md and journal/leakage.md.
     allow_common_start: bool = False
+    """Accepts jobs in which the servers know the bottom's first weights, and so can reconstruct the
+    scans exactly."""
+
     # Lets the servers prune history although the site has no mirror, so that a long job fits their
     # disks. It is off because one lost state disk then destroys the site's model. Turn it on only
     # if the site can accept that loss. See journal/one-gate.md.
     allow_pruning_without_mirror: bool = False
+    """Lets the servers prune although there is no mirror. One lost disk then destroys the
+    hospital's model."""
+
     # Gives the site's word that it backs up its credentials folder, so that it may approve a job
     # with `[start]` without a mirror. It is off because only the site knows. Turn it on if a backup
     # follows each approval. See journal/one-log.md.
     has_backup: bool = False
+    """Says that `credentials/` is backed up after each approval, so that a job with `[start]` needs
+    no mirror."""
+
     # Tells the alliance the mean held-out score, which then helps to choose the best epoch. The
     # gain of one more site's score was not measured. It is off because each score tells a hostile
     # server something of the held-out labels. Turn it on if the job keeps its best epoch, and the
     # site trusts the servers with those labels. See journal/boundary-review.md.
     share_scores: bool = False
-    # How many such scores its jobs may ask for in all, before a person must approve each job.
+    """Shares the mean held-out score, which helps to choose the best epoch. A hostile server can
+    infer labels from it."""
+
     max_automatic_scores: Annotated[int, Meta(ge=0)] = 100
+    """`serve` leaves a job to a person if the hospital would then share more scores than this, over
+    all its jobs."""
+
     # Lets `evaluate` tell the alliance each finding's score and counts, so that the sites can be
     # compared in one table. The gain was not measured. It is off because those figures come from
     # the true held-out labels. Turn it on once the site has read its own evaluation, and is content
     # to share it. See journal/evaluating.md.
     share_evaluation: bool = False
-    fewest_shared_patients: Annotated[int, Meta(ge=10)] = 10  # of each kind, for such a finding
+    """Lets `evaluate` share each finding's score, with its interval and rounded counts."""
+
+    fewest_shared_patients: Annotated[int, Meta(ge=10)] = 10
+    """Nothing is shared about a finding with fewer positive or negative patients than this. The
+    lowest value is 10."""
 
     @property
     def limits(self) -> str:

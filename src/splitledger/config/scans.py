@@ -31,54 +31,105 @@ Choices = Choice | Annotated[tuple[Choice, ...], Meta(min_length=1)]
 
 class Scans(Section, frozen=True, kw_only=True):
     folder: str | None = None
-    labels: str | None = None  # by default labels.csv in `folder`
-    dataset: Annotated[str, Meta(pattern=r"^\w+(\.\w+)*:\w+$")] | None = None  # module:function
-    path: str | None = None  # a folder to import `dataset` from, if it is not installed
-    # The column that says train, val or test. By default, any column with those words.
+    """The folder of scans. `provision` sets it to `scans/NAME` in the kit."""
+
+    labels: str | None = None
+    """The table of labels. The default is `labels.csv` in `folder`."""
+
+    dataset: Annotated[str, Meta(pattern=r"^\w+(\.\w+)*:\w+$")] | None = None
+    """Instead of `folder`: a function that returns a `Dataset`, as `module:function`."""
+
+    path: str | None = None
+    """The folder from which to import that function, if it is not installed."""
+
     split: str | None = None
-    # The share of the patients that is drawn for validation, unless some studies are marked so.
+    """The column that says train, val or test. The default is any column with those words."""
+
     held_out_share: Annotated[float, Meta(gt=0, lt=1)] = HELD_OUT_SHARE
-    # The share that is drawn for `evaluate --split test`, where no study is marked val or test.
+    """The share of the patients that is drawn for validation, unless some studies are marked
+    `val`."""
+
     test_share: Annotated[float, Meta(gt=0, lt=1)] | None = None
-    # Whether a study whose row is repeated is trained on once in an epoch, or once for each row.
-    # Without this key, such a table is refused.
+    """The share of the patients that is drawn for testing, if no study is marked `val` or
+    `test`."""
+
     repeated_rows: Literal["once", "each"] | None = None
-    cache: str | None = None  # for decoded scans
-    # The headings of the table's columns, where they are not the usual ones.
+    """Whether a study whose row is repeated is trained on `"once"` in an epoch, or for `"each"`
+    row. Without this key, such a table is refused."""
+
+    cache: str | None = None
+    """The folder for decoded scans, which are patient data."""
+
     file_column: str | None = None
-    findings_column: str | None = None  # which names a study's findings, with `|` between them
-    other_findings: tuple[str, ...] = ()  # names in it that say nothing of the job's findings
-    unread: tuple[str, ...] = ()  # what a label says if nobody has read its study
-    other_columns: tuple[str, ...] = ()  # which say nothing of labels or sides, and no job may read
-    measurements: tuple[str, ...] = ()  # findings whose numbers only look like identifiers
+    """The column of paths. The default is `file`, `Path`, `Image Index`, `image`, `filename`,
+    `image_id` or `dicom_id`."""
+
+    findings_column: str | None = None
+    """The column that lists a study's findings. The default is `Finding Labels`, `findings`,
+    `class`, `label`, `labels`, `class_name` or `finding`."""
+
+    other_findings: tuple[str, ...] = ()
+    """Further names that this column may have, which are none of the job's findings."""
+
+    unread: tuple[str, ...] = ()
+    """What a label says if nobody has read its study, such as `["Report pending"]`. Such a label is
+    unknown."""
+
+    other_columns: tuple[str, ...] = ()
+    """Columns that splitledger must ignore. No job may use one as a finding."""
+
+    measurements: tuple[str, ...] = ()
+    """Findings that are measurements, although their numbers look like identifiers."""
+
     mask_column: str | None = None
-    study_column: str | None = None  # which the views of one study share
-    patient_column: str | None = None  # or the key in a dataset's items
+    """The column of masks. The default is `mask` or `label`."""
+
+    study_column: str | None = None
+    """The column that the views of one study share. The default is `study`, `study_id`,
+    `StudyInstanceUID` or `accession`."""
+
+    patient_column: str | None = None
+    """The column of patients, or the key in a `Dataset`'s items. The default is `patient`, `Patient
+    ID` or `subject_id`."""
+
     # Accepts studies that name no patient. It is off because nothing then keeps two studies of one
     # patient on the same side, which makes the score too good. Turn it on only if each such study
     # is of another patient. See journal/reading-tables.md.
     one_study_per_patient: bool = False
-    only: dict[str, Choices] | None = None  # by column, what a row must have there to be read
-    uncertain: Meaning | dict[str, Meaning] = "unknown"  # what a label of -1 means, or by finding
-    blank: Meaning | dict[str, Meaning] = "unknown"  # and an empty one, likewise
-    # Findings that truly have only positives here, or only negatives beside many unknown labels.
-    # Any other such finding is refused, as its other answer has probably been read as unknown.
+    """Says that each study without a patient's ID belongs to a different patient."""
+
+    only: dict[str, Choices] | None = None
+    """The rows to read, such as `{ view = ["AP", "PA"], age = ">= 18" }`. A number in quotation
+    marks is matched as text."""
+
+    uncertain: Meaning | dict[str, Meaning] = "unknown"
+    """What the label -1 means: `"unknown"`, `"absent"` or `"present"`, or a table of these by
+    finding."""
+
+    blank: Meaning | dict[str, Meaning] = "unknown"
+    """What a cell with no value means, written as for `uncertain`."""
+
     one_answer: tuple[str, ...] = ()
+    """Findings that truly have only one of their two answers here. Such a finding may otherwise be
+    refused, as its other answer was probably read as unknown."""
+
     # Leaves out the rows whose files are missing, so that the table needs no editing. The gain was
     # not measured. It is off because a wrong path would then drop studies instead of being an
     # error. Turn it on if the folder is meant to hold only a part of the table. See
     # journal/bugs/passing-error-dropped-studies.md.
     skip_missing_files: bool = False
-    # The values that are black and white, in every file. "stretch" takes each scan's own lowest and
-    # highest. Without it, DICOM CT runs from -1000 to 1000 HU, PET and nuclear scans are stretched,
-    # other DICOM has its header's window, and a file of 8 bits runs from 0 to 255. NIfTI, TIFF or
-    # PNG of over 8 bits needs it, unless all the site's scans run between the same two values.
-    # "own" stretches only those, for a site that mixes formats. See journal/physical-units.md.
+    """Ignores rows whose files are not in the folder."""
+
     window: Window = None
+    """The values that become black and white, such as `[-1000, 400]`, or `"stretch"` or `"own"`.
+    See docs/how-to/scans.md#shades."""
+
     # Lets the site train a job with one model although the job has another window. It is off
     # because the exported model reads every scan with the job's. Turn it on if this site's window
     # only makes its scans look as the job's makes others' look. See journal/bugs/one-window.md.
     allow_other_window: bool = False
+    """Lets the hospital train a job with `one_model` although its `window` differs from the
+    job's."""
 
     def __post_init__(self) -> None:
         if (self.folder is None) == (self.dataset is None):

@@ -157,10 +157,18 @@ Seconds = Annotated[float, Meta(gt=0, le=3600)]
 
 
 class Timing(Section, frozen=True, kw_only=True):
-    silence_s: Seconds = 2.0  # whoever dialled gives up on a peer that has shown nothing so long
-    failover_s: Seconds = 1.25  # servers and their coordinator give up on each other
-    reclaim_s: Seconds = 0.8  # a hospital that keeps a pass waiting loses memory that others need
-    election_s: Seconds = 0.7  # a ledger member stands after one to two times this with no leader
+    silence_s: Seconds = 2.0
+    """A node gives up on a server that has been silent for this long."""
+
+    failover_s: Seconds = 1.25
+    """The servers replace a coordinator that has been silent for this long."""
+
+    reclaim_s: Seconds = 0.8
+    """A server may give a step's memory to another hospital after this much silence. The default
+    grows for a slow network."""
+
+    election_s: Seconds = 0.7
+    """The ledger members elect a new leader after one to two times this long."""
 
     def __post_init__(self) -> None:
         bounds_s = {

@@ -19,24 +19,53 @@ _FEWEST_SERVERS = 3  # so that one can be lost
 
 class Training(Section, frozen=True, kw_only=True):
     round_steps: Annotated[int, Meta(ge=1)] | None = None
+    """The fewest saved steps in one update of the trunk. The default is max(24, servers), but at
+    most steps / 200 and at least 2. Servers with many cores may get more."""
+
     staleness_steps: Annotated[int, Meta(ge=0)] | None = None
+    """A step that is staler than this counts for less in the trunk. The default is max(16, 6 ×
+    round_steps)."""
+
     optimiser: Optimiser = "muon"
-    bottom_learning_rate: Rate | None = None  # a learning rate of 0 freezes its part
+    """`"muon"`, `"adam"` or `"sgd"`."""
+
+    bottom_learning_rate: Rate | None = None
+    """The peak rate of each bottom. The default is 0.02 × √min(4, 2500 / the hospital's steps). A
+    rate of 0 freezes any part."""
+
     trunk_learning_rate: Rate | None = None
+    """The trunk's peak rate. The default is 0.015 × √min(1, 3125 / rounds)."""
+
     head_learning_rate: Rate | None = None
+    """The peak rate of each head. The default is 0.001, and more for the bias of the logits."""
+
     momentum: Annotated[float, Meta(ge=0, lt=1)] | None = None
-    weight_decay: Rate | None = None  # of the trunk's matrices
+    """The momentum of all parts. The default runs from 0.8 for a short job to 0.95 for a long
+    job."""
+
+    weight_decay: Rate | None = None
+    """The weight decay of the trunk's matrices. The default is min(0.5, 5 / (the trunk's default
+    rate × rounds)) with Muon, and otherwise 0."""
+
     schedule: Literal["decay", "constant"] = "decay"
+    """With `"decay"`, the rates warm up, stay level and fall to zero. The alternative is
+    `"constant"`."""
+
     look_ahead: bool = True
+    """Computes each step with a prediction of the trunk's future weights."""
+
     # Makes the best epoch the result, and not the last (see `protocol/epochs.py`). In one run on
     # PneumoniaMNIST, their held-out AUROCs were 0.942 and 0.933, and part of that gain is luck. It
     # is off because it costs a snapshot for each epoch, and the studies that choose the epoch then
     # flatter its score. Turn it on for a job of many epochs. See journal/best-epoch.md.
     keep_best: bool = False
+    """Takes a snapshot after each epoch, and uses the best epoch as the result."""
+
     # Stops after this many epochs without a better one. With 3, that same run stopped after 993 of
     # its 2,280 steps. It is off because it leaves out epochs that the job asked for. Set it if you
     # cannot tell how many epochs the model needs. See journal/best-epoch.md.
     patience: Annotated[int, Meta(ge=1)] | None = None
+    """Stops after this many epochs without a better score, and turns on `keep_best`."""
 
     @property
     def keeps_best(self) -> bool:

@@ -19,7 +19,10 @@ ZoneName = Annotated[str, Meta(min_length=1, max_length=MOST_ZONE_CHARACTERS)]
 
 class Zones(Section, frozen=True, kw_only=True):
     named_s: Annotated[int, Meta(ge=0)] = 0  # the time of day, or 0 if none were ever named
+    """The Unix time at which the zones last changed. The later zones apply."""
+
     of: dict[str, ZoneName] = {}  # by trunk server and ledger member. Empty if there are no zones.
+    """The zone of each server and member."""
 
     def changed_to(self, of: Mapping[str, str], time_s: float) -> "Zones":
         """Returns zones that outrank these, unless nothing has changed.
