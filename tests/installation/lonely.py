@@ -248,7 +248,8 @@ def ready(**more: object) -> mock.Mock:
     """The status of a server's own process."""
     usual = {"ready": True, "closed": False, "finished": False, "stopped": False, "most_jobs": 9}
     usual["paused"] = usual["cancelled"] = False
-    status = mock.Mock(durable=0, saved=0, retired=[], snapshots=[], **usual | more)
+    status = mock.Mock(durable=0, position=0, saved=0, retired=[], snapshots=[], waiting={})
+    status.configure_mock(**usual | more)
     status.generation.number, status.saved_by_hospital = 0, {}
     status.roster = Roster({name: Place() for name in SERVERS[:2]}, 2)
     return status

@@ -23,23 +23,16 @@ from splitledger.protocol.snapshots import Snapshot
 from tests.installation.lonely import SITE, alliance, lonely, played, signed_by
 from tests.installation.test_lifecycle import training
 from tests.installation.test_server import server_of
+from tests.installation.watching import Watcher
 
 __all__ = ["alliance", "lonely"]  # fixtures
 
 
 @pytest.fixture
 def clock(monkeypatch):
-    """Each look of a lifecycle takes two seconds."""
-
-    async def sleep(_):
-        clock.now_s += 2
-        if clock.now_s > clock.until_s:
-            raise TimeoutError
-
-    clock = mock.Mock(now_s=0, until_s=100_000)
-    for module in duties, servers, lifecycle, reopen_requests:
+    clock = mock.Mock(now_s=0)
+    for module in duties, servers, reopen_requests:
         monkeypatch.setattr(module, "now_s", lambda: clock.now_s)
-    monkeypatch.setattr(lifecycle, "asyncio", mock.Mock(sleep=sleep))
     return clock
 
 
@@ -87,17 +80,14 @@ def every_state(alliance, first, run, answers):
                 seen.add(state)
 
 
-def watch_of(copy, run, status_now):
-    async def inspect(_):
-        return status_now()
+async def watched_for(time_s, node, status_at):
+    """Returns how the job closes, and when. The servers all have the same status."""
 
-    async def survey(but=None):
-        return dict.fromkeys(["trunk-0", "trunk-1"], status_now())
+    def status_now():
+        return status_at(watcher.now_s)
 
-    async def ask(*_):
-        return None
-
-    return lifecycle._Watch(copy, mock.Mock(inspect=inspect, survey=survey, ask=ask), run)
+    watcher = Watcher(node, lambda: dict.fromkeys(["trunk-0", "trunk-1"], status_now()))
+    return await watcher.sees_for(time_s, status_now), watcher.now_s
 
 
 @pytest.mark.parametrize("which", ["first", "later"])
@@ -129,21 +119,15 @@ def test_in_every_state_a_job_is_kept_and_can_go_on_or_end(
             assert all(duty.is_closed for duty in own) or job.takes_part(SITE)
 
     async def check_the_lifecycle(job):
-        own = lifecycle.JobLifecycle(
-            at_server.copy, mock.Mock(), mock.Mock(), at_server.contacts, False
-        )
+        own = lifecycle.JobLifecycle(at_server.copy, mock.Mock(), mock.Mock(), at_server.contacts)
         is_due = not (job.is_open or job.is_over or job.unanswered or job.waits_until_kept)
         assert (own._next_job() is job) == is_due
         if not job.is_open:
             return
         is_hopeless = job.stays_away(SITE) or job.site_is(SITE, "failing")
         for status in None, training(SITE, ready=False), training(SITE):
-            clock.until_s = clock.now_s + 3 * STOPPING_S + 10
             can_tell = not job.is_first or (status and status.ready)
-            try:
-                close = await watch_of(at_server.copy, job.run, lambda s=status: s).until_ended()
-            except TimeoutError:
-                close = None
+            close, _ = await watched_for(3 * STOPPING_S + 10, at_server, lambda _, s=status: s)
             assert bool(close) == bool(job.is_cancelled or (is_hopeless and can_tell))
             assert not close or bool(close.failure) != bool(job.finished)
 
@@ -169,7 +153,7 @@ def test_in_every_state_a_job_is_kept_and_can_go_on_or_end(
 
 
 @pytest.mark.parametrize("phase", ["starting", "joining", "filing", "storing", "scoring"])
-def test_a_job_finishes_whichever_phase_outlasts_every_timer(lonely, clock, phase):
+def test_a_job_finishes_whichever_phase_outlasts_every_timer(lonely, phase):
     long_s = 10 * max(AWAY_S, SCORING_S, STOPPING_S)
     ended = functools.partial(training, SITE, finished=True, cancelled=False, may_change_best=False)
     phases = {
@@ -182,17 +166,18 @@ def test_a_job_finishes_whichever_phase_outlasts_every_timer(lonely, clock, phas
     last = ended(settled=True, held_bytes=0)
     for status in filter(None, [last, *phases.values()]):
         status.snapshots = [Snapshot(9, True, 3, [] if status.finished else [SITE])]
-    node = lonely("trunk-0")
-    watch = watch_of(node.copy, node.first, lambda: phases[phase] if clock.now_s < long_s else last)
-    close = asyncio.run(watch.until_ended())
+    watching = watched_for(
+        100_000, lonely("trunk-0"), lambda at_s: phases[phase] if at_s < long_s else last
+    )
+    close, at_s = asyncio.run(watching)
     assert close.has_final_snapshot and not close.failure
-    assert long_s <= clock.now_s <= long_s + SCORING_S
+    assert long_s <= at_s <= long_s + SCORING_S
 
 
-def test_no_site_holds_up_the_next_job_by_scoring_for_ever(lonely, clock):
+def test_no_site_holds_up_the_next_job_by_scoring_for_ever(lonely):
     status = training(SITE, finished=True, may_change_best=False, settled=True, held_bytes=1)
     status.snapshots, node = [Snapshot(9, True, 3, [])], lonely("trunk-0")
-    assert asyncio.run(watch_of(node.copy, node.first, lambda: status).until_ended())
+    assert asyncio.run(watched_for(100_000, node, lambda _: status))[0]
 
 
 def test_every_repair_finishes_however_long_it_takes_beside_one_that_never_does(lonely, clock):

@@ -1,7 +1,5 @@
 """A job that only absent hospitals could advance lets the next job run, and loses nothing."""
 
-import asyncio
-import contextlib
 import dataclasses
 import math
 from pathlib import Path
@@ -11,16 +9,18 @@ import pytest
 
 from splitledger.concurrency import Waits
 from splitledger.jobs import lifecycle
-from splitledger.jobs.queue_api import QueueApi
 from splitledger.jobs.queue_follower import MOST_HELD, QueueFollower
 from splitledger.protocol.alliance import Alliance
 from splitledger.protocol.entries import encode
+from splitledger.protocol.job_life import Decision, Look, Memory, decide
 from splitledger.protocol.notices import Answer, Close, Kept, Offer, Open
+from splitledger.protocol.queue import Queued
 from splitledger.protocol.turns import ARCHIVED, labelled
 from splitledger.storage.queue_log import Bookmark
 from tests.installation.lonely import SITE, Lonelies, alliance, lonely, played
 from tests.installation.served import Served
 from tests.installation.test_lifecycle import training
+from tests.installation.watching import Watcher
 from tests.notices import plan
 from tests.protocol.test_queue import FIRST_ENDS, answers, queue_of, say
 
@@ -43,37 +43,28 @@ def test_a_job_gives_up_its_turn_and_goes_on_when_its_hospital_returns(tmp_path:
 
 
 @pytest.mark.parametrize("why", ["", "its serve calls", "it calls another server", "it is paused"])
-def test_a_job_keeps_its_turn_unless_its_hospital_is_absent(
-    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, why: str
-) -> None:
-    monkeypatch.setattr(lifecycle, "LOOK_S", 0.001)
-    monkeypatch.setattr(QueueApi, "has_called_since", lambda *_: why == "its serve calls")
-
+def test_a_job_keeps_its_turn_unless_its_hospital_is_absent(lonely: Lonelies, why: str) -> None:
     @played
     async def _() -> None:
         node = lonely("trunk-0")
         second = await node.hears_of_an_offer()
         await node.hears(SITE, Answer(second.run, "approved", bytes(16)))
-        watch = lifecycle._Watch(node.copy, mock.Mock(), node.first)
-        watch.now = training(SITE)
-        node.contacts.called_s["trunk-1"] = {SITE: math.inf} if "another" in why else {}
-        watch.now.paused = why == "it is paused"
-        api, close = QueueApi(node.copy, mock.Mock(), Waits(), bool), None
-        own = lifecycle.JobLifecycle(
-            node.copy, mock.Mock(is_held_up_by=lambda _: False), api, node.contacts, False
-        )
-        with contextlib.suppress(TimeoutError):
-            close = await asyncio.wait_for(own._until_stalled(watch, 0), 0.3 if why else 30)
+        watcher, status = Watcher(node), training(SITE, paused=why == "it is paused")
+        watcher.api.called_s[SITE] = math.inf if why == "its serve calls" else 0
+        node.contacts.called_s["trunk-1"] = {SITE: math.inf if "another" in why else 0}
+        close = await watcher.sees_for(600, lambda: status)
         assert close == (None if why else Close(node.first, 0, gives_way=True))
 
 
 def lifecycle_of(queue: Alliance, monkeypatch: pytest.MonkeyPatch) -> lifecycle.JobLifecycle:
-    monkeypatch.setattr(lifecycle, "LOOK_S", 0)
     monkeypatch.setattr(lifecycle.JobLifecycle, "_in_line", lambda _: queue.in_line)
     copy = mock.Mock(queue=queue, job=queue.by_run.get)
-    return lifecycle.JobLifecycle(
-        copy, mock.MagicMock(), mock.MagicMock(), mock.Mock(saved={}), False
-    )
+    return lifecycle.JobLifecycle(copy, mock.MagicMock(), mock.MagicMock(), mock.Mock(saved={}))
+
+
+def decided(queue: Alliance, job: Queued, status: object = None, **more: object) -> Decision:
+    look = Look(now_s=0, server="trunk-0", queue=queue, job=job, status=status, **more)
+    return decide(look, Memory())
 
 
 def lined_up(**sites: str) -> Alliance:
@@ -100,37 +91,29 @@ def test_a_job_makes_way_for_an_earlier_one_that_was_slow_to_say_what_it_needs(
 ) -> None:
     own = lifecycle_of(queue := lined_up(large="a", other="b"), monkeypatch)
     say(queue, ("trunk-0", Open(run := own._next_job().run, 2, 1)))
-    own._most_jobs, own._follower.saved = {queue.open[0].run: 1}, {}
-    close = asyncio.run(own._keep_telling(mock.Mock(run=run, now=None)))
+    close = decided(queue, queue.by_run[run], most_jobs={queue.open[0].run: 1}).close
     assert all(say(queue, ("trunk-0", close))) and not queue.by_run[run].runs_alone
     assert queue.ready and not lifecycle_of(queue, monkeypatch)._next_job()  # at any other server
 
 
-def test_a_server_frees_a_retired_hospital_until_a_recovery_undoes_that(monkeypatch) -> None:
+def test_a_server_frees_a_retired_hospital_until_a_recovery_undoes_that() -> None:
     def ready_after(generation: int, position: int, retired: list[str]) -> list[str]:
         status = training("a", "b", most_jobs=2, position=position, finished=False)
         status.generation, status.retired = mock.Mock(number=generation), retired
-        status.roster = mock.Mock(places={})
-        looks = mock.AsyncMock(side_effect=[None])
-        with mock.patch("asyncio.sleep", looks), pytest.raises(StopAsyncIteration):
-            asyncio.run(own._keep_telling(mock.Mock(run=queue.open[0].run, now=status)))
-        say(queue, *(("trunk-0", call.args[0]) for call in own._follower.say.await_args_list))
+        say(queue, *(("trunk-0", each) for each in decided(queue, queue.open[0], status).news))
         return [job.name for job in queue.ready]
 
-    own = lifecycle_of(queue := lined_up(one="ab", other="b"), monkeypatch)
-    own._follower.say = mock.AsyncMock()
+    queue = lined_up(one="ab", other="b")
     assert ready_after(0, 8, []) == []
     assert ready_after(0, 9, ["b", "trunk-1"]) == ["other"]
     assert ready_after(0, 8, []) == ["other"]  # a server that lags
     assert ready_after(1, 8, []) == []
 
 
-def test_a_job_whose_share_of_memory_is_too_small_waits_until_it_is_alone(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    own = lifecycle_of(queue := lined_up(one="a", other="b"), monkeypatch)
+def test_a_job_whose_share_of_memory_is_too_small_waits_until_it_is_alone() -> None:
+    queue = lined_up(one="a", other="b")
     say(queue, ("trunk-0", Open(run := queue.ready[0].run, 2, 1)))
-    close = asyncio.run(own._keep_telling(mock.Mock(run=run, now=training("b", most_jobs=1))))
+    close = decided(queue, queue.by_run[run], training("b", most_jobs=1)).close
     assert all(say(queue, ("trunk-0", close))) and not queue.ready
     say(queue, ("trunk-0", Close(queue.open[0].run, 1, "broken")))
     assert [job.name for job in queue.ready] == ["other"]
@@ -146,7 +129,7 @@ def test_a_job_that_stores_nothing_while_another_fills_the_ledger_waits_until_it
     follower = QueueFollower(
         "trunk-0", copy, mock.Mock(read=Bookmark), mock.Mock(), mock.Mock(), Waits()
     )
-    own = lifecycle.JobLifecycle(copy, follower, mock.Mock(), mock.Mock(), False)
+    own = lifecycle.JobLifecycle(copy, follower, mock.Mock(), mock.Mock())
     follower._take(2 * MOST_HELD, [b""])  # as after a restart, when it has heard from neither job
     assert not any(map(follower.is_held_up_by, queue.open))
 
@@ -154,7 +137,7 @@ def test_a_job_that_stores_nothing_while_another_fills_the_ledger_waits_until_it
     follower._take(follower.position, [b""] * MOST_HELD + [stored])
     assert [*map(follower.is_held_up_by, queue.open)] == [True, False]
     assert not follower.is_held_up_by(dataclasses.replace(stranded, turn=2))
-    say(queue, ("trunk-0", asyncio.run(own._until_in_the_way(stranded.run))))
+    say(queue, ("trunk-0", decided(queue, stranded, holds_up_the_ledger=True).close))
     assert queue.open == [busy] and not own._in_line()
     follower._watched_from = follower.position - 1  # as at a server that has just restarted
     assert not (own._in_line() or any(say(queue, ("trunk-1", Open(stranded.run, 1, 2)))))

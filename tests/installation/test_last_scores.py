@@ -1,105 +1,77 @@
 """A job that keeps its best epoch is not closed while a hospital is still scoring its epochs."""
 
-import asyncio
 from pathlib import Path
-from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger.cli import jobs
-from splitledger.config.job import Job
-from splitledger.jobs import commands, lifecycle, rulings
+from splitledger.config.timing import SCORING_S
+from splitledger.jobs import commands
 from splitledger.protocol.entries import StopWaiting
+from splitledger.protocol.job_life import Look, Memory, decide
 from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.snapshots import Snapshot
+from tests.installation.test_giving_way import lined_up
+from tests.installation.test_lifecycle import training
+
+SITE = "a"
 
 
-def test_a_job_waits_for_the_scores_that_choose_its_best_epoch(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    monkeypatch.setattr(lifecycle, "SCORING_S", -1)
-    monkeypatch.setattr(lifecycle, "LOOK_S", 0)
-    monkeypatch.setattr(rulings, "unretired", lambda _: ["hospital-0"])
-    job = mock.Mock(job=Job(studies=(32,)), stays_away=lambda _: False, site_is=lambda *_: False)
-    final = Snapshot(10, True, 3, [], epochs=5)
-    status = SimpleNamespace(settled=True, position=7, snapshots=[final], roster=mock.Mock())
-    status.may_change_best = False
-    watch = lifecycle._Watch(mock.Mock(), mock.Mock(survey=mock.AsyncMock(return_value={})), "run")
-    assert asyncio.run(watch._may_close(job, status)) is False and "hospital-0" in watch.awaited
-    final.scores["hospital-0"] = "withheld"
-    assert asyncio.run(watch._may_close(job, status)) is True and not watch.awaited
+class Finished:
+    """A job that has its final snapshot, which all its servers have stored."""
+
+    def __init__(self, epochs=5):
+        self.queue, self._memory = lined_up(one=SITE), Memory()
+        self.job, self.final = self.queue.open[0], Snapshot(10, True, 3, [], epochs=epochs)
+        self.status = training(SITE, finished=True, settled=True, snapshots=[self.final])
+        self.status.configure_mock(may_change_best=False, held_bytes=0, steps_left=0)
+        self.survey = dict.fromkeys(self.status.roster.places, self.status)
+
+    def at(self, now_s):
+        seen = {"queue": self.queue, "job": self.job, "status": self.status, "survey": self.survey}
+        decision = decide(Look(now_s=now_s, server="trunk-0", **seen), self._memory)
+        self._memory = decision.memory
+        return decision
 
 
-def test_the_time_for_evaluating_begins_when_the_best_epoch_is_known(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    monkeypatch.setattr(lifecycle, "LOOK_S", 0)
-    monkeypatch.setattr(rulings, "unretired", lambda _: ["hospital-0"])
-    job = mock.Mock(job=Job(studies=(32,)), stays_away=lambda _: False, site_is=lambda *_: False)
-    final = Snapshot(10, True, 3, [], epochs=5)
-    status = SimpleNamespace(settled=True, position=7, snapshots=[final], roster=mock.Mock())
-    status.may_change_best = False
-    watch = lifecycle._Watch(mock.Mock(), mock.Mock(survey=mock.AsyncMock(return_value={})), "run")
-
-    def closes_at(time_s: float) -> bool:
-        monkeypatch.setattr(lifecycle, "now_s", lambda: time_s)
-        return asyncio.run(watch._may_close(job, status))
-
-    assert closes_at(0) is False
-    final.scores["hospital-0"] = 0.5
-    assert closes_at(5 * lifecycle.SCORING_S) is False
-    assert closes_at(6 * lifecycle.SCORING_S) is True
+def test_the_time_for_evaluating_begins_when_the_scores_have_chosen_the_best_epoch() -> None:
+    finished = Finished()
+    for waiting in finished.at(0), finished.at(100 * SCORING_S):
+        assert not waiting.close and waiting.words.startswith(f"{SITE} to score")
+    finished.final.scores[SITE] = "withheld"
+    assert not finished.at(101 * SCORING_S).close
+    assert (last := finished.at(102 * SCORING_S)).close and not last.words
 
 
-def test_the_hospitals_are_told_when_a_silent_one_is_awaited_no_longer(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    monkeypatch.setattr(rulings, "unretired", lambda _: ["hospital-0"])
-    job = mock.Mock(job=Job(studies=(32,)), stays_away=lambda _: False, site_is=lambda *_: False)
-    status = mock.Mock(snapshots=[Snapshot(10, True, 3, [], epochs=5)], steps_left=0)
-    patient, job.job = job.job, Job(studies=(32,), retire_after_s=86_400.0)
-    copy, operator = mock.MagicMock(), mock.AsyncMock()
-    watch = lifecycle._Watch(copy, operator, "run")
-
-    def orders_by(time_s: float) -> list[object]:
-        monkeypatch.setattr(lifecycle, "now_s", lambda: time_s)
-        asyncio.run(watch._give_orders(job, status))
-        return [call.args[1].entry for call in operator.ask.call_args_list]
-
-    assert orders_by(0) == orders_by(job.job.retire_after_s - 1) == []
-    assert orders_by(job.job.retire_after_s) == [StopWaiting()]
-    job.job = patient
-    operator.ask.reset_mock()
-    assert orders_by(1e9) == []
+@pytest.mark.parametrize("patience_s", [None, 86_400.0])
+def test_the_hospitals_are_told_when_a_silent_one_is_awaited_no_longer(patience_s) -> None:
+    finished = Finished()
+    finished.job.job = replace(finished.job.job, retire_after_s=patience_s)
+    finished.status.may_change_best = True
+    assert finished.at(0).orders == finished.at(86_399).orders == []
+    assert finished.at(patience_s or 1e9).orders == [StopWaiting()] * bool(patience_s)
 
 
-def test_a_log_is_not_closed_while_a_late_score_could_change_its_best_epoch(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
+def test_a_log_is_not_closed_while_a_late_score_could_change_its_best_epoch() -> None:
     """The hospitals share their evaluations only once the best epoch is settled."""
-    monkeypatch.setattr(lifecycle, "LOOK_S", 0)
-    monkeypatch.setattr(rulings, "unretired", lambda _: ["hospital-0"])
-    job = mock.Mock(job=Job(studies=(32,)), stays_away=lambda _: True)
-    status = mock.Mock(position=7, snapshots=[Snapshot(10, True, 3, [], epochs=5)])
-    watch = lifecycle._Watch(mock.Mock(), mock.Mock(survey=mock.AsyncMock(return_value={})), "run")
-    status.may_change_best = True
-    assert asyncio.run(watch._may_close(job, status)) is False
-    status.may_change_best = False
-    assert asyncio.run(watch._may_close(job, status)) is True
+    finished = Finished()
+    finished.job.declined.add(SITE)
+    finished.status.may_change_best = True
+    assert not finished.at(0).close
+    finished.status.may_change_best = False
+    assert finished.at(1).close
 
 
 @pytest.mark.parametrize(("unsettled", "closes"), [("trunk-2", False), ("trunk-3", True)])
-def test_a_finished_job_waits_for_no_server_that_was_never_added(
-    monkeypatch: pytest.MonkeyPatch, unsettled: str, closes: bool
-) -> None:
-    monkeypatch.setattr(rulings, "unretired", lambda _: [])
-    roster = Roster({f"trunk-{number}": Place() for number in range(3)}, 3)
-    status = mock.Mock(snapshots=[Snapshot(10, True, 3, [])], roster=roster, may_change_best=False)
-    survey = dict.fromkeys(roster.places, status) | {unsettled: mock.Mock(settled=False)}
-    operator = mock.Mock(survey=mock.AsyncMock(return_value=survey))
-    watch, job = lifecycle._Watch(mock.Mock(), operator, "run"), mock.Mock(job=Job(studies=(32,)))
-    assert asyncio.run(watch._may_close(job, status)) is closes
+def test_a_finished_job_waits_for_no_server_that_was_never_added(unsettled, closes) -> None:
+    finished = Finished(epochs=0)
+    finished.job.declined.add(SITE)
+    finished.status.roster = roster = Roster({f"trunk-{n}": Place() for n in range(3)}, 3)
+    finished.survey = dict.fromkeys(roster.places, finished.status)
+    finished.survey[unsettled] = mock.Mock(settled=False)
+    assert bool(finished.at(0).close) is closes
 
 
 def test_cancel_says_so_if_it_has_only_ended_the_wait_for_scores(monkeypatch, capsys) -> None:

@@ -1,13 +1,13 @@
 """How a trunk server decides that a job has ended, from its queue and from the job's log."""
 
-import contextlib
 from unittest import mock
 
 import pytest
 
 from splitledger.config.folder import OPERATOR
 from splitledger.console.terminal import jobs as shown
-from splitledger.jobs import lifecycle, rulings
+from splitledger.jobs import lifecycle
+from splitledger.protocol import job_life
 from splitledger.protocol.entries import Order, Retire, Stop, StopWaiting
 from splitledger.protocol.notices import (
     Answer,
@@ -24,8 +24,10 @@ from splitledger.protocol.notices import (
     SiteReport,
 )
 from splitledger.protocol.queue import CANCELLED, NO_SITE
+from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.snapshots import SKIPPED, Snapshot
 from tests.installation.lonely import SITE, Lonelies, Lonely, alliance, lonely, played, ready
+from tests.installation.watching import Watcher
 
 __all__ = ["alliance", "lonely"]  # fixtures
 
@@ -34,8 +36,7 @@ ADMITTED = "hospital-1"  # which no server's node file names
 
 @pytest.fixture(autouse=True)
 def no_waits(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(lifecycle, "LOOK_S", 0)
-    monkeypatch.setattr(lifecycle, "STUCK_S", 0)
+    monkeypatch.setattr(job_life, "STUCK_S", 0)
 
 
 def training(*sites: str, **more: object) -> mock.Mock:
@@ -49,12 +50,8 @@ async def watched(
     node: Lonely, *statuses: mock.Mock | None, another: mock.Mock | None = None
 ) -> tuple[Close | None, list[Order]]:
     """How the running job ends, if it does, and what the server proposes meanwhile."""
-    operator, ended, job = mock.AsyncMock(), None, node.copy.queue.open[0]
-    operator.inspect.side_effect = statuses
-    operator.survey.return_value = {"trunk-1": another}
-    with contextlib.suppress(StopAsyncIteration):
-        ended = await lifecycle._Watch(node.copy, operator, job.run).until_ended()
-    return ended, [call.args[1].entry for call in operator.ask.call_args_list]
+    watcher = Watcher(node, lambda: {"trunk-1": another})
+    return await watcher.sees(statuses), watcher.orders
 
 
 def test_the_first_job_goes_on_with_an_admitted_hospital_when_its_founders_decline(
@@ -100,7 +97,7 @@ def test_a_job_fails_when_the_last_hospital_that_is_not_retired_declines(
 
 @pytest.mark.parametrize("retired", [[SITE], [SITE, ADMITTED]])
 def test_so_does_a_job_whose_last_hospital_is_retired(lonely: Lonelies, monkeypatch, retired):
-    monkeypatch.setattr(lifecycle._Watch, "_may_close", mock.AsyncMock(return_value=True))
+    monkeypatch.setattr(job_life._Case, "_may_close", lambda *_: True)
 
     @played
     async def _() -> None:
@@ -112,7 +109,7 @@ def test_so_does_a_job_whose_last_hospital_is_retired(lonely: Lonelies, monkeypa
 
 
 def test_a_job_fails_if_its_trunk_has_skipped_its_last_round(lonely: Lonelies, monkeypatch):
-    monkeypatch.setattr(lifecycle._Watch, "_may_close", mock.AsyncMock(return_value=True))
+    monkeypatch.setattr(job_life._Case, "_may_close", lambda *_: True)
 
     @played
     async def _() -> None:
@@ -154,7 +151,9 @@ def test_jobs_counts_an_admitted_hospital_of_a_job_that_a_server_without_the_log
     async def _() -> None:
         node, status = lonely("trunk-0"), training(*log_has)
         status.retired = retired
-        ended = rulings.ended(node.copy.queue.jobs[0], status if log_has else None, "broken")
+        for server in "trunk-0", "trunk-1":
+            await node.hears(server, ServerReport(node.first, 0, 0, "broken"))
+        ended, _ = await watched(node, status if log_has else None)
         job = await node.hears("trunk-0", ended)
         job.job = job.job.grown({ADMITTED: 64})  # as the operator's node file has it
         assert f"{count} of 2 sites" in next(shown.listed(node.copy, {}))
@@ -176,28 +175,24 @@ def test_a_job_that_is_cancelled_while_a_site_keeps_failing_says_that_it_was_can
 @pytest.mark.parametrize("is_down", [False, True])
 @pytest.mark.parametrize("epochs", [0, 2])
 def test_a_cancelled_job_keeps_its_final_snapshot_however_slowly_it_is_scored(
-    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, epochs: int, is_down: bool
+    lonely: Lonelies, epochs: int, is_down: bool
 ) -> None:
     """This server's own process `is_down` when the time for the snapshot runs out."""
     status = training(SITE, finished=True, cancelled=True, settled=True, position=9, steps_left=0)
     status.durable, status.may_change_best = 9, bool(epochs)
     status.snapshots = [Snapshot(4, True, 3, [], epochs=epochs)]
 
-    async def inspect(_: str) -> mock.Mock | None:
-        return None if is_down and operator.inspect.call_count < 45 else status
+    def own_status() -> mock.Mock | None:
+        status.may_change_best &= StopWaiting() not in watcher.orders
+        return None if is_down and watcher.now_s < 45 else status
 
-    async def ask(_: str, proposal: mock.Mock, __: type) -> None:
-        status.may_change_best &= proposal.entry != StopWaiting()
-
-    operator = mock.Mock(inspect=mock.AsyncMock(side_effect=inspect), ask=ask)
-    operator.survey = mock.AsyncMock(return_value={"trunk-0": status, "trunk-1": status})
-    monkeypatch.setattr(lifecycle, "now_s", lambda: operator.inspect.call_count)
+    node = lonely("trunk-0")
+    watcher = Watcher(node, lambda: {"trunk-0": status, "trunk-1": status})
 
     @played
     async def _() -> None:
-        node = lonely("trunk-0")
         await node.hears(OPERATOR, Cancelled(node.first, 0))
-        ended = await lifecycle._Watch(node.copy, operator, node.first).until_ended()
+        ended = await watcher.sees_for(1000, own_status)
         assert (ended.failure, ended.has_final_snapshot) == (CANCELLED, True)
         assert not status.may_change_best
 
@@ -233,7 +228,7 @@ def test_the_log_hears_of_a_cancellation_unless_the_job_has_trained_all_its_step
 def test_only_its_log_says_whether_a_job_that_was_tried_again_has_finished(
     lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, earlier: str, is_cancelled: bool
 ) -> None:
-    monkeypatch.setattr(lifecycle._Watch, "_may_close", mock.AsyncMock(return_value=True))
+    monkeypatch.setattr(job_life._Case, "_may_close", lambda *_: True)
 
     @played
     async def _() -> None:
@@ -312,7 +307,7 @@ def test_no_job_passes_one_whose_code_is_on_its_way(lonely: Lonelies, monkeypatc
         for job in earlier, later:
             await node.hears(SITE, Answer(job.run, "approved", bytes(16)))
         monkeypatch.setattr(lifecycle.code, "is_here", lambda plan, _: plan == later.plan)
-        own = lifecycle.JobLifecycle(node.copy, mock.Mock(), mock.Mock(), node.contacts, False)
+        own = lifecycle.JobLifecycle(node.copy, mock.Mock(), mock.Mock(), node.contacts)
         node.contacts._fetch_code_from, meanwhile = fetch, []
         await node.contacts.fetch_code(earlier.plan, node.state)
         assert meanwhile == [None] * 3 and own._next_job() is later
@@ -359,12 +354,10 @@ def test_a_hospital_that_one_job_has_retired_can_begin_another(lonely: Lonelies,
 def test_a_server_without_the_ledger_keeps_no_finished_job_open(lonely, has_the_ledger) -> None:
     @played
     async def _() -> None:
-        job = await (node := lonely("trunk-0")).hears(SITE, SiteReport(node.first, 0, 0, "done"))
+        await (node := lonely("trunk-0")).hears(SITE, SiteReport(node.first, 0, 0, "done"))
         status = training(SITE, finished=True, settled=True, may_change_best=False)
         status.snapshots = [mock.Mock(epochs=())]
         survey = dict.fromkeys(["trunk-0", "trunk-1"], status)
         survey["trunk-2"] = training(SITE, ready=has_the_ledger, settled=False)
-        status.roster = mock.Mock(places=survey)
-        operator = mock.AsyncMock(**{"survey.return_value": survey})
-        watch = lifecycle._Watch(node.copy, operator, job.run)
-        assert await watch._may_close(job, status) != has_the_ledger
+        status.roster = Roster(dict.fromkeys(survey, Place()), 3)
+        assert bool(await Watcher(node, lambda: survey).sees([status])) != has_the_ledger

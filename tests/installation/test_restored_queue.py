@@ -8,12 +8,13 @@ import pytest
 from splitledger.audit.installation import removed_runs
 from splitledger.config.folder import OPERATOR
 from splitledger.errors import BadInputError
-from splitledger.jobs import commands, rulings, stops
+from splitledger.jobs import commands, stops
 from splitledger.jobs.duties import Duty
 from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.protocol.entries import Stop
 from splitledger.protocol.notices import Close, LeftOut
 from tests.installation.lonely import SITE, alliance, apis, lonely, played, ready
+from tests.installation.test_giving_way import decided
 
 __all__ = ["alliance", "apis", "lonely"]  # fixtures
 
@@ -185,11 +186,11 @@ def test_a_lost_cancellation_is_named_although_the_job_has_failed_since(lonely, 
 
 def stopped_at(apis, run):
     """Returns the counts of saved steps at which a server would stop a job that trains."""
-    job, status = apis.nodes["trunk-1"].copy.job(run), ready(steps_left=9)
+    queue, status = apis.nodes["trunk-1"].copy.queue, ready(steps_left=9)
 
     def stops_at(saved):
         status.saved = saved
-        return rulings.orders_for(job, status, set()) == [Stop()]
+        return decided(queue, queue.by_run[run], status).orders == [Stop()]
 
     return [saved for saved in (0, 69, 70, 71) if stops_at(saved)]
 

@@ -15,7 +15,7 @@ from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.identity.certificates import Certificate
-from splitledger.jobs import code, duties, folders, lifecycle
+from splitledger.jobs import code, duties, folders
 from splitledger.jobs.folders import lay_out
 from splitledger.jobs.queue_api import QueueApi
 from splitledger.jobs.queue_replica import QueueReplica
@@ -55,6 +55,7 @@ from tests.installation.lonely import (
     ready,
     signed_by,
 )
+from tests.installation.watching import Watcher
 from tests.notices import FIRST, notice
 from tests.protocol.test_queue import OFFERS, A, say, unfounded
 
@@ -273,7 +274,7 @@ def test_a_job_that_is_left_with_one_machine_while_it_waits_takes_in_the_later_s
 ) -> None:
     @played
     async def _() -> None:
-        node, status = lonely("trunk-2"), ready()
+        node, status = lonely("trunk-2"), ready(ready=False)
         await node.hears_that_first_has_finished()
         job = await node.hears_of_an_offer()
         if has_begun:
@@ -284,9 +285,10 @@ def test_a_job_that_is_left_with_one_machine_while_it_waits_takes_in_the_later_s
         job = await node.hears_it_open(job.run)
         assert (job.run, job.attempt, False) in [duty[:3] for duty in server_of(node)._duties()]
         assert "trunk-2" in lay_out(node.copy, job).servers
-        assert lifecycle._to_add(node.copy, job, status) == Add("trunk-2", mock.ANY)
+        await (watcher := Watcher(node)).sees([status])
         job = await node.hears("trunk-1", Grown(job.run, 3))
-        assert not lifecycle._to_add(node.copy, job, status)
+        await watcher.sees([status])
+        assert watcher.orders == [Add("trunk-2", mock.ANY)]
         assert node.copy.runs_on(job, "trunk-3") is has_begun  # as it may then have the log
         assert node.copy.runs_on(node.copy.queue.jobs[0], "trunk-99")
         for server in "trunk-1", "trunk-2":

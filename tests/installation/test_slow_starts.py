@@ -1,7 +1,6 @@
 """A job keeps its turn beside others, however long its network takes to build."""
 
 import asyncio
-import contextlib
 from unittest import mock
 
 import msgspec
@@ -58,12 +57,10 @@ def test_the_ledger_is_freed_only_of_what_two_machines_have_alike(lonely, monkey
         )
         survey = {"trunk-0": own, "trunk-1": None if other == "silent" else theirs}
         monkeypatch.setattr(Operator, "survey", mock.AsyncMock(return_value=survey))
-        looks = mock.AsyncMock(side_effect=[None] * 3)
-        monkeypatch.setattr(lifecycle, "asyncio", mock.Mock(sleep=looks))
-        follower = mock.AsyncMock(position=MOST_HELD)
-        watching = lifecycle.JobLifecycle(node.copy, follower, api, node.contacts, False)
-        with contextlib.suppress(StopAsyncIteration):
-            await watching._keep_releasing(mock.Mock(run=node.first, now=None, last=own))
+        follower, released = mock.AsyncMock(position=MOST_HELD), 0
+        watching = lifecycle.JobLifecycle(node.copy, follower, api, node.contacts)
+        for _ in range(3):
+            released = await watching._release(node.copy.queue.first, own, released)
         assert follower.release.call_count == (other == "alike")
 
 

@@ -19,7 +19,7 @@ from splitledger.hospital.history_file import HistoryWriter
 from splitledger.hospital.keeping import keep_unfinished, records_of
 from splitledger.hospital.process import links_of
 from splitledger.hospital.state import HospitalState
-from splitledger.jobs import duties, keeping, lifecycle, rulings
+from splitledger.jobs import duties, keeping
 from splitledger.jobs import site as sites
 from splitledger.jobs.contacts import Contacts
 from splitledger.jobs.folders import mirror_of
@@ -28,7 +28,7 @@ from splitledger.outcomes import Outcome
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Add, Filed, Part, Retired, encode
 from splitledger.protocol.messages import Item
-from splitledger.protocol.notices import Close, LeftOut, Removed, ZonesNamed
+from splitledger.protocol.notices import Close, LeftOut, Removed, ServerReport, ZonesNamed
 from splitledger.protocol.queue import CANCELLED
 from splitledger.protocol.steps import Step, StepId, private_digest
 from splitledger.storage.files import make_folder, part_path
@@ -37,6 +37,7 @@ from splitledger.trunk.server import TrunkServer
 from splitledger.trunk.share import Share
 from tests.installation.lonely import SERVERS, SITE, alliance, lonely, node, played, ready
 from tests.installation.test_server import server_of
+from tests.installation.watching import Watcher
 
 __all__ = ["alliance", "lonely", "node"]  # fixtures
 
@@ -278,7 +279,8 @@ def test_a_waiting_job_whose_servers_become_one_zone_takes_in_the_others(lonely)
         await node.hears("trunk-2", ZonesNamed(node.first, Zones(of=of, named_s=9)))
         job = await node.hears_it_open(job.run)
         assert node.copy.runs_on(job, "trunk-2") and job.zoned_s == 9
-        assert lifecycle._to_add(node.copy, job, ready()) == Add("trunk-2", mock.ANY)
+        await (watcher := Watcher(node)).sees([ready(ready=False)])
+        assert watcher.orders == [Add("trunk-2", mock.ANY)]
         [duty] = (server := server_of(node))._duties()
         assert msgspec.json.decode(server._arguments(duty)[1], type=Share).zoned_s == 9
 
@@ -288,13 +290,17 @@ def test_a_job_that_has_finished_under_start_stays_finished(lonely):
     async def _():
         node, status = lonely("trunk-0"), ready(finished=True, cancelled=False, position=30)
         status.saved, status.saved_by_hospital = 2, {SITE: 2}
-        own = lifecycle.JobLifecycle(node.copy, mock.Mock(), mock.Mock(), node.contacts, True)
-        await node.says(own._news_of_its_end(node.copy.queue.first, status))
+        status.may_change_best = False
+        await (watcher := Watcher(node, only=node.first)).sees([status])
+        await node.says(*watcher.news)
         queue = QueueReplica(node.copy.node_file).queue  # as after a restart
         job = queue.first
         assert (queue.state_of(job), job.saved, job.is_open) == ("finished", 2, True)
-        assert not own._news_of_its_end(job, ready())  # a server that is behind
-        close = rulings.ended(job, None, "its code no longer runs")
+        await (watcher := Watcher(node, only=node.first)).sees([ready(steps_left=0)])
+        assert not watcher.news  # from a server that is behind
+        for server in "trunk-0", "trunk-1":
+            await node.hears(server, ServerReport(node.first, 0, 0, "its code no longer runs"))
+        close = await watcher.sees([None] * 5)
         assert close.has_final_snapshot and not close.failure
 
 

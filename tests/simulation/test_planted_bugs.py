@@ -30,6 +30,7 @@ from splitledger.jobs.queue_follower import QueueFollower
 from splitledger.ledger.gateway import Gateway
 from splitledger.ledger.member import member_ids, rules
 from splitledger.ledger.member.disk import Disk
+from splitledger.protocol import job_life
 from splitledger.protocol.accounts import Account
 from splitledger.protocol.alliance import Alliance
 from splitledger.protocol.budget import Budget, Claim
@@ -59,6 +60,7 @@ from tests.simulation.run import (
     DRAINING_SEEDS,
     FAILED_SEEDS,
     LATE_TRIM_SEEDS,
+    LIFE_SEEDS,
     MIRRORED_SEEDS,
     ON_SHARED_HOSTS,
     QUEUE_SEEDS,
@@ -630,6 +632,23 @@ def revoked_key_still_counts(patch: Patch) -> None:
         revoked, self.revoked = self.revoked, set()
         counts, self.revoked = true(notice), revoked
         return counts
+
+
+@breaks("progress", seeds=LIFE_SEEDS[:60])
+def job_waits_for_an_absent_site_without_giving_way(patch: Patch) -> None:
+    patch.setattr(job_life._Case, "_absent_sites", lambda _: [])
+
+
+@breaks("durability", seeds=LIFE_SEEDS[:60])
+def job_is_closed_before_a_second_server_has_its_end(patch: Patch) -> None:
+    patch.setattr(job_life._Case, "_may_close", lambda *_: True)
+
+
+@breaks("life", seeds=LIFE_SEEDS[:60])
+def server_without_the_log_fails_a_sound_job(patch: Patch) -> None:
+    @around(patch, job_life._Case, "_fault_of_servers")
+    def _(true, self):
+        return true() if self._status else "its process does not answer"
 
 
 @pytest.mark.parametrize("plant", BUGS, ids=lambda plant: plant.__name__)

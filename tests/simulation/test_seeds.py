@@ -16,6 +16,7 @@ from tests.simulation.run import (
     BOUNDED_SEEDS,
     CLOSED_SEEDS,
     LARGE_SEEDS,
+    LIFE_SEEDS,
     MIRRORED_SEEDS,
     QUEUE_SEEDS,
     REPAIR_SEEDS,
@@ -175,6 +176,13 @@ def test_seeds_with_several_jobs_in_one_ledger_keep_the_promises() -> None:
     wanted += ["jobs open side by side", "old disk under several jobs", "shared ledger recovered"]
     wanted += ["server fell behind the trimmed log"]
     assert [words for words in wanted if not any(words in each.seen for each in results)] == []
+
+
+def test_seeds_whose_servers_open_and_close_the_jobs_keep_the_promises() -> None:
+    results = list(map(simulate, LIFE_SEEDS[:30]))
+    assert {result.seed: result.failure for result in results if result.failure} == {}
+    ends = "finished", "failed", "been cancelled", "given way", "lost its sites"
+    assert [end for end in ends if not any(f"a job has {end}" in e.seen for e in results)] == []
 
 
 @pytest.mark.parametrize(

@@ -28,7 +28,6 @@ At a trunk server:
     queue_api.py  what it answers about the queue
     withdrawals.py  what it holds for the ledger while that is down
     lifecycle.py how it opens and closes jobs
-    rulings.py   what it decides about them
     reopen_requests.py  which closed jobs it starts for its callers
     upgrade/     how it takes over the jobs of release 0.2.0
 

@@ -518,7 +518,7 @@ async def _has_a_site_but(copy: QueueReplica, job: Queued, sites: list[str]) -> 
         begun = (each for each in statuses if each.saved_by_hospital)
         if status := max(begun, key=lambda each: each.position, default=None):
             return bool(others.intersection(status.saved_by_hospital).difference(status.retired))
-    if job.is_first and others.isdisjoint(job.job.founding):
+    if not job.knows_its_sites and others.isdisjoint(job.job.founding):
         raise FatalError(
             f"No trunk server says whether another hospital was admitted to job {job.name}, so "
             "nobody is left out. Run the command again when more servers answer."

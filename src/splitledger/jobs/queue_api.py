@@ -63,6 +63,7 @@ class QueueApi:
         """`has_log` says whether this server has a process for a job's log, when one is wanted."""
         self.saved: dict[str, int] = {}  # steps, by run, where this server has just counted them
         self.paused: dict[str, bool] = {}  # as this server's process of each open job says, by run
+        self.called_s: dict[str, float] = {}  # when each hospital's `serve` last called
         self.sightings = Sightings()  # of the nodes that call `serve`
         self.waits = waits  # of `serve`, which `splitledger jobs` shows
         self.awaited: dict[str, str] = {}  # by this server's process of each open job, by run
@@ -72,7 +73,6 @@ class QueueApi:
         self.withdrawals = Withdrawals(copy, follower)
         self._members: dict[str, tuple[CheckIn, float]] = {}  # what each has last said, and when
         self._written_s, self._is_full = now_s(), False
-        self._called_s: dict[str, float] = {}  # when each hospital's `serve` last called
         self._turns = collections.defaultdict[str, asyncio.Lock](asyncio.Lock)
 
     async def try_the_disk(self) -> None:
@@ -101,15 +101,12 @@ class QueueApi:
     def has_a_full_disk(self) -> bool:
         return self._is_full
 
-    def has_called_since(self, site: str, since_s: float) -> bool:
-        return self._called_s.get(site, since_s) > since_s
-
     def generation_of(self, job: Queued) -> Generation:
         return self._follower.generation.of_job(job.label, job.earlier_ends, job.adopted_in)
 
     async def answer(self, channel: Channel, opening: Message) -> None:
         if role_of(channel.peer) == "hospital":
-            self._called_s[channel.peer] = now_s()
+            self.called_s[channel.peer] = now_s()
             async with self._turns[channel.peer]:  # so that no site can keep every node busy
                 await asyncio.sleep(QUEUE_LOOK_S / 2)
         if self.has_a_dead_disk:
@@ -166,7 +163,7 @@ class QueueApi:
         await channel.send(news, told)
 
     def _unheard_s(self) -> dict[str, int]:
-        return {site: int(now_s() - at_s) for site, at_s in self._called_s.items()}
+        return {site: int(now_s() - at_s) for site, at_s in self.called_s.items()}
 
     def _withdrawals_for(self, caller: str, agrees: bool) -> list[tuple[str, Answer]]:
         """A site whose copy differs may go by a liar's queue, so it is told all its own answers."""

@@ -135,9 +135,8 @@ class Server(Node):
         return now_s() <= min([self._asked_s.setdefault(run, now_s()), *began_s]) + CLOSED_WRITE_S
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
-        lifecycle = JobLifecycle(
-            self._copy, self._follower, self._api, self._contacts, self.is_for_one_job
-        )
+        only = self._copy.config.run if self.is_for_one_job else None
+        lifecycle = JobLifecycle(self._copy, self._follower, self._api, self._contacts, only)
         revoking = self._pass_on_revocations, self._take_back_false_ends
         own = self._found, self._enrol, *revoking, self._free_the_ledger
         apis = self._api.try_the_disk, self._api.withdrawals.hand_in, self._call_the_roll

@@ -21,7 +21,8 @@ The other files:
     the words     steps.py, entries.py (in the log), messages.py (between nodes), release.py
     the state     accounts.py (a hospital), roster.py and machines.py (the servers), snapshots.py,
                   generations.py (the ledger)
-    many jobs     notices.py, alliance.py (reads them), queue.py (one job), turns.py (the ledger)
+    many jobs     notices.py, alliance.py (reads them), queue.py (one job), turns.py (the ledger),
+                  job_life.py (when a job opens and closes)
     who may       signatures.py, rights.py
     the outside   ports.py (network and disks), models.py (arithmetic), points.py (for tests)
 """

@@ -245,10 +245,9 @@ class Alliance:
             return False
         if isinstance(statement, LeftOut | Answer | SiteReport):
             site = statement.site if isinstance(statement, LeftOut) else signer.name
-            # A node's file may be older than a hospital's admission to the first job.
-            return is_hospital(site) if job.is_first else site in job.job.hospitals
+            return site in job.job.hospitals if job.knows_its_sites else is_hospital(site)
         if isinstance(statement, Retirements):
-            return not job.is_first and {*statement.sites} <= {*job.job.hospitals}
+            return job.knows_its_sites and {*statement.sites} <= {*job.job.hospitals}
         is_general = isinstance(statement, Dismissed | Serving | Enrolled | ZonesNamed | Revoke)
         return job.is_first or not is_general
 

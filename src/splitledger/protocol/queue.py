@@ -79,6 +79,11 @@ class Queued:
         """Whether the job came with the kits, which are then its folders and its approval."""
         return self.run == self.plan.alliance
 
+    @property
+    def knows_its_sites(self) -> bool:
+        """Whether its offer names them all. Otherwise only its log knows whom it has admitted."""
+        return not self.is_first
+
     def offer(self, attempt: int) -> Offer:
         return Offer(self.run, attempt, None if self.is_first else self.plan)
 
@@ -130,11 +135,10 @@ class Queued:
     def needs_the_servers(self) -> bool:
         """Whether it can share them with no other job.
 
-        Only its log knows the first job's hospitals. And a budget that was chosen for a large
-        network counts on a whole machine.
+        A budget that was chosen for a large network counts on a whole machine.
         """
         is_large = (self.job.chosen.trunk_memory_mib or 0) > USUAL_MEMORY_MIB
-        return self.is_first or self.runs_alone or is_large
+        return self.runs_alone or is_large or not self.knows_its_sites
 
     def excludes(self, other: "Queued") -> bool:
         """Says whether the two cannot be open together. A hospital is in one job at a time."""
@@ -156,8 +160,7 @@ class Queued:
 
     @property
     def lacks_sites(self) -> bool:
-        """Only its log knows whether the first job has admitted any."""
-        return self.failure == NO_SITE or (self.has_no_site and not self.is_first)
+        return self.failure == NO_SITE or (self.has_no_site and self.knows_its_sites)
 
     @property
     def hospitals(self) -> list[str]:
@@ -177,7 +180,7 @@ class Queued:
             return self.ended.failure
         reasons = {
             CANCELLED: self.is_cancelled,
-            NO_SITE: self.has_no_site and not self.is_first,  # or its log may have others
+            NO_SITE: self.has_no_site and self.knows_its_sites,
             NO_START: self.lacks_its_start,
         }
         found = (reason for reason, holds in reasons.items() if holds and self.is_waiting)

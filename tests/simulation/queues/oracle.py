@@ -19,6 +19,7 @@ class Oracle:
         self.generation = FIRST_GENERATION  # the latest that has begun
         self.position = self.trimmed_to = 0
         self.may_be_removed: set[str] = set()
+        self.on_close = lambda job, close: None
         self._mark = b""
 
     def landed(self, position: int, entry: bytes) -> None:
@@ -41,6 +42,8 @@ class Oracle:
         if holder_of(notice.certificate).serial in revoked:
             is_harmless = kind == "Close" and ended == [job.ended for job in queue.jobs]
             require(is_harmless, f"revocation: a revoked key's {kind} has counted")
+        if kind == "Close":
+            self.on_close(queue.by_run[notice.statement.run], notice.statement)
         sites = [site for job in queue.open for site in job.job.hospitals if job.takes_part(site)]
         require(len(sites) == len({*sites}), "turns: a hospital is in two open jobs")
         self.world.seen["jobs open side by side"] += len(queue.open) > 1

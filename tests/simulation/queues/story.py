@@ -49,6 +49,8 @@ class FakeOperator(Operator):
 
 
 class Story:
+    server_class = Server
+
     def __init__(self, world: World) -> None:
         self.world, self.chance = world, (chance := world.chance)
         job = Job(studies=dict.fromkeys(SITES[:2], 64), trunk_servers=chance.choice([2, 3, 3, 4]))
@@ -56,7 +58,7 @@ class Story:
         self.pace_s = chance.choice([0.1, 0.3, 1.0])
         self.oracle, self.wires = Oracle(world, job), Wires(world, 0.002)
         self.log = Log(self.wires, self.oracle)
-        self.servers = [Server(self, name) for name in job.servers]
+        self.servers = [self.server_class(self, name) for name in job.servers]
         self.members = [Member(name, self.log, self.spawn) for name in MEMBERS]
         self._wires_of: dict[str, Wires] = {}  # by label
         self._processes: list[Process] = []
@@ -213,8 +215,11 @@ class Story:
 
     # The faults.
 
+    def _faults_to_draw(self) -> list:
+        return [self._crash, self._pause, self._cut, self._fill, self._steal, self._lose_a_disk]
+
     async def _keep_striking(self) -> None:
-        kinds = [self._crash, self._pause, self._cut, self._fill, self._steal, self._lose_a_disk]
+        kinds = self._faults_to_draw()
         kinds = self.chance.sample(kinds, self.chance.randint(1, len(kinds)))
         while True:
             await asyncio.sleep(self.world.about(2.0))
