@@ -24,6 +24,7 @@ from splitledger.jobs.contacts import Contacts
 from splitledger.jobs.queue_api import QueueApi
 from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.jobs.site import Site
+from splitledger.jobs.start import SiteForOneJob
 from splitledger.operations.provision import provision
 from splitledger.protocol.alliance import Record
 from splitledger.protocol.entries import encode
@@ -140,8 +141,10 @@ class Lonely:
     async def hears_that_a_job_has_begun(self, servers: int = 2) -> Queued:
         return await self.hears_it_open((await self.hears_of_an_offer(servers)).run)
 
-    def as_site(self) -> Site:
-        return Site(self.copy, self.contacts, "text", None)
+    def as_site(self, command: str = "serve") -> Site:
+        return (SiteForOneJob if command == "start" else Site)(
+            self.copy, self.contacts, "text", None
+        )
 
 
 Lonelies = Callable[[str], Lonely]

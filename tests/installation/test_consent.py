@@ -354,7 +354,7 @@ def test_a_retried_first_job_counts_only_once_the_site_is_about_to_join_it(site,
     limit = f"[policy]\nmax_label_epsilon = {1 if joins else 0.5}"
     site.copy.node_file.write_text(site.copy.node_file.read_text().replace("[policy]", limit))
     with contextlib.suppress(BadInputError):
-        asyncio.run(node.as_site()._prepare(Duty(first.run, attempt, share="start")))
+        asyncio.run(node.as_site("start")._prepare(Duty(first.run, attempt, basis="start")))
     shutil.rmtree(site.copy.kit.queue)
     records, site.copy = site.copy.queue.records, QueueReplica(site.copy.node_file)
     site.copy.take(0, records)

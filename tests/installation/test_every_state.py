@@ -95,8 +95,8 @@ def test_in_every_state_a_job_is_kept_and_can_go_on_or_end(
     alliance, lonely, clock, which, monkeypatch
 ):
     def check_the_nodes(job, is_for_one_job):
-        server, site = server_of(at_server), at_site.as_site()
-        server.is_for_one_job = site.is_for_one_job = is_for_one_job
+        command = "start" if is_for_one_job else "serve"
+        server, site = server_of(at_server, command), at_site.as_site(command)
         for node in server, site:
             is_kept = job.run in [each.run for each in node._kept()]
             if node is server:

@@ -19,7 +19,7 @@ from splitledger.jobs import code, duties, folders
 from splitledger.jobs.folders import lay_out
 from splitledger.jobs.queue_api import QueueApi
 from splitledger.jobs.queue_replica import QueueReplica
-from splitledger.jobs.server import Server
+from splitledger.jobs.server import Server, ServerForOneJob
 from splitledger.protocol.alliance import Record
 from splitledger.protocol.entries import Add, encode
 from splitledger.protocol.generations import Generation
@@ -64,9 +64,10 @@ __all__ = ["alliance", "lonely"]  # fixtures
 NO_ROOM = mock.Mock(side_effect=OSError(errno.ENOSPC, "No space left on device"))
 
 
-def server_of(node: Lonely) -> Server:
+def server_of(node: Lonely, command: str = "serve") -> Server:
     """Returns a `serve` that has heard from every other server."""
-    server = Server(node.copy, node.contacts, "text", node.contacts.network)
+    kind = ServerForOneJob if command == "start" else Server
+    server = kind(node.copy, node.contacts, "text", node.contacts.network)
     server._follower._heard = dict.fromkeys(SERVERS, QueueNews(0, 0))
     return server
 

@@ -24,6 +24,7 @@ from splitledger.jobs import site as sites
 from splitledger.jobs.contacts import Contacts
 from splitledger.jobs.folders import mirror_of
 from splitledger.jobs.queue_replica import QueueReplica
+from splitledger.jobs.start import JobEndedError
 from splitledger.outcomes import Outcome
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Add, Filed, Part, Retired, encode
@@ -90,8 +91,7 @@ def test_a_server_lists_repairs_and_answers_for_every_job(
     @played
     async def _():
         job = await ended(node := lonely("trunk-0"), which, ending)
-        server = server_of(node)
-        server.is_for_one_job = command == "start"
+        server = server_of(node, command)
         assert job.name in server._describe_repairs()  # for which `drain` waits
         assert server._has_log(job)  # so `recover` counts its disk
         await server._scrub()
@@ -101,8 +101,7 @@ def test_a_server_lists_repairs_and_answers_for_every_job(
 def test_a_server_under_start_holds_its_share_of_a_later_job_that_is_open(lonely):
     @played
     async def _():
-        server = server_of(node := lonely("trunk-0"))
-        server.is_for_one_job = True
+        server = server_of(node := lonely("trunk-0"), "start")
         assert all(map(server._ends_with, server._duties()))
         job = await node.hears_that_a_job_has_begun()
         [duty] = server._duties()
@@ -128,17 +127,16 @@ def processes(monkeypatch):
 def test_a_hospital_repairs_every_job_before_it_exits(node, processes, command, which, ending):
     @played
     async def _():
-        job, site = await ended(node, which, ending), node.as_site()
-        site.is_for_one_job = command == "start"
+        job, site = await ended(node, which, ending), node.as_site(command)
         for each in node.copy.queue.jobs:
             make_folder(site._state_of(each))
         note = site._state_of(job) / "whole"
 
         async def until_repaired():
-            while site.is_for_one_job or not note.exists():
+            while command == "start" or not note.exists():
                 await asyncio.sleep(0.01)
 
-        with contextlib.suppress(FatalError, duties.JobEndedError):
+        with contextlib.suppress(FatalError, JobEndedError):
             await asyncio.wait_for(race(site.run(), until_repaired()), 60)
         assert note.exists()
 

@@ -60,8 +60,8 @@ def _serve(kit: Path, form: LogFormat, metrics_file: Path | None, is_for_one_job
         return ledger(kit, form)
     with _started(role, kit, form):
         numerics.pin()
-        from splitledger.jobs.duties import JobEndedError
         from splitledger.jobs.serving import serve
+        from splitledger.jobs.start import JobEndedError
 
         try:
             asyncio.run(serve(node_file_in(kit), form, metrics_file, is_for_one_job))
@@ -94,8 +94,6 @@ def hospital(
 
             asyncio.run(keep_unfinished(config, asks))
             return
-        if not (ended or rebuilds):
-            _require_within_total(kit, config)
         with _lasting_objects():
             from splitledger.hospital.process import run_hospital
 
@@ -164,17 +162,6 @@ def rewind(
     point = "the job's beginning" if snapshot is None else f"snapshot {snapshot}"
     print(f"{config.name} will go on from {point}. Its earlier weights and history are kept in:")
     print(*folders, sep="\n")
-
-
-def _require_within_total(kit: Path, config: NodeConfig) -> None:
-    """For the first job, which needs no approval and no `serve`. Those check every other job."""
-    policy, has_queue = config.policy, RunFolder(Path(config.job).parent).queue.exists()
-    if policy and policy.max_total_label_epsilon and has_queue:
-        from splitledger.jobs import consent
-        from splitledger.jobs.queue_replica import QueueReplica
-
-        copy = QueueReplica(node_file_in(kit))
-        consent.require_within_total(copy, copy.queue.first, policy)
 
 
 def _is_under_run(role: str, kit: Path) -> bool:

@@ -31,7 +31,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.jobs import code, keeping, removal
 from splitledger.jobs.children import run_command
 from splitledger.jobs.contacts import Contacts
-from splitledger.jobs.folders import folder_of, lay_out, state_of
+from splitledger.jobs.folders import folder_of, lay_out, node_file_of, state_of
 from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.outcomes import Outcome, outcome_of
 from splitledger.protocol.notices import Inheritance
@@ -46,25 +46,22 @@ Work = Coroutine[Any, Any, None]
 _ERRORS, _SIGNALS = 2, 10  # so many ends of that kind in a row are a failure
 
 
-class JobEndedError(Exception):
-    """Ends `start` with the exit status of its job's process, which has said why if it began."""
-
-    def __init__(self, status: int, refusal: BadInputError | None = None) -> None:
-        self.status, self.refusal = status, refusal
-
-
 class Duty(NamedTuple):
     run: str
     attempt: int
     is_closed: bool = False
     is_unfinished: bool = False  # so a hospital has no model to make, and only keeps what it has
-    share: object = None  # all else on which a trunk server's process for the job depends
+    basis: object = None  # all else on which its process depends, so that a change starts another
+    only_rebuilds: bool = False  # a hospital's snapshots of an unfinished job
+
+    @property
+    def stamp(self) -> object:
+        """What a node has checked, when it notes that a job is whole."""
+        return self.run, self.attempt, self.is_closed, self.is_unfinished, self.basis
 
 
 class Node:
     """The part of `serve` that starts and watches the jobs' processes."""
-
-    is_for_one_job = False  # as under `start`, which begins no later job, but keeps them all
 
     def __init__(self, copy: QueueReplica, contacts: Contacts, log_format: str) -> None:
         self._copy, self._contacts, self._log_format = copy, contacts, log_format
@@ -84,7 +81,6 @@ class Node:
         self._states: dict[str, Path] = {}  # by run, as to lay a job out takes time
         self._glances: dict[str, list[int]] = {}  # the last at each of those folders
         self._sizes: dict[str, tuple[int, float]] = {}  # their bytes, and when to count them again
-        self._refusal: BadInputError | None = None  # to start the process that `start` ends with
         self._begun = "", -math.inf  # the last job to run here, and since when
         self._read_to = copy.count, copy.chain  # the queue, at the last look
         self._resting: set[str] = set()  # the runs whose present process has taken part in a pause
@@ -221,13 +217,6 @@ class Node:
             for name, state in self._leftovers.items()
         )
 
-    def _ends_with(self, duty: Duty) -> bool:
-        """Says whether `start` exits with the status of this duty's process."""
-        return False
-
-    async def _exit(self, duty: Duty, end: JobEndedError) -> None:
-        raise end
-
     def _job(self, duty: Duty) -> Queued:
         return self._copy.job(duty.run)
 
@@ -257,13 +246,9 @@ class Node:
             self._resting.discard(duty.run)
             outcome = await race(self._run_once(duty), until_healthy())
             status, error = outcome.status, outcome.words
-            if status >= 0 and self._ends_with(duty):
-                if status == 0:
-                    await self._finish(duty, is_retired=False)
-                return await self._exit(duty, JobEndedError(status, self._refusal))
             if outcome.kind in ("done", "retired"):
                 await self._finish(duty, is_retired=outcome.kind == "retired")
-                return None
+                return
             errors, signals = errors + (status > 0), signals + (status < 0)
             is_lost = duty.is_closed and outcome.kind == "lost start"
             if is_failing := is_lost or errors >= _ERRORS or signals >= _SIGNALS:
@@ -283,8 +268,6 @@ class Node:
         except BadInputError as error:
             if is_passing(error):
                 raise
-            if self._ends_with(duty):
-                self._refusal = error
             return outcome_of(error, 2, str(error))
         return await self._run_process(duty)
 
@@ -300,8 +283,7 @@ class Node:
         return (trust.own.has_expired and trust.certificate_obstacle) or ""
 
     async def _run_process(self, duty: Duty) -> Outcome:
-        job, copy = self._job(duty), self._copy
-        node_file = copy.node_file if job.is_first else folder_of(copy, job).node_file(self._name)
+        node_file = node_file_of(self._copy, self._job(duty))
         options = "--log-format", self._log_format, *self._arguments(duty)
         rests = functools.partial(self._resting.add, duty.run)
         return await run_command(self._role, node_file, *options, rests=rests)
@@ -386,7 +368,7 @@ class Node:
     async def _check(self, duty: Duty) -> None:
         state = self._state_of(self._job(duty))
         await self._take_stock(duty.run, state)
-        if not await asyncio.to_thread(keeping.is_whole, state, duty):
+        if not await asyncio.to_thread(keeping.is_whole, state, duty.stamp):
             self._lacking.setdefault(duty.run, REFILL_TURN_S)
         self._scrubbed_s[duty] = now_s()
 
@@ -421,7 +403,7 @@ class Node:
     async def _note_whole(self, duty: Duty) -> None:
         """With the duty, since an old disk has a true note of a time when less was asked."""
         state = self._state_of(self._job(duty))
-        await asyncio.to_thread(keeping.note_whole, state, duty)
+        await asyncio.to_thread(keeping.note_whole, state, duty.stamp)
         await self._take_stock(duty.run, state)
         self._lacking.pop(duty.run, None)
         self._scrubbed_s[duty] = now_s()

@@ -75,6 +75,10 @@ def lay_out(copy: QueueReplica, job: Queued) -> NodeConfig:
     return load_node(folder.node_file(name))
 
 
+def node_file_of(copy: QueueReplica, job: Queued) -> Path:
+    return copy.node_file if job.is_first else folder_of(copy, job).node_file(copy.config.name)
+
+
 def state_of(copy: QueueReplica, job: Queued) -> Path:
     """The state folder that `lay_out` would name. A full disk could not take the job's files."""
     if job.is_first:

@@ -37,6 +37,7 @@ from splitledger.jobs.queue_api import QueueApi
 from splitledger.jobs.queue_follower import QueueFollower
 from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.jobs.reopen_requests import ReopenRequests
+from splitledger.jobs.start import ForOneJob
 from splitledger.ledger.client import EtcdLedger, members_nearest_first
 from splitledger.ledger.succession import until_replaced
 from splitledger.outcomes import Outcome
@@ -64,6 +65,8 @@ log = logging.getLogger(__name__)
 
 
 class Server(Node):
+    _only: str | None = None  # the one run that it opens, if it does not open them all
+
     def __init__(self, copy: QueueReplica, contacts: Contacts, log_format: str, door: Door) -> None:
         super().__init__(copy, contacts, log_format)
         self._door, self._inboxes = door, f"@splitledger-{secrets.token_hex(8)}"
@@ -135,8 +138,7 @@ class Server(Node):
         return now_s() <= min([self._asked_s.setdefault(run, now_s()), *began_s]) + CLOSED_WRITE_S
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
-        only = self._copy.config.run if self.is_for_one_job else None
-        lifecycle = JobLifecycle(self._copy, self._follower, self._api, self._contacts, only)
+        lifecycle = JobLifecycle(self._copy, self._follower, self._api, self._contacts, self._only)
         revoking = self._pass_on_revocations, self._take_back_false_ends
         own = self._found, self._enrol, *revoking, self._free_the_ledger
         apis = self._api.try_the_disk, self._api.withdrawals.hand_in, self._call_the_roll
@@ -205,15 +207,7 @@ class Server(Node):
                 await asyncio.sleep(QUEUE_GOSSIP_S)
 
     def _is_in(self, job: Queued) -> bool:
-        """Under `start`, the job's process finds out by itself that it has left, and says how."""
-        is_in = self._copy.runs_on(job, self._name) and not self._has_left(job)
-        return is_in or self._ends_with(Duty(job.run, job.attempt))
-
-    def _ends_with(self, duty: Duty) -> bool:
-        """A closed job's process ends whenever it is idle, and a later job may need this server."""
-        queue = self._copy.queue
-        has_later_jobs = not all(job.is_first for job in (*queue.open, *queue.closed))
-        return self.is_for_one_job and not (duty.is_closed or has_later_jobs)
+        return self._copy.runs_on(job, self._name) and not self._has_left(job)
 
     def _has_left(self, job: Queued) -> bool:
         return Duty(job.run, job.attempt) in self._given_up or self._name in self._copy.queue.gone
@@ -231,8 +225,8 @@ class Server(Node):
         """The job is checked again after each turn or upgrade, and if a server comes or goes."""
         copy = self._copy
         among = tuple(sorted(copy.servers)), self._follower.absent, tuple(sorted(copy.leaving))
-        share = self._turn_of(job), job.end, *among, copy.machines.zones.named_s, FOLDER_FORMAT
-        return Duty(job.run, job.attempt, is_closed=True, share=share)
+        basis = self._turn_of(job), job.end, *among, copy.machines.zones.named_s, FOLDER_FORMAT
+        return Duty(job.run, job.attempt, is_closed=True, basis=basis)
 
     def _turn_of(self, job: Queued) -> object:
         """A process is good for one turn of its job, in one generation of the ledger."""
@@ -246,7 +240,7 @@ class Server(Node):
         if not (is_known or self._follower.generation.is_ending):
             return []
         opened = filter(self._is_in, self._copy.queue.open)
-        open_duties = [Duty(job.run, job.attempt, share=self._turn_of(job)) for job in opened]
+        open_duties = [Duty(job.run, job.attempt, basis=self._turn_of(job)) for job in opened]
         sound = {job.run: job for job in self._kept() if not self._is_failing(job.run)}
         self._hear_of_starts()
         wanted = self._reopening.granted({*sound}) | {job.run for job in self._to_refill()}
@@ -424,3 +418,18 @@ class Server(Node):
         finally:  # not sooner: this task ends with the request, and its note would seem foreign
             self._reopening.forget(duty.run)
         self._note_log(duty)
+
+
+class ServerForOneJob(ForOneJob, Server):
+    def __init__(self, copy: QueueReplica, contacts: Contacts, log_format: str, door: Door) -> None:
+        super().__init__(copy, contacts, log_format, door)
+        self._only = copy.config.run
+
+    def _is_in(self, job: Queued) -> bool:
+        """The job's process finds out by itself that it has left, and says how."""
+        return super()._is_in(job) or self._ends_with(Duty(job.run, job.attempt))
+
+    def _ends_with(self, duty: Duty) -> bool:
+        """A closed job's process ends whenever it is idle, and another job may need this server."""
+        begun = *self._copy.queue.open, *self._copy.queue.closed
+        return not duty.is_closed and all(job.run == self._only for job in begun)

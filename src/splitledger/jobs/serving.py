@@ -1,15 +1,12 @@
-"""`splitledger serve` at a hospital or a trunk server. A ledger member knows nothing of jobs.
-
-`splitledger start` is the same, but begins no later job, and ends with the first job's process.
-"""
+"""`splitledger serve` and `start` at a hospital or a trunk server. A member knows no jobs."""
 
 from pathlib import Path
 
 from splitledger.config.node import role_of
 from splitledger.jobs.contacts import Contacts
-from splitledger.jobs.duties import Node
 from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.jobs.site import Site
+from splitledger.jobs.start import SiteForOneJob
 from splitledger.storage.files import exclusive
 from splitledger.transport.door import Door
 
@@ -22,12 +19,11 @@ async def serve(
     with exclusive(copy.kit.queue):
         door = Door(copy.credentials, config.servers, config.listen) if role == "trunk" else None
         with Contacts(copy, config.queue_egress_path, door) as contacts:
-            node: Node
             if door:
-                from splitledger.jobs.server import Server  # with the client for etcd
+                from splitledger.jobs.server import Server, ServerForOneJob  # with etcd's client
 
-                node = Server(copy, contacts, log_format, door)
+                server = ServerForOneJob if is_for_one_job else Server
+                await server(copy, contacts, log_format, door).run()
             else:
-                node = Site(copy, contacts, log_format, metrics_file)
-            node.is_for_one_job = is_for_one_job
-            await node.run()
+                site = SiteForOneJob if is_for_one_job else Site
+                await site(copy, contacts, log_format, metrics_file).run()

@@ -2,9 +2,6 @@
 
 It has a process for the open job in which it takes part, and for one closed job at a time of which
 it may lack something. It also answers jobs by its policy, and keeps its finished models.
-
-Under `start` it trains only the first job. It keeps every job all the same, and exits once it has
-checked and repaired them all.
 """
 
 import asyncio
@@ -24,12 +21,12 @@ from splitledger.config.timing import (
     METRICS_EVERY_S,
     REFILL_TURN_S,
 )
-from splitledger.errors import BadInputError, FatalError, LostStartError
+from splitledger.errors import BadInputError, LostStartError
 from splitledger.identity.credentials import Credentials
 from splitledger.jobs import consent, keeping
 from splitledger.jobs.children import run_command
 from splitledger.jobs.contacts import Contacts
-from splitledger.jobs.duties import Duty, JobEndedError, Node, Work
+from splitledger.jobs.duties import Duty, Node, Work
 from splitledger.jobs.folders import (
     folder_of,
     is_mirrored,
@@ -47,8 +44,6 @@ from splitledger.protocol.notices import Answer, Inheritance, SiteReport
 from splitledger.protocol.queue import Queued
 
 log = logging.getLogger(__name__)
-
-_OF_START = "start"  # the `share` of the duty with whose status `start` exits
 
 
 class Site(Node):
@@ -68,18 +63,10 @@ class Site(Node):
         self._sealing = asyncio.Lock()  # as `start` also seals before it exits
         self._twins = Twins(copy, contacts)
         self._last_outcomes: dict[str, str] = {}  # the kind, of each job's last process
-        self._end: JobEndedError | None = None  # of the process that `start` is for
 
     async def run(self, *beside: Work) -> None:
         self._twins.require_not_replaced()
-        try:
-            await super().run(*beside, self._keep_doing(self._write_gauges))
-        except JobEndedError as end:
-            if self._gauges and not end.status:
-                await self._gauges.write(None, is_done=True)
-            if not end.status:  # or its last line could be one that says what it waits for
-                log.info("has checked all that it keeps, and exits")
-            raise
+        await super().run(*beside, self._keep_doing(self._write_gauges))
 
     async def _write_gauges(self) -> None:
         if self._gauges:
@@ -98,7 +85,9 @@ class Site(Node):
         while outcome.kind == "failed" and total != (total := self._total()):
             outcome = await super()._run_once(duty)
         if duty.is_unfinished and outcome.kind == "lost part":  # which takes code and consent
-            outcome = await super()._run_once(duty._replace(is_unfinished=False))
+            outcome = await super()._run_once(
+                duty._replace(is_unfinished=False, only_rebuilds=True)
+            )
         if outcome.kind == "replaced":
             self._twins.stop_for_good()
         self._last_outcomes[duty.run] = outcome.kind
@@ -128,54 +117,7 @@ class Site(Node):
         talking = self._contacts.keep_comparing, self._twins.announce, self._hand_in_answers
         upkeep = self._note_addresses, self._check_mirrors, self._seal_models, self._renew_waivers
         answering = self._answer, self._tell_of_retirements
-        return [*super()._chores(), *talking, *answering, *upkeep, self._exit_once_all_is_kept]
-
-    def _ends_with(self, duty: Duty) -> bool:
-        return duty.share == _OF_START
-
-    async def _exit(self, duty: Duty, end: JobEndedError) -> None:
-        self._end = end
-        if self._last_outcomes[duty.run] == "retired":
-            self._given_up.add(Duty(duty.run, duty.attempt))
-        elif end.status:
-            self._failed_s[duty.run] = now_s()
-
-    def _reason_to_exit(self) -> Exception | None:
-        """Returns what ends `start`, once it has nothing more to train."""
-        if self._end or not self.is_for_one_job:
-            return self._end
-        job = self._copy.queue.first
-        if job.stays_away(self._name):
-            return FatalError("This hospital has declined its job, or has been left out of it.")
-        if job.failure and not job.has_final_snapshot:
-            return FatalError(f"The job has failed, because {job.failure}. Tell the operator.")
-        return JobEndedError(0) if job.is_removed else None
-
-    async def _exit_once_all_is_kept(self) -> None:
-        if not (reason := self._reason_to_exit()):
-            return
-        jobs = [job for job in self._kept() if not (job.is_first and self._has_seen_to_first())]
-        failing = [job.name for job in jobs if self._is_failing(job.run)]
-        if all(job.name in failing or self._is_checked(job) for job in jobs):
-            with contextlib.suppress(TimeoutError):  # as a mirror may hang
-                async with asyncio.timeout(2 * FAILING_APART_S):
-                    for job in filter(self._has_models_in, self._copy.queue.jobs):
-                        await self._seal(job)
-            if failing and isinstance(reason, JobEndedError) and not reason.status:
-                raise FatalError(
-                    f"This hospital could not repair these jobs: {', '.join(failing)}. The lines "
-                    "above say why."
-                )
-            raise reason
-
-    def _has_seen_to_first(self) -> bool:
-        """Says whether the process of `start` has done all for that job that another could."""
-        return bool(self._end) and self._takes_part_in(self._copy.queue.first)
-
-    def _is_checked(self, job: Queued) -> bool:
-        duty = self._keeping(job)
-        needs_a_look = self._copy.config.mirror and not duty.is_unfinished
-        return self._is_whole(duty) and (job.run in self._mirror_due_s or not needs_a_look)
+        return [*super()._chores(), *talking, *answering, *upkeep]
 
     async def _note_addresses(self) -> None:
         """The site's commands look for a closed job's servers in that job's node file."""
@@ -205,16 +147,15 @@ class Site(Node):
         return job.has_begun and is_known and job.is_approved_by(self._name)
 
     def _trains(self, job: Queued) -> bool:
-        is_due = job.is_open and (job.is_first or not self.is_for_one_job)
         has_ended = job.site_is(self._name, "done") or self._name in job.retired
-        return is_due and self._takes_part_in(job) and not has_ended
+        return job.is_open and self._takes_part_in(job) and not has_ended
 
     def _keeping(self, job: Queued) -> Duty:
         """A job without a model is looked at again whenever its log may have grown."""
         has_model = job.has_final_snapshot or (job.is_open and job.site_is(self._name, "done"))
         if has_model and self._takes_part_in(job) and not job.is_removed:
             return Duty(job.run, job.attempt)
-        return Duty(job.run, job.attempt, is_unfinished=True, share=job.end)
+        return Duty(job.run, job.attempt, is_unfinished=True, basis=job.end)
 
     def _wants_code_of(self, job: Queued) -> bool:
         """Offers may be many. A person who reviews one fetches its code with `jobs`."""
@@ -225,34 +166,32 @@ class Site(Node):
         is_approved = job.is_approved_by(self._name)
         return is_approved or consent.may_approve(self._copy, job, policy_of(self._copy))
 
+    def _own_duties(self) -> list[Duty]:
+        return [Duty(job.run, job.attempt) for job in filter(self._trains, self._copy.queue.open)]
+
     def _duties(self) -> list[Duty]:
-        """`start` has a process even for a finished job, as its exit status is the check."""
-        queue = self._copy.queue
-        if not self.is_for_one_job:
-            own = [Duty(job.run, job.attempt) for job in filter(self._trains, queue.open)]
-        elif self._reason_to_exit():
-            own = []
-        else:
-            own = [Duty(queue.first.run, queue.first.attempt, queue.first.is_over, share=_OF_START)]
-        # A process that refills a job must never pass for one that trains, if the job goes on.
-        return own + [self._keeping(job)._replace(is_closed=True) for job in self._to_refill()]
+        """A process that refills a job must never pass for one that trains, if the job goes on."""
+        refills = [self._keeping(job)._replace(is_closed=True) for job in self._to_refill()]
+        return self._own_duties() + refills
 
     async def _prepare(self, duty: Duty) -> str:
-        """The site's copy of the queue may have lacked its withdrawal, or its other approvals.
-
-        One server's word ends a job, and the site may then still share a score.
-        """
         if duty.is_unfinished:  # it needs neither the code nor consent, as it computes nothing
             state, kept = self._state_of(self._job(duty)), duty._replace(is_closed=False)
             self._unasked.discard(duty.run)
             is_alone = not self._contacts.current
-            if is_alone and await asyncio.to_thread(keeping.is_whole, state, kept):
+            if is_alone and await asyncio.to_thread(keeping.is_whole, state, kept.stamp):
                 self._unasked.add(duty.run)
             return ""
-        if self._ends_with(duty):  # whoever types `start` consents anew, so it waits for no server
-            return await self._enter_late(self._job(duty)) or await super()._prepare(duty)
+        awaited = await self._awaited_consent(duty) or await self._enter_late(self._job(duty))
+        return awaited or await super()._prepare(duty)
+
+    async def _awaited_consent(self, duty: Duty) -> str:
+        """The site's copy of the queue may have lacked its withdrawal, or its other approvals.
+
+        One server's word ends a job, and the site may then still share a score.
+        """
         may_tell = not (job := self._job(duty)).is_over or policy_of(self._copy).share_scores
-        only_rebuilds = isinstance(duty.share, int) and self._name not in job.declined
+        only_rebuilds = duty.only_rebuilds and self._name not in job.declined
         consents = only_rebuilds or self._takes_part_in(job)
         if may_tell and not (self._contacts.has_heard_all and consents):
             return (
@@ -270,7 +209,7 @@ class Site(Node):
             if awaited := self._check_secret(job):
                 return awaited
             consent.require_within_total(self._copy, job, policy_of(self._copy))
-        return await self._enter_late(job) or await super()._prepare(duty)
+        return ""
 
     async def _enter_late(self, job: Queued) -> str:
         """A site that has noted that it was never in the first job takes that back in the queue.
@@ -315,8 +254,6 @@ class Site(Node):
     def _can_refill(self, job: Queued) -> bool:
         """A job that waits for its start gives up its turn until that is mended, or beyond help."""
         run = job.plan.start.run if job.plan.start and job.run in self._awaiting else ""
-        if job.is_first and self.is_for_one_job and not self._reason_to_exit():
-            return False  # as it has a process already
         return super()._can_refill(job) and (run not in self._lacking or self._is_failing(run))
 
     async def _hand_over(self, job: Queued, needs_record: bool = True) -> str:
@@ -350,8 +287,7 @@ class Site(Node):
         return is_retired or self._name in job.retired or job.stays_away(self._name)
 
     def _has_models_in(self, job: Queued) -> bool:
-        has_just_finished = job.is_first and self._end is not None and not self._end.status
-        is_done = job.has_final_snapshot or job.site_is(self._name, "done") or has_just_finished
+        is_done = job.has_final_snapshot or job.site_is(self._name, "done")
         return (is_done or self._has_left(job)) and job.has_begun and job.is_approved_by(self._name)
 
     async def _seal(self, job: Queued) -> float:
@@ -372,7 +308,7 @@ class Site(Node):
         self._twins.stop_if_replaced()  # as it may have heard that while it got ready
         if duty.is_unfinished:
             return ["--unfinished", *self._questions_about(self._job(duty))]
-        if isinstance(duty.share, int):  # as `_keeping` has it for a job without a model
+        if duty.only_rebuilds:
             return ["--ended", "--rebuilds"]
         if self._job(duty).is_over:
             return ["--ended"]
@@ -408,15 +344,14 @@ class Site(Node):
         return await self._contacts.say(SiteReport(job.run, job.attempt, turn, says))
 
     async def _finish(self, duty: Duty, is_retired: bool) -> None:
-        was_refill, is_last = duty.is_closed, self._ends_with(duty)
-        duty = duty._replace(is_closed=False, share=None if is_last else duty.share)
+        was_refill, duty = duty.is_closed, duty._replace(is_closed=False)
         if is_retired:
             self._given_up.add(Duty(duty.run, duty.attempt))
             return
         await self._note_whole(duty)  # at once, while the folder is as the process has left it
-        if not (was_refill or is_last or await self._share_evaluation(duty)):
+        if not (was_refill or await self._share_evaluation(duty)):
             return  # so that its process starts again
-        while not (was_refill or await self._say(duty, "done") or is_last):
+        while not (was_refill or await self._say(duty, "done")):
             await asyncio.sleep(2 * LOOK_S)
 
     async def _share_evaluation(self, duty: Duty) -> bool:
@@ -427,7 +362,7 @@ class Site(Node):
         while policy_of(self._copy).share_evaluation and not (job := self._job(duty)).is_over:
             folder = folder_of(self._copy, job).root
             has_failed = (await run_command("evaluate", folder, "--once", is_quiet=True)).status
-            if not await asyncio.to_thread(keeping.is_whole, self._state_of(job), duty):
+            if not await asyncio.to_thread(keeping.is_whole, self._state_of(job), duty.stamp):
                 return False
             if not has_failed:
                 break
@@ -449,8 +384,7 @@ class Site(Node):
         """An open job may be pruned, so its log must hear of another mirror or policy here."""
         for job in filter(self._takes_part_in, self._copy.queue.open):
             allows = policy_of(self._copy).allow_pruning_without_mirror
-            is_idle = job.site_is(self._name, "done") and not (job.is_first and self.is_for_one_job)
-            if is_idle and self._allowed_pruning.get(job.run) != allows:
+            if job.site_is(self._name, "done") and self._allowed_pruning.get(job.run) != allows:
                 self._lacking.setdefault(job.run, REFILL_TURN_S)  # its process joins again
             self._allowed_pruning[job.run] = allows
         await asyncio.sleep(2 * LOOK_S)

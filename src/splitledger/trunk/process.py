@@ -23,7 +23,6 @@ from splitledger.ledger.client import EtcdLedger, members_nearest_first
 from splitledger.ledger.succession import until_replaced
 from splitledger.process import ThreadWorkers, live_in
 from splitledger.protocol.budget import holds_a_pass, left_by_rounds
-from splitledger.protocol.generations import Generation
 from splitledger.protocol.machines import FEWEST_ZONES, Machines
 from splitledger.protocol.models import ModelError, TrunkSizes
 from splitledger.protocol.sightings import Sightings
@@ -239,17 +238,6 @@ def _window(
     return Window(ledger, config.run, label, share.turns, share.last_turn, open_through, is_old)
 
 
-def _require_whole_ledger(config: NodeConfig, label: str, generation: Generation) -> None:
-    """Without `serve`, a server takes positions in the ledger for those of its log."""
-    mark = BookmarkFile(RunFolder(Path(config.job).parent).queue).read()
-    is_past = bool(mark.chain) and mark.open.get(config.run) != 0
-    if is_past or generation.cuts or label:
-        raise BadInputError(
-            "This job has shared the ledger with the queue of jobs, so `splitledger trunk` cannot "
-            "run it. Use `splitledger start KIT` or `splitledger serve KIT`."
-        )
-
-
 async def _live(
     config: NodeConfig,
     job: Job,
@@ -288,8 +276,6 @@ async def _live(
         revocations = network.trust.revocations
         generation = share.generation if share else revocations.generation
         tls = revocations.guard(credentials.client_context())
-        if not share:
-            _require_whole_ledger(config, label, generation)
         async with contextlib.AsyncExitStack() as stack:
             opening = own_records(state, owner, waits, WatchedRecords)
             records = await stack.enter_async_context(opening)
