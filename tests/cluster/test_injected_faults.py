@@ -17,8 +17,9 @@ from pathlib import Path
 import pytest
 
 from splitledger.cluster.launcher import Cluster, launch
-from splitledger.cluster.processes import group_of, node_command
+from splitledger.cluster.processes import node_command
 from splitledger.config.folder import RunFolder
+from splitledger.jobs.children import group_of
 from tests.clusters import Run, wait_until, write_job
 
 DAY_S = 86_400

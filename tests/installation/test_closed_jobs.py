@@ -12,6 +12,7 @@ from splitledger.concurrency import Waits, race
 from splitledger.config.timing import PLACE_S, REFILL_TURN_S
 from splitledger.errors import FatalError
 from splitledger.jobs import duties, lifecycle, reopen_requests
+from splitledger.outcomes import DESCRIPTOR, Flag, Notes, is_raised, tell_parent
 from splitledger.protocol.generations import Generation
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.steps import Blob, digest
@@ -20,7 +21,7 @@ from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import make_folder
 from splitledger.storage.records import SqliteRecords
 from splitledger.trunk import process
-from splitledger.trunk.share import Share, checked_path
+from splitledger.trunk.share import Share
 from tests.installation.lonely import alliance, lonely, played
 from tests.installation.test_server import server_of
 
@@ -81,22 +82,25 @@ def test_a_repair_that_never_ends_holds_up_no_other(lonely, clock):
         assert server._to_refill() == [other]
 
 
-def test_a_process_that_lives_on_is_believed_until_a_file_is_cut(lonely):
+def test_a_process_that_lives_on_is_believed_until_a_file_is_cut(lonely, monkeypatch, request):
+    request.addfinalizer((notes := Notes()).close)
+    monkeypatch.setenv(DESCRIPTOR, str(notes.descriptor))
+
     @played
     async def _():
         server = server_of(node := lonely("trunk-0"))
         await node.hears_that_first_has_finished()
         (replica := make_folder(node.state / "blobs") / "sum.1").write_bytes(b"sum")
         duty = server._keeping(node.copy.queue.first)
-        (checked := checked_path(node.copy.kit.queue, node.first)).touch()
+        server._running[duty] = duties.Running(0, notes)
         await server._notice_a_new_disk(duty)
-        assert server._describe_repairs()  # as an earlier process has said that
-        server._running[duty] = 0
+        assert server._describe_repairs()
+        tell_parent(Flag.CHECKED)
         await server._notice_a_new_disk(duty)
         assert not server._describe_repairs() and server._duties() == [duty]
         replica.write_bytes(b"s")
         await server._notice_a_new_disk(duty)
-        assert server._describe_repairs() and not checked.exists()
+        assert server._describe_repairs() and not is_raised(Flag.CHECKED)
 
 
 def test_two_different_logs_do_not_free_the_ledger(lonely, monkeypatch):
@@ -189,7 +193,7 @@ def test_nor_does_a_server_whose_process_cannot_open_on_a_full_disk(lonely):
     async def _():
         server = server_of(node := lonely("trunk-0"))
         await node.hears_that_first_has_finished()
-        server._running[server._keeping(node.copy.queue.first)] = -math.inf
+        server._running[server._keeping(node.copy.queue.first)] = duties.Running(-math.inf, None)
         for is_full in False, True:
             server._api._written_s, server._api._is_full = math.inf, is_full
             assert server.open("operator", "") != is_full

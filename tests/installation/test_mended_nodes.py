@@ -15,7 +15,7 @@ from tests.installation.test_server import server_of
 
 __all__ = ["alliance", "lonely"]  # fixtures
 
-RESTS = "from splitledger.outcomes import *; tell_parent(RESTING); "
+RESTS = "from splitledger.outcomes import *; tell_parent(Flag.RESTING); "
 
 
 @pytest.fixture

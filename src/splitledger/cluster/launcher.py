@@ -96,13 +96,7 @@ async def retire_from_run(folder: RunFolder, node: str) -> None:
             )
         if node in cluster.job.servers:
             cluster.nodes[node].vanish()
-        try:
-            await cluster.with_the_core(asyncio.wait_for(retire(), _START_S))
-        except TimeoutError:
-            raise FatalError(
-                f"The trunk servers did not retire {node} within {_START_S:g} s. Their logs in "
-                f"{folder.log('trunk-0').parent} say why. You can run the command again."
-            ) from None
+        await cluster.carry_out(retire(), f"retire {node}")
 
 
 async def prune_finished_run(
@@ -115,13 +109,7 @@ async def prune_finished_run(
         await cluster.until_deleted(status.pruned, status)
 
     with _set_up(folder.job_file, folder, node_command, is_starting=True) as cluster:
-        try:
-            await cluster.with_the_core(asyncio.wait_for(prune_and_wait(), _START_S))
-        except TimeoutError:
-            raise FatalError(
-                f"The trunk servers did not finish pruning within {_START_S:g} s. Their logs in "
-                f"{folder.log('trunk-0').parent} say why. You can run the command again."
-            ) from None
+        await cluster.carry_out(prune_and_wait(), "finish pruning")
 
 
 def _has_pruned_sums(kept: KeptHistory, state: Path) -> bool:
@@ -322,6 +310,15 @@ class Cluster:
             raise AssertionError("the relays are watched for ever")
 
         return await race(keep_running(), work)
+
+    async def carry_out(self, order: Coroutine[Any, Any, None], words: str) -> None:
+        try:
+            await self.with_the_core(asyncio.wait_for(order, _START_S))
+        except TimeoutError:
+            raise FatalError(
+                f"The trunk servers did not {words} within {_START_S:g} s. Their logs in "
+                f"{self.folder.log('trunk-0').parent} say why. You can run the command again."
+            ) from None
 
     async def recover(self, without: list[str], loss_after: int | None) -> Status | None:
         status = await self.with_the_core(

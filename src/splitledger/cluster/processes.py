@@ -10,23 +10,20 @@ import asyncio
 import contextlib
 import os
 import signal
-import subprocess
-import sys
 from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 import psutil
 
-from splitledger.allocator import preloading_tcmalloc
 from splitledger.cluster.logbook import Logbook, Usage
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError, FatalError
-from splitledger.memory_files import memory_file
-from splitledger.outcomes import DESCRIPTOR, outcome_told
-from splitledger.process import CHECKED_CODE, dying_with_us
+from splitledger.jobs.children import SPLITLEDGER, group_of, insist, started, status_of
+from splitledger.outcomes import Notes
+from splitledger.process import CHECKED_CODE
 
 Command = Callable[[str, Path], Sequence[str]]  # given a node's name and its file
 
@@ -36,7 +33,7 @@ _SHORT_LIFE_S, _SHORT_LIVES = 10.0, 20  # so many deaths in a row, each so soon,
 
 
 def node_command(name: str, node_file: Path) -> list[str]:
-    return [sys.executable, "-P", "-m", "splitledger", role_of(name), str(node_file)]
+    return [*SPLITLEDGER, role_of(name), str(node_file)]
 
 
 @dataclass(eq=False)
@@ -69,9 +66,8 @@ class NodeProcess:
         while True:
             await self._changed.until(lambda: not (self._downs or self.is_done or self.is_gone))
             started_s, log_start = now_s(), self._log_bytes()
-            with os.fdopen(memory_file("outcome"), "rb") as told:
-                status = await self._live(told.fileno())
-                kind = outcome_told(status, told.read()).kind
+            with Notes() as notes:
+                kind = notes.outcome(status := await self._live(notes)).kind
             if self.is_struck:
                 continue
             if status == 0 and role_of(self.name) == "hospital":
@@ -108,7 +104,8 @@ class NodeProcess:
         self._pauses += 1
         try:
             with self._logbook.outage(self.name, restarts=False):
-                await self._insist(signal.SIGSTOP, "TtZX")
+                if self.pid is not None:
+                    await insist(self.pid, signal.SIGSTOP, "TtZX")
                 yield
         finally:
             self._pauses -= 1
@@ -163,42 +160,37 @@ class NodeProcess:
                 sizes = [each.memory_info().rss for each in (server, *server.children())]
                 self.usage.idle_rss_bytes = sum(sizes)
 
-    async def _live(self, told: int) -> int:
+    async def _live(self, notes: Notes) -> int:
         """Runs one process, and returns its exit status once nothing of its group is left."""
         log = self._folder.log(self.name)
         log.parent.mkdir(exist_ok=True)
         command = self._command(self.name, self._folder.node_file(self.name))
-        process = _spawn(command, log, self._logbook.code, told)
-        with contextlib.suppress(OSError):  # its threads, which it starts later, inherit this
-            os.sched_setaffinity(process.pid, self._cores)
-        self.pid, self.is_struck, self._earlier_cpu_s = process.pid, False, self.usage.cpu_s
-        self.usage.starts += 1
+        variables = {CHECKED_CODE: self._logbook.code}
+        async with contextlib.AsyncExitStack() as stack:
+            stack.callback(self._set_pid, None)
+            with log.open("ab") as output:
+                options = {"stdout": output, "stderr": output, "process_group": 0}
+                process = await stack.enter_async_context(
+                    started(command, notes, variables, **options)
+                )
+            stack.callback(self.measure, is_thorough=True)
+            with contextlib.suppress(OSError):  # its threads, which it starts later, inherit this
+                os.sched_setaffinity(process.pid, self._cores)
+            self.is_struck, self._earlier_cpu_s = False, self.usage.cpu_s
+            self.usage.starts += 1
+            self._set_pid(process.pid)
+            return await status_of(process)
+
+    def _set_pid(self, pid: int | None) -> None:
+        self.pid = pid
         if self._pauses:
             self.signal(signal.SIGSTOP)
         self._changed.notify()
-        try:
-            while process.poll() is None:
-                await asyncio.sleep(0.02 if self.is_struck else 0.1)
-        finally:
-            self.measure(is_thorough=True)
-            await self._insist(signal.SIGKILL, "ZX")
-            process.wait()
-            self.pid = None
-            self._changed.notify()
-        return process.returncode
 
     def _kill(self) -> None:
         self.measure()
         self.is_struck = True
         self.signal(signal.SIGKILL)
-
-    async def _insist(self, number: int, states: str) -> None:
-        """Signals the group until each of its threads is in one of these states of proc(5)."""
-        while self.pid is not None:
-            self.signal(signal.Signals(number))
-            if all(state in states for pid in group_of(self.pid) for state in _states(pid)):
-                return
-            await asyncio.sleep(0.01)
 
     def _log_bytes(self) -> int:
         log = self._folder.log(self.name)
@@ -215,42 +207,6 @@ class NodeProcess:
         how = "stopped" if status >= 0 else f"keeps being killed by signal {-status}"
         message = f"{self.name} {how}: {words} (Its log is {self._folder.log(self.name)}.)"
         return BadInputError(message) if status == 2 else FatalError(message)
-
-
-def group_of(leader: int) -> list[int]:
-    members = []
-    for pid in psutil.pids():
-        with contextlib.suppress(OSError):
-            if os.getpgid(pid) == leader:
-                members.append(pid)
-    return members
-
-
-def _spawn(
-    command: Sequence[str], log: Path, checked_code: str, told: int
-) -> subprocess.Popen[bytes]:
-    """Starts a node, which leaves its outcome in the file with the descriptor `told`."""
-    own = {CHECKED_CODE: checked_code, DESCRIPTOR: str(told)}
-    with log.open("ab") as output:
-        return subprocess.Popen(
-            command,
-            stdin=subprocess.DEVNULL,
-            stdout=output,
-            stderr=output,
-            env=os.environ | preloading_tcmalloc() | own,
-            pass_fds=[told],
-            process_group=0,
-            preexec_fn=dying_with_us(),
-        )
-
-
-def _states(pid: int) -> list[str]:
-    states = []
-    with contextlib.suppress(OSError):
-        for thread in Path(f"/proc/{pid}/task").iterdir():
-            with contextlib.suppress(OSError, IndexError):
-                states.append((thread / "stat").read_text().rpartition(") ")[2][0])
-    return states
 
 
 def _forks_bytes(server: int) -> int:

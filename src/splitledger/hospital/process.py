@@ -48,7 +48,7 @@ from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.check import check_last_batch
 from splitledger.learning.terms import own_terms
-from splitledger.outcomes import RESTING, tell_parent
+from splitledger.outcomes import Flag, tell_parent
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in, usable_memory_bytes
 from splitledger.protocol.accounts import Batches
 from splitledger.storage.files import PartFiles, settlement_path
@@ -222,7 +222,7 @@ async def _take_part(
             ports = replace(ports, papers=PaperFiles(credentials.folder))
             ports = replace(ports, require_consent=require_consent)
             ports = replace(ports, in_flight=in_flight, checks_log=checks_log)
-            ports = replace(ports, note_resting=lambda: tell_parent(RESTING))
+            ports = replace(ports, note_resting=lambda: tell_parent(Flag.RESTING))
             if job.data.is_real:
                 ports = replace(ports, knows_its_studies=knows_its_studies)
             if fingerprint:

@@ -12,7 +12,7 @@ At every node:
     code.py             a job's code: what may be in it, and whether it is still what was offered
     folders.py          a job's folder in a kit, and the snapshot that the job starts from
     duties.py           keeping a process for each of the node's duties
-    children.py         the process of one job at this node
+    children.py         one process, from its start to its end, also for `run`
     keeping.py          whether the node still holds all of a job that has ended
 
 At a hospital:

@@ -1,67 +1,105 @@
-"""Starts the process of one job at a hospital, learns its outcome, and makes sure that it ends.
+"""Starts a process for `run`, `start` or `serve`, learns its outcome, and makes sure that it ends.
 
-It stays in the process group of `serve`, so a signal to the group reaches both, and the kernel
-kills it if `serve` ends. `serve` itself only ever stops it as a crash would.
+The kernel kills it if its parent ends. The parent itself only ever stops it as a crash would.
 """
 
 import asyncio
 import contextlib
 import os
+import signal
 import subprocess
 import sys
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Sequence
+from pathlib import Path
+from typing import Any
 
 import psutil
 
 from splitledger.allocator import preloading_tcmalloc
-from splitledger.memory_files import memory_file
-from splitledger.outcomes import DESCRIPTOR, RESTING, Outcome, outcome_told
+from splitledger.outcomes import DESCRIPTOR, Notes, Outcome
 from splitledger.process import dying_with_us
 
+SPLITLEDGER = sys.executable, "-P", "-m", "splitledger"
 _LOOK_S = 0.05
 
 
 async def run_command(
-    *arguments: object, is_quiet: bool = False, rests: Callable[[], None] = lambda: None
+    *arguments: object, is_quiet: bool = False, notes: Notes | None = None
 ) -> Outcome:
-    """Runs `splitledger` to its end. If it is cancelled, it returns once that is gone.
-
-    `rests` is called once the process has said that it takes part in a paused job.
-    """
-    with os.fdopen(memory_file("outcome"), "rb") as told:
-        process = subprocess.Popen(  # noqa: ASYNC220
-            [sys.executable, "-P", "-m", "splitledger", *map(str, arguments)],
-            stdin=subprocess.DEVNULL,
-            stdout=subprocess.DEVNULL if is_quiet else None,
-            env=os.environ | preloading_tcmalloc() | {DESCRIPTOR: str(told.fileno())},
-            pass_fds=[told.fileno()],
-            preexec_fn=dying_with_us(),
-        )
-        try:
-            while process.poll() is None:
-                if os.pread(told.fileno(), len(RESTING), 0) == RESTING:
-                    rests()
-                await asyncio.sleep(_LOOK_S)
-        finally:
-            await _kill(process)
-        return outcome_told(process.returncode, told.read())
+    """Runs `splitledger` to its end, in our process group, so a signal to that reaches both."""
+    command = [*SPLITLEDGER, *map(str, arguments)]
+    output = subprocess.DEVNULL if is_quiet else None
+    with contextlib.nullcontext(notes) if notes else Notes() as notes:
+        async with started(command, notes, {}, stdout=output) as process:
+            return notes.outcome(await status_of(process))
 
 
-async def _kill(process: subprocess.Popen[bytes]) -> None:
-    """Kills the process and all that it has started."""
+@contextlib.asynccontextmanager
+async def started(
+    command: Sequence[str], notes: Notes, variables: dict[str, str], **options: Any
+) -> AsyncIterator[subprocess.Popen[bytes]]:
+    """The block ends only once nothing is left of the process, or of a group that it leads."""
+    process = subprocess.Popen(  # noqa: ASYNC220
+        command,
+        stdin=subprocess.DEVNULL,
+        env=os.environ | preloading_tcmalloc() | variables | {DESCRIPTOR: str(notes.descriptor)},
+        pass_fds=[notes.descriptor],
+        preexec_fn=dying_with_us(),
+        **options,
+    )
+    try:
+        yield process
+    finally:
+        if "process_group" in options:
+            await insist(process.pid, signal.SIGKILL, "ZX")
+        elif process.poll() is None:
+            await _kill_with_its_children(process)
+        process.wait()
+
+
+async def _kill_with_its_children(process: subprocess.Popen[bytes]) -> None:
     family: list[psutil.Process] = []
-    if process.poll() is None:
-        with contextlib.suppress(psutil.Error, OSError):
-            family = psutil.Process(process.pid).children(recursive=True)
-        process.kill()
+    with contextlib.suppress(psutil.Error, OSError):
+        family = psutil.Process(process.pid).children(recursive=True)
+    process.kill()
     for member in family:
         with contextlib.suppress(psutil.Error):
             member.kill()
-    while process.poll() is None or any(map(_is_alive, family)):
+    await status_of(process)
+    while any(each.is_running() and not _is_in("ZX", each.pid) for each in family):
         await asyncio.sleep(_LOOK_S)
 
 
-def _is_alive(process: psutil.Process) -> bool:
-    with contextlib.suppress(psutil.Error):
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-    return False
+async def status_of(process: subprocess.Popen[bytes]) -> int:
+    while process.poll() is None:
+        await asyncio.sleep(_LOOK_S)
+    return process.returncode
+
+
+async def insist(group: int, number: int, states: str) -> None:
+    """Signals the group until it is in one of these states."""
+    while True:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(group, number)
+        if all(_is_in(states, pid) for pid in group_of(group)):
+            return
+        await asyncio.sleep(0.01)
+
+
+def group_of(leader: int) -> list[int]:
+    members = []
+    for pid in psutil.pids():
+        with contextlib.suppress(OSError):
+            if os.getpgid(pid) == leader:
+                members.append(pid)
+    return members
+
+
+def _is_in(states: str, pid: int) -> bool:
+    """Of proc(5), for every thread: a process shows as a zombie while others hold its files."""
+    with contextlib.suppress(OSError):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(OSError, IndexError):
+                if (thread / "stat").read_text().rpartition(") ")[2][0] not in states:
+                    return False
+    return True

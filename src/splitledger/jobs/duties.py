@@ -6,7 +6,6 @@ failing, and is still tried again now and then, since a person may have mended i
 
 import asyncio
 import contextlib
-import functools
 import logging
 import math
 import random
@@ -33,7 +32,7 @@ from splitledger.jobs.children import run_command
 from splitledger.jobs.contacts import Contacts
 from splitledger.jobs.folders import folder_of, lay_out, node_file_of, state_of
 from splitledger.jobs.queue_replica import QueueReplica
-from splitledger.outcomes import Outcome, outcome_of
+from splitledger.outcomes import Flag, Notes, Outcome, outcome_of
 from splitledger.protocol.notices import Inheritance
 from splitledger.protocol.queue import Queued
 from splitledger.storage.ownership import has_an_unknown_owner
@@ -60,6 +59,11 @@ class Duty(NamedTuple):
         return self.run, self.attempt, self.is_closed, self.is_unfinished, self.basis
 
 
+class Running(NamedTuple):
+    began_s: float
+    notes: Notes
+
+
 class Node:
     """The part of `serve` that starts and watches the jobs' processes."""
 
@@ -83,7 +87,7 @@ class Node:
         self._sizes: dict[str, tuple[int, float]] = {}  # their bytes, and when to count them again
         self._begun = "", -math.inf  # the last job to run here, and since when
         self._read_to = copy.count, copy.chain  # the queue, at the last look
-        self._resting: set[str] = set()  # the runs whose present process has taken part in a pause
+        self._running: dict[Duty, Running] = {}
 
     async def run(self, *beside: Work) -> None:
         contacts = self._contacts
@@ -243,7 +247,6 @@ class Node:
             return await asyncio.Future()
 
         while True:
-            self._resting.discard(duty.run)
             outcome = await race(self._run_once(duty), until_healthy())
             status, error = outcome.status, outcome.words
             if outcome.kind in ("done", "retired"):
@@ -260,7 +263,7 @@ class Node:
 
     def _is_resting(self, duty: Duty) -> bool:
         """Says whether its process would work if the job were not paused."""
-        return duty.run in self._resting
+        return duty in self._running and self._running[duty].notes.has(Flag.RESTING)
 
     async def _run_once(self, duty: Duty) -> Outcome:
         try:
@@ -285,8 +288,10 @@ class Node:
     async def _run_process(self, duty: Duty) -> Outcome:
         node_file = node_file_of(self._copy, self._job(duty))
         options = "--log-format", self._log_format, *self._arguments(duty)
-        rests = functools.partial(self._resting.add, duty.run)
-        return await run_command(self._role, node_file, *options, rests=rests)
+        with Notes() as notes:
+            self._running[duty] = Running(now_s(), notes)
+            notes.callback(self._running.pop, duty)
+            return await run_command(self._role, node_file, *options, notes=notes)
 
     def _describe_repairs(self) -> str:
         unsure = (job for job in self._kept() if not self._is_whole(self._keeping(job)))

@@ -40,7 +40,7 @@ from splitledger.jobs.reopen_requests import ReopenRequests
 from splitledger.jobs.start import ForOneJob
 from splitledger.ledger.client import EtcdLedger, members_nearest_first
 from splitledger.ledger.succession import until_replaced
-from splitledger.outcomes import Outcome
+from splitledger.outcomes import Flag
 from splitledger.protocol.notices import (
     MOST_WORDS,
     Enrolled,
@@ -59,7 +59,7 @@ from splitledger.storage.queue_log import BookmarkFile
 from splitledger.storage.readings import Readings, has_decayed
 from splitledger.storage.roll import write_roll
 from splitledger.transport.door import Door
-from splitledger.trunk.share import Closing, Share, checked_path, reserve_path, starting_path
+from splitledger.trunk.share import Closing, Share, reserve_path
 
 log = logging.getLogger(__name__)
 
@@ -85,7 +85,6 @@ class Server(Node):
         self._api.read_the_disk = self._after_reading
         self._ends: dict[str, LogEnd] = {}  # of this server's log of each closed job
         self._was_whole: dict[str, bool] = {}  # as each closed job's last process was told
-        self._running: dict[Duty, float] = {}  # when their processes were started
         self._asked_s: dict[str, float] = {}  # by run: since when it is asked for on a full disk
         self._code_due_s: dict[str, float] = {}  # by run: when a waiting job's is next checked
 
@@ -134,7 +133,7 @@ class Server(Node):
             self._asked_s.clear()
             return True
         # It may never start or open its records, and the caller should then ask another server.
-        began_s = (at_s for of, at_s in self._running.items() if of.run == run)
+        began_s = (its.began_s for of, its in self._running.items() if of.run == run)
         return now_s() <= min([self._asked_s.setdefault(run, now_s()), *began_s]) + CLOSED_WRITE_S
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
@@ -249,11 +248,9 @@ class Server(Node):
 
     def _hear_of_starts(self) -> None:
         """A job keeps its place while its network is built, unless its code seems to stall."""
-        for duty, began_s in self._running.items():
-            if duty.is_closed and now_s() < began_s + 2 * OPENING_S:
-                with contextlib.suppress(OSError):
-                    starting_path(self._copy.kit.queue, duty.run).unlink()
-                    self._reopening.note_starting(duty.run)
+        for duty, (began_s, notes) in self._running.items():
+            if now_s() < began_s + 2 * OPENING_S and notes.take(Flag.STARTING):
+                self._reopening.note_starting(duty.run)
 
     async def _scrub(self) -> None:
         """It first finds out which servers are absent, or every job would be checked twice."""
@@ -269,8 +266,8 @@ class Server(Node):
         for job in self._kept():
             if self._is_whole(self._keeping(job)) and await has_decayed(self._state_of(job)):
                 self._lacking.setdefault(job.run, REFILL_TURN_S)
-                for path_of in checked_path, reserve_path:
-                    path_of(self._copy.kit.queue, job.run).unlink(missing_ok=True)
+                self._have_checked_again(self._keeping(job))
+                reserve_path(self._copy.kit.queue, job.run).unlink(missing_ok=True)
 
     async def _after_reading(self) -> str:
         """Returns the repairs that are due, by a fresh reading of the closed jobs."""
@@ -284,21 +281,17 @@ class Server(Node):
         if duty.run not in self._lacking:
             self._note_log(duty)
 
-    async def _run_process(self, duty: Duty) -> Outcome:
-        checked_path(self._copy.kit.queue, duty.run).unlink(missing_ok=True)
-        self._running[duty] = now_s()
-        try:
-            return await super()._run_process(duty)
-        finally:
-            self._running.pop(duty, None)
+    def _have_checked_again(self, duty: Duty) -> None:
+        if duty in self._running:
+            self._running[duty].notes.take(Flag.CHECKED)
 
     async def _notice_a_new_disk(self, duty: Duty) -> None:
         """Also hears a process say that it holds all, although a caller keeps it from ending."""
-        checked, was_whole = checked_path(self._copy.kit.queue, duty.run), self._is_whole(duty)
+        was_whole = self._is_whole(duty)
         await super()._notice_a_new_disk(duty)
         if was_whole and not self._is_whole(duty):
-            checked.unlink(missing_ok=True)  # so that the process looks again
-        elif not was_whole and duty in self._running and checked.exists():
+            self._have_checked_again(duty)
+        elif not was_whole and (its := self._running.get(duty)) and its.notes.has(Flag.CHECKED):
             self._reopening.note(self._name, duty.run)  # or it would end with its turn at repairs
             await self._note_whole(duty)
 

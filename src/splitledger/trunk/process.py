@@ -21,6 +21,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.learning.network.approval import require_code
 from splitledger.ledger.client import EtcdLedger, members_nearest_first
 from splitledger.ledger.succession import until_replaced
+from splitledger.outcomes import Flag, is_raised, tell_parent
 from splitledger.process import ThreadWorkers, live_in
 from splitledger.protocol.budget import holds_a_pass, left_by_rounds
 from splitledger.protocol.machines import FEWEST_ZONES, Machines
@@ -62,7 +63,7 @@ from splitledger.trunk.log.salvage import Found, keep_taking_back, start_again_f
 from splitledger.trunk.log.window import Window
 from splitledger.trunk.reserved_room import is_reserved, keep_reserving
 from splitledger.trunk.server import TrunkServer
-from splitledger.trunk.share import Closing, Share, checked_path, reserve_path, starting_path
+from splitledger.trunk.share import Closing, Share, reserve_path
 from splitledger.trunk.shared_memory import allocate_aside
 
 log = logging.getLogger(__name__)
@@ -262,13 +263,6 @@ async def _live(
     owner, label = server_of(config.run), credentials.job
     true_log: list[bytes] = []  # another server's, which is to replace a blanked one
 
-    checked = checked_path(Path(share.queue), config.run) if share else None
-
-    def tell_serve(path_of: Callable[[Path, str], Path]) -> None:
-        assert share
-        with contextlib.suppress(OSError):  # it tries again
-            path_of(Path(share.queue), config.run).touch()
-
     def is_room_reserved() -> bool:
         return bool(share and share.closing and is_reserved(Path(share.queue), state))
 
@@ -306,10 +300,10 @@ async def _live(
                 are_records_as_written=records.are_as_written,
                 reread_records=records.reread,
                 zoned_s=share.zoned_s if share else 0,
-                is_doubted=lambda: bool(checked and not checked.exists()),
-                vouch=lambda: tell_serve(checked_path),
+                is_doubted=lambda: not is_raised(Flag.CHECKED),
+                vouch=lambda: tell_parent(Flag.CHECKED),
                 is_room_reserved=is_room_reserved,
-                note_starting=lambda: tell_serve(starting_path),
+                note_starting=lambda: tell_parent(Flag.STARTING),
             )
             server = make(ports)
             archive = server.archive

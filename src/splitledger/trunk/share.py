@@ -37,16 +37,6 @@ class Share(msgspec.Struct, frozen=True):
     zoned_s: int = 0  # no step begins until the log has zones that were named so late
 
 
-def checked_path(queue: Path, run: str) -> Path:
-    """The file by which a closed job's process tells `serve` that it holds all, and lives on."""
-    return queue / f"{run}.checked"
-
-
-def starting_path(queue: Path, run: str) -> Path:
-    """The file by which it tells `serve` that a caller waits for its network to be built."""
-    return queue / f"{run}.starting"
-
-
 def reserve_path(queue: Path, run: str) -> Path:
     """The file by which an open job's process tells closed jobs how many bytes to leave free."""
     return queue / f"{run}.reserve"
