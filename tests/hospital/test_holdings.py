@@ -16,9 +16,9 @@ from splitledger.config.files import write_toml
 from splitledger.config.job import Disks, Job
 from splitledger.config.node import load_node
 from splitledger.data.sides import Sides
-from splitledger.hospital import aftermath, papers, starts
+from splitledger.hospital import aftermath, job_records, starts
 from splitledger.hospital.keeping import keep_model, keep_unfinished, mirror_of, records_of
-from splitledger.hospital.lost_papers import take_back_lost_papers
+from splitledger.hospital.lost_job_records import take_back_lost_job_records
 from splitledger.hospital.metrics import MetricsFiles, lines_of, notes_in
 from splitledger.hospital.mirror import Mirror
 from splitledger.hospital.rewinding import rewind
@@ -35,7 +35,7 @@ from splitledger.storage.files import PartFiles, make_folder, settlement_path, w
 from splitledger.storage.mirror import MirrorFolder
 
 SITE, SECRET, JOB = "hospital-0", bytes(range(32)), Job(studies=(64,))
-PAPERS = {
+JOB_RECORDS = {
     "start.safetensors": b"starting weights",
     "start.sides": Sides(npz=b"inherited").encoded(),
     "studies.sides": Sides(npz=b"own").encoded(),
@@ -75,7 +75,7 @@ async def rows_of(config, *tables):
 
 
 async def score(config, epochs, final):
-    spare = Path(config.credentials, papers.SCORES)
+    spare = Path(config.credentials, job_records.SCORES)
     with contextlib.closing(MetricsFiles(Path(config.state), Waits(), spare)) as metrics:
         await metrics.note_scores(epochs, epochs, final, Scores(0.5, "AUROC", {}))
     shutil.rmtree(Path(config.state, "tensorboard"))
@@ -83,18 +83,18 @@ async def score(config, epochs, final):
 
 @pytest.fixture
 def config(tmp_path):
-    """A hospital that has finished a job, and has something in every table and every paper."""
+    """A hospital that has finished a job, and has something in every table and every job record."""
     write_toml(tmp_path / "job.toml", JOB)
     (tmp_path / "node.toml").write_text(
         f'name="{SITE}"\nrun="r"\njob="job.toml"\ncredentials="keys"\nstate="state"\n'
         'mirror="mirror"\nservers={}\n'
     )
     keys, *_ = [make_folder(tmp_path / name) for name in ("keys", "state", "mirror")]
-    for name, content in (PAPERS | {"secret": SECRET.hex().encode()}).items():
+    for name, content in (JOB_RECORDS | {"secret": SECRET.hex().encode()}).items():
         (keys / name).write_bytes(content)
     Credentials(keys).core_authority.touch()
     Credentials(keys).note_trial()
-    papers.note_start(Credentials(keys))
+    job_records.note_start(Credentials(keys))
     config = load_node(tmp_path / "node.toml")
     others = set(TABLES) - {"checkpoint", "snapshots", "gradients", STARTS, REWINDS}
     rows = [("checkpoint", 0, checkpoint(9)), ("snapshots", 0, checkpoint(5))]
@@ -141,34 +141,34 @@ def test_the_mirror_alone_has_everything(config):
 
 
 @pytest.mark.parametrize("harm", HARMS)
-def test_each_paper_and_each_copy_comes_back_while_the_hospital_trains(config, harm):
+def test_each_job_record_and_each_copy_comes_back_while_the_hospital_trains(config, harm):
     async def train():
         async with records_of(config, Waits()) as records:
             store = Store(SITE, "r", JOB, mock.Mock(), SECRET, records)
             disks = mirror_of(config), records, PartFiles(Path(config.state), Waits())
-            own = papers.PaperFiles(Path(config.credentials))
+            own = job_records.JobRecordFiles(Path(config.credentials))
             mirror = Mirror(SITE, "r", JOB, *disks, store, mock.Mock(), Signal(), Waits(), own)
             mirror.has_joined = True
             await mirror.mend()
             for path in (before := contents_of(config.credentials, config.mirror)):
                 HARMS[harm](path)
-                for _ in range(len(PAPERS) + 2):
+                for _ in range(len(JOB_RECORDS) + 2):
                     assert await mirror.mend()
                 assert contents_of(config.credentials, config.mirror) == before, path
 
     asyncio.run(train())
 
 
-def test_the_papers_are_back_before_a_study_is_read(config):
+def test_the_job_records_are_back_before_a_study_is_read(config):
     before = contents_of(config.credentials)
     for path in Path(config.credentials).glob("st*"):
         path.unlink()
-    asyncio.run(take_back_lost_papers(config))
+    asyncio.run(take_back_lost_job_records(config))
     assert contents_of(config.credentials) == before
 
 
 def test_a_backup_with_fewer_scores_takes_none_from_the_mirror(config):
-    before, spare = holdings(config), Path(config.credentials, papers.SCORES)
+    before, spare = holdings(config), Path(config.credentials, job_records.SCORES)
     spare.write_bytes(spare.read_bytes().splitlines(keepends=True)[0])
     shutil.rmtree(config.state)
     assert asyncio.run(keep_model(config)) and holdings(config) == before

@@ -34,7 +34,7 @@ from tests.installation.lonely import SITE, Lonelies, Lonely, alliance, lonely, 
 
 __all__ = ["alliance", "lonely", "node"]  # fixtures
 
-PAPERS = {
+JOB_RECORDS = {
     "start.safetensors": b"part",
     "start.sides": sides.Sides(frozenset([("name", b"earlier")])).encoded(),
     "studies.sides": sides.Sides(frozenset([("name", b"own")])).encoded(),
@@ -62,7 +62,7 @@ async def mirrored_heir(node: Lonely) -> tuple[Queued, Path]:
     config = lay_out(node.copy, heir := await heir_of(node, node.first))
     credentials = Path(config.credentials)
     make_folder(Path(config.state))
-    for name, data in PAPERS.items():
+    for name, data in JOB_RECORDS.items():
         (credentials / name).write_bytes(data)
     parts = {0: private_digest(node.copy.credentials.secret(), b"model")}
     state = HospitalState(Batches(2), [b"model"], b"", heard=9, parts=parts, final_snapshot=0)
@@ -89,18 +89,20 @@ def test_a_jobs_own_mirror_has_all_that_it_starts_from(node: Lonely, is_damaged:
     async def _() -> None:
         heir, credentials = await mirrored_heir(node)
         if is_damaged:
-            for name in PAPERS:
+            for name in JOB_RECORDS:
                 (credentials / name).write_bytes(b"rotten")
         else:
             shutil.rmtree(folder_of(node.copy, heir).root)
         site = site_of(node)
         assert await inherits(site, heir) == "" and not site._lacking
         assert await keep_model(lay_out(node.copy, heir))  # as the job's process then does
-        assert {name: (credentials / name).read_bytes() for name in PAPERS} == PAPERS
+        assert {name: (credentials / name).read_bytes() for name in JOB_RECORDS} == JOB_RECORDS
 
 
-@pytest.mark.parametrize("name", PAPERS)
-def test_a_paper_that_either_disk_has_lost_is_noticed_and_copied(node: Lonely, name: str) -> None:
+@pytest.mark.parametrize("name", JOB_RECORDS)
+def test_a_job_record_that_either_disk_has_lost_is_noticed_and_copied(
+    node: Lonely, name: str
+) -> None:
     @played
     async def _() -> None:
         heir, credentials = await mirrored_heir(node)
@@ -109,7 +111,7 @@ def test_a_paper_that_either_disk_has_lost_is_noticed_and_copied(node: Lonely, n
             assert not await is_mirrored(node.copy, heir)
             assert await keep_model(lay_out(node.copy, heir))
             assert await is_mirrored(node.copy, heir)
-        assert (credentials / name).read_bytes() == PAPERS[name]
+        assert (credentials / name).read_bytes() == JOB_RECORDS[name]
 
 
 def test_the_plain_records_of_a_finished_job_are_keyed_in_its_mirror_too(node: Lonely) -> None:
@@ -200,14 +202,16 @@ def test_a_start_that_the_site_cannot_rebuild_outlasts_its_disk(lonely: Lonelies
         heir = await heir_of(node, node.first)
         make_folder((part := part_path(node.state, 0)).parent)
         part.write_bytes(b"part")
-        (record := sides.own_path(node.copy.credentials.folder)).write_bytes(PAPERS["start.sides"])
+        (record := sides.own_path(node.copy.credentials.folder)).write_bytes(
+            JOB_RECORDS["start.sides"]
+        )
         assert await inherits(site_of(node), heir) == ""
         record.unlink()
         for folder in node.state, folder_of(node.copy, heir).root:
             shutil.rmtree(folder)
         assert await inherits(site_of(node), heir) == ""
         own = Credentials(folder_of(node.copy, heir).credentials(SITE))
-        keyed = sides.decoded(record, PAPERS["start.sides"]).keyed(own.secret())
+        keyed = sides.decoded(record, JOB_RECORDS["start.sides"]).keyed(own.secret())
         assert (own.starting_weights(), sides.past_in(own.folder).inherited) == (b"part", keyed)
 
 
@@ -252,7 +256,7 @@ def test_a_finished_job_is_rebuilt_without_it_but_no_later_one_begins(lonely: Lo
         assert await inherits(site_of(node), heir) == ""
 
         own = folder_of(node.copy, heir).credentials(SITE)
-        sides.own_path(own).write_bytes(PAPERS["studies.sides"])
+        sides.own_path(own).write_bytes(JOB_RECORDS["studies.sides"])
         make_folder(Path(lay_out(node.copy, heir).state))
         plan = replace(heir.plan, name="later", start=replace(heir.plan.start, run=heir.run))
         with pytest.raises(LostStartError):
@@ -316,7 +320,7 @@ def test_a_retired_site_takes_its_record_back_once_its_mirror_answers(node: Lone
         earlier, heir = await heir_without_a_part(node, has_trained=True)
         files, seals = folders.mirror_of(node.copy, lay_out(node.copy, earlier))
         await files.names()
-        name, data = "studies.sides", PAPERS["studies.sides"]
+        name, data = "studies.sides", JOB_RECORDS["studies.sides"]
         await files.write(name, seals.on(name, data) + data)
         share, site = Path(node.copy.config.mirror), site_of(node)
         shutil.move(share, away := share.with_name("away"))
@@ -339,4 +343,6 @@ def test_an_empty_record_never_replaces_the_mirrors(node: Lonely, has_joined: bo
             with mock.patch.object(Mirror, "_lacking", return_value=[]):
                 await keep_model(lay_out(node.copy, heir))
         await keep_model(lay_out(node.copy, heir))
-        assert record.read_bytes() == PAPERS["start.sides"] and await is_mirrored(node.copy, heir)
+        assert record.read_bytes() == JOB_RECORDS["start.sides"] and await is_mirrored(
+            node.copy, heir
+        )

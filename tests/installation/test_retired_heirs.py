@@ -40,7 +40,7 @@ from tests.installation.lonely import (
     played,
 )
 from tests.installation.served import Served
-from tests.installation.test_heirs import PAPERS, heir_of, inherits, site_of
+from tests.installation.test_heirs import JOB_RECORDS, heir_of, inherits, site_of
 
 __all__ = ["alliance", "lonely", "node"]  # fixtures
 
@@ -94,7 +94,7 @@ def trains(node: Lonely) -> Path:
     """Gives the hospital a part and a record of the first job. Returns where its model belongs."""
     make_folder((part := part_path(node.state, 0)).parent)
     part.write_bytes(b"part")
-    sides.own_path(node.copy.credentials.folder).write_bytes(PAPERS["studies.sides"])
+    sides.own_path(node.copy.credentials.folder).write_bytes(JOB_RECORDS["studies.sides"])
     return node.copy.credentials.folder / f"{node.first}.model-0"
 
 
@@ -106,7 +106,7 @@ def loses_the_first_job(node: Lonely) -> None:
 async def assert_starts(node: Lonely, heir: Queued) -> None:
     assert await inherits(site := site_of(node), heir) == "" and not site._lacking
     own = Credentials(folder_of(node.copy, heir).credentials(SITE))
-    record = sides.decoded(Path(), PAPERS["studies.sides"]).keyed(own.secret())
+    record = sides.decoded(Path(), JOB_RECORDS["studies.sides"]).keyed(own.secret())
     assert own.starting_weights() == b"part"
     assert sides.past_in(own.folder).inherited.keyed(own.secret()) == record
 
@@ -148,7 +148,10 @@ def test_a_model_that_was_never_sealed_is_made_from_the_mirror(node: Lonely) -> 
         files, seals = mirror_of(node.copy, node.copy.config)
         await files.names()
         checkpoint = encode(HospitalState(Batches(2), [b"part"], b""))
-        for name, data in ("snapshot-0", checkpoint), ("studies.sides", PAPERS["studies.sides"]):
+        for name, data in (
+            ("snapshot-0", checkpoint),
+            ("studies.sides", JOB_RECORDS["studies.sides"]),
+        ):
             await files.write(name, seals.on(name, data) + data)
         await assert_starts(node, heir)
 
@@ -158,7 +161,7 @@ def test_the_copies_of_an_earlier_release_are_sealed_even_after_a_kill(lonely: L
     async def _() -> None:
         heir = await heir_of_a_job_that_it_left(node := lonely(SITE), has_declined=False)
         folder = node.copy.credentials.folder
-        spares = {"start.safetensors": b"part", "start.sides": PAPERS["studies.sides"]}
+        spares = {"start.safetensors": b"part", "start.sides": JOB_RECORDS["studies.sides"]}
         for name, content in spares.items():
             (folder / f"{heir.run}.{name}").write_bytes(content)
         rename = Path.replace

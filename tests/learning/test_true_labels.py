@@ -12,7 +12,7 @@ from splitledger import SplitNetwork
 from splitledger.config.job import Privacy, Start
 from splitledger.config.versions import NEWEST, THIRD
 from splitledger.errors import BadInputError
-from splitledger.hospital.papers import CENSUS
+from splitledger.hospital.job_records import CENSUS
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of

@@ -8,7 +8,7 @@ from splitledger.data import sides
 from splitledger.data.opening import open_own
 from splitledger.data.sides import Past, Sides
 from splitledger.errors import BadInputError
-from splitledger.hospital.papers import key_records
+from splitledger.hospital.job_records import key_records
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.steps import digest
 from tests.scans.test_sides import NAME, job_on, write_scans

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from splitledger.config.folder import RunFolder
-from splitledger.hospital.papers import CENSUS
+from splitledger.hospital.job_records import CENSUS
 from splitledger.learning.studies import Census
 from splitledger.learning.untrained import UNKNOWN
 from splitledger.results.true_labels import truly_trained

@@ -29,7 +29,7 @@ from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job
 from splitledger.config.timing import LOOK_S
 from splitledger.errors import BadInputError, FatalError
-from splitledger.hospital.lost_papers import take_back_lost_papers
+from splitledger.hospital.lost_job_records import take_back_lost_job_records
 from splitledger.operations import orders
 from splitledger.operations.operator import Operator
 from splitledger.operations.recovery import recover_ledger
@@ -62,7 +62,7 @@ async def launch(
         if cluster.logbook.is_over:
             for name in cluster.job.hospitals:
                 if cluster.folder.node_file(name).exists():
-                    await take_back_lost_papers(cluster.folder.node(name))
+                    await take_back_lost_job_records(cluster.folder.node(name))
             check_finished(cluster.job, cluster.folder)
         with held_steady(not_before_s=cluster.logbook.latest_s):
             async with contextlib.nullcontext() if cluster.is_over else cluster.running():

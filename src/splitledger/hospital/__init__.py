@@ -7,7 +7,7 @@
 * All that leaves: `boundary.py` checks its form, `gate.py` decides whether it may leave, with
   `label_consent.py` and `origins.py`, and `egress.py` records it.
 * What it knows: `state.py`, which `store.py` keeps on disk and `rebuilding.py` computes again.
-  `mirror.py` keeps a second copy, also of `papers.py`, and tells the servers what they may prune.
+  `mirror.py` keeps a second copy, also of `job_records.py`, and says what may be pruned.
 * Beside steps: `home.py` fetches news and proposes entries; `snapshots.py`; `scoring.py`.
   `passes.py` makes the passes of `scoring.py` and `settling.py`.
   `showing.py` tells the servers that it is there while it reads its scans.

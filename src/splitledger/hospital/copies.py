@@ -1,4 +1,4 @@
-"""The sealed files of a mirror, and how a hospital's papers go to them and come back."""
+"""The sealed files of a mirror, and how a hospital's job records go to them and come back."""
 
 import itertools
 import logging
@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from splitledger.protocol.entries import encode
-from splitledger.protocol.ports import MirrorFiles, Papers
+from splitledger.protocol.ports import JobRecords, MirrorFiles
 
 log = logging.getLogger(__name__)
 
@@ -59,23 +59,23 @@ class SealedFiles:
         return data
 
 
-class PaperCopies:
-    """Keeps papers and their copies the same. Each visit calls `take_back`, and then `copy`."""
+class JobRecordCopies:
+    """Keeps job records and their copies alike. Each visit calls `take_back`, and then `copy`."""
 
-    def __init__(self, papers: Papers) -> None:
-        self._papers = papers
+    def __init__(self, job_records: JobRecords) -> None:
+        self._job_records = job_records
         self._agreed: dict[str, int] = {}  # the stamps with which the two were last the same
         self._due: dict[str, int] = {}
         self._turns = itertools.count()
 
     async def take_back(self, files: SealedFiles, names: list[str]) -> list[OSError]:
-        """Looks at each paper that has changed, and at one more in turn, as either copy may rot.
+        """Looks at each record that has changed, and at one more in turn, as either copy may rot.
 
-        Returns the errors that keep the hospital without a paper. They hold up no other paper.
+        Returns the errors that keep the hospital without a record. They hold up no other record.
         """
-        papers, errors, self._due = self._papers, [], {}
-        stamps = papers.stamps()
-        every = papers.among(sorted({*names, *stamps}))
+        job_records, errors, self._due = self._job_records, [], {}
+        stamps = job_records.stamps()
+        every = job_records.among(sorted({*names, *stamps}))
         in_turn = every[next(self._turns) % max(1, len(every)) :][:1]
         for name in every:
             stamp = stamps.get(name, 0)
@@ -85,22 +85,22 @@ class PaperCopies:
             self._agreed.pop(name, None)
             try:
                 if theirs := await files.read(name) if name in names else None:
-                    await papers.take_back(name, theirs)
+                    await job_records.take_back(name, theirs)
             except OSError as error:
                 theirs = None
-                if await papers.lacks(name):
+                if await job_records.lacks(name):
                     errors.append(error)
                     continue
-            is_same = theirs and theirs == await papers.read(name)
+            is_same = theirs and theirs == await job_records.read(name)
             (self._agreed if is_same else self._due)[name] = stamp
         return errors
 
     async def copy(self, files: SealedFiles) -> None:
         for name, stamp in self._due.items():
-            if data := await self._papers.read(name):
+            if data := await self._job_records.read(name):
                 await files.write(name, data)
                 self._agreed[name] = stamp
 
     def doubt(self) -> None:
-        """Makes the next visit look at every paper."""
+        """Makes the next visit look at every job record."""
         self._agreed.clear()

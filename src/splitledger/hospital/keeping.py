@@ -21,9 +21,9 @@ from splitledger.config.timing import MIRROR_EVERY_S, RETRY_AT_ONCE_S, SCRUB_S
 from splitledger.errors import FatalError, StartAgainError
 from splitledger.hospital import rewinds
 from splitledger.hospital.aftermath import ask_the_log, mend_history
+from splitledger.hospital.job_records import SCORES, JobRecordFiles, key_records
 from splitledger.hospital.metrics import mend_scores
 from splitledger.hospital.mirror import Mirror
-from splitledger.hospital.papers import SCORES, PaperFiles, key_records
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import CHECKED_AT_START, REWINDS, TABLES, Store, worth_taking_back
@@ -108,7 +108,7 @@ async def first_look(config: NodeConfig) -> list[str]:
 async def keep_model(config: NodeConfig) -> bool:
     """Mends the state folder and the mirror from each other. Returns whether the model is whole."""
     mend_history(config)
-    return await _mend(config, Mirror.finish, PaperFiles(Path(config.credentials)))
+    return await _mend(config, Mirror.finish, JobRecordFiles(Path(config.credentials)))
 
 
 async def keep_unfinished(config: NodeConfig, asks: bool = False) -> None:
@@ -145,11 +145,11 @@ async def mend_with_mirror(config: NodeConfig, writes: bool = True) -> None:
                 "copy of this job's weights. Repair the mirror."
             )
 
-    await _mend(config, copy, PaperFiles(Path(config.credentials), _doubts_start=True))
+    await _mend(config, copy, JobRecordFiles(Path(config.credentials), _doubts_start=True))
 
 
 async def _mend(
-    config: NodeConfig, copy: Callable[[Mirror], Awaitable[None]], papers: PaperFiles
+    config: NodeConfig, copy: Callable[[Mirror], Awaitable[None]], job_records: JobRecordFiles
 ) -> bool:
     # The node file's `[scans]` may be for a later job, and no study is read here.
     name, run, job = config.name, config.run, replace(config, scans=None).own_job()
@@ -167,7 +167,9 @@ async def _mend(
             rest = store, no_server, Signal(), waits
             scores = Path(config.state), Path(config.credentials, SCORES)
             mend_scores(*scores)
-            await copy(Mirror(name, run, job, mirror_of(config), records, files, *rest, papers))
+            await copy(
+                Mirror(name, run, job, mirror_of(config), records, files, *rest, job_records)
+            )
             mend_scores(*scores)  # with those that the mirror has given back
             settlements = PartFiles(Path(config.state), waits, settlement_path)
             parts = OwnParts(name, files, settlements, *rest, *[no_server] * 4)

@@ -2,8 +2,8 @@
 
 Every few seconds the last checkpoint, and the one at each snapshot, are copied from the state disk
 to the mirror. A hospital that starts with less on its state disk than its mirror has copies them
-back, and starts again from there. Training never waits for the mirror. The job's papers go both
-ways too: see `papers.py` and `copies.py`.
+back, and starts again from there. Training never waits for the mirror. The job records go both
+ways too: see `job_records.py` and `copies.py`.
 
 Each copy is sealed with the hospital's secret, so one that is damaged or another's is passed over.
 A checkpoint's name says how many facts it has heard, and it is deleted only once a later one is
@@ -31,15 +31,15 @@ from splitledger.concurrency import Signal, Waits, race
 from splitledger.config.job import Job
 from splitledger.config.timing import LOOK_S, MIRROR_EVERY_S, NO_NEWS_S
 from splitledger.errors import FatalError, StartAgainError
-from splitledger.hospital.copies import PaperCopies, SealedFiles
+from splitledger.hospital.copies import JobRecordCopies, SealedFiles
 from splitledger.hospital.copies import Seals as Seals
 from splitledger.hospital.home import HomeServer
-from splitledger.hospital.paper_records import RECORD, PaperRecords, rewinds_among
+from splitledger.hospital.job_record_rows import RECORD, JobRecordRows, rewinds_among
 from splitledger.hospital.starts import restored_start
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import WAIVERS, Store
 from splitledger.protocol.entries import Waive, encode
-from splitledger.protocol.ports import MirrorFiles, Papers, Parts, Records, Row
+from splitledger.protocol.ports import JobRecords, MirrorFiles, Parts, Records, Row
 
 log = logging.getLogger(__name__)
 
@@ -69,7 +69,7 @@ class Mirror:
     _home: HomeServer
     _changed: Signal
     _waits: Waits
-    _papers: Papers | None = None
+    _job_records: JobRecords | None = None
 
     def __post_init__(self) -> None:
         self._consented_as: int | None = None  # the incarnation in which it last waived anything
@@ -83,9 +83,12 @@ class Mirror:
         self._written: set[str] = set()  # by this process, and so known to be durable
         seals = Seals(self._run, self._hospital, self._store.digest)
         self._sealed = SealedFiles(self._files, seals) if self._files else None
-        self._kept = PaperRecords(self._records)
-        self._record_copies = PaperCopies(self._kept)
-        self._copies = [*map(PaperCopies, filter(None, [self._papers])), self._record_copies]
+        self._kept = JobRecordRows(self._records)
+        self._record_copies = JobRecordCopies(self._kept)
+        self._copies = [
+            *map(JobRecordCopies, filter(None, [self._job_records])),
+            self._record_copies,
+        ]
         self._turns = itertools.count()
         self._copying, self._has_answered = asyncio.Lock(), asyncio.Event()
         self._is_failing = self._is_on_state_disk = False
@@ -268,7 +271,7 @@ class Mirror:
         ours, theirs = rewinds_among(self._kept.stamps()), rewinds_among(names)
         if ours < theirs and own and not self.is_confirmed:
             raise OSError("its state folder is from before `rewind`, so start the hospital again")
-        lost = of_the_model(names, self._papers) if ours > theirs else []
+        lost = of_the_model(names, self._job_records) if ours > theirs else []
         if {name for _, name in _numbered(_CHECKPOINT, lost)} <= self._written:
             return names
         await files.plain.set_aside(lost, "rewound")
@@ -409,18 +412,20 @@ async def _until_silent(files: SealedFiles) -> bool:
     return False
 
 
-def of_the_model(names: list[str], papers: Papers | None) -> list[str]:
+def of_the_model(names: list[str], job_records: JobRecords | None) -> list[str]:
     """Returns the names of the copies that `rewind` makes false."""
     lost = [name for name in names if name.startswith(("checkpoint-", "snapshot-", "part-"))]
     return [
         *lost,
         *filter(RECORD.fullmatch, names),
-        *(papers.of_the_model(names) if papers else ()),
+        *(job_records.of_the_model(names) if job_records else ()),
     ]
 
 
-async def has_finished_job(files: MirrorFiles, seals: Seals, papers: Papers | None = None) -> bool:
-    """Whether a mirror has the last checkpoint, every part, and the same papers as the hospital.
+async def has_finished_job(
+    files: MirrorFiles, seals: Seals, job_records: JobRecords | None = None
+) -> bool:
+    """Whether a mirror has the last checkpoint, every part, and the hospital's job records.
 
     Raises if it cannot be reached.
     """
@@ -431,9 +436,9 @@ async def has_finished_job(files: MirrorFiles, seals: Seals, papers: Papers | No
             return await seals.read(files, name) if name in names else None
         return None
 
-    if papers:
-        for name in {*papers.stamps(), *papers.among(names)}:
-            if await read(name) != (await papers.read(name) or None):
+    if job_records:
+        for name in {*job_records.stamps(), *job_records.among(names)}:
+            if await read(name) != (await job_records.read(name) or None):
                 return False
     for _, name in _numbered(_CHECKPOINT, names):
         state = _decode(data) if (data := await read(name)) else None

@@ -79,10 +79,10 @@ from splitledger.protocol.points import reach
 from splitledger.protocol.ports import (
     Egress,
     HistoryStore,
+    JobRecords,
     MetricsLog,
     MirrorFiles,
     Network,
-    Papers,
     Parts,
     Records,
     Workers,
@@ -114,7 +114,7 @@ class HospitalPorts:
     # Is told which batches are saved, once that is certain and before a step is submitted.
     accept_studies: Callable[[Batches], None] = lambda saved: None
     mirror: MirrorFiles | None = None
-    papers: Papers | None = None
+    job_records: JobRecords | None = None
     # Raises if this batch has a study that has changed, and that is not accepted yet.
     require_unchanged: Callable[[int], None] = lambda batch: None
     knows_its_studies: Callable[[], bool] = lambda: True  # as they were, so it notices any change
@@ -205,7 +205,9 @@ class Hospital:
             self._blame,
         )
         disks = ports.mirror, ports.records, ports.parts
-        self._mirror = Mirror(name, run, job, *disks, store, home, changed, waits, ports.papers)
+        self._mirror = Mirror(
+            name, run, job, *disks, store, home, changed, waits, ports.job_records
+        )
         self._scorer = Scorer(
             name,
             job,

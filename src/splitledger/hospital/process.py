@@ -35,12 +35,12 @@ from splitledger.errors import (
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.gate import Gate
 from splitledger.hospital.history_file import HistoryWriter
+from splitledger.hospital.job_records import SCORES, JobRecordFiles, key_records, note_start
 from splitledger.hospital.keeping import keep_checking, keep_model, mirror_of, records_of
 from splitledger.hospital.label_consent import note_asked, require_whole_protection
-from splitledger.hospital.lost_papers import take_back_lost_papers
+from splitledger.hospital.lost_job_records import take_back_lost_job_records
 from splitledger.hospital.metrics import MetricsFiles
 from splitledger.hospital.node import Hospital, HospitalPorts
-from splitledger.hospital.papers import SCORES, PaperFiles, key_records, note_start
 from splitledger.hospital.refusals import UntrainableError
 from splitledger.hospital.store import OtherResultError, OtherStudiesError
 from splitledger.identity.credentials import Credentials
@@ -87,7 +87,7 @@ async def run_hospital(
     `only_rebuilds` its snapshots of a job that has stopped without a final one. If it `checks_log`,
     it asks a server even though it has finished.
     """
-    await take_back_lost_papers(config)
+    await take_back_lost_job_records(config)
     try:
         await _take_part(config, metrics_file, has_ended, turn, only_rebuilds, checks_log)
     except (BadInputError, OtherResultError, OtherStudiesError, OtherTermsError) as error:
@@ -219,7 +219,7 @@ async def _take_part(
             ports = replace(ports, accept_studies=accept_studies, mirror=mirror_of(config))
             ports = replace(ports, note_joined=credentials.note_joined, turn=turn or 0)
             ports = replace(ports, is_served=turn is not None and not has_ended)
-            ports = replace(ports, papers=PaperFiles(credentials.folder))
+            ports = replace(ports, job_records=JobRecordFiles(credentials.folder))
             ports = replace(ports, require_consent=require_consent)
             ports = replace(ports, in_flight=in_flight, checks_log=checks_log)
             ports = replace(ports, note_resting=lambda: tell_parent(Flag.RESTING))

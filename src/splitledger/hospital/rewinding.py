@@ -19,9 +19,9 @@ from splitledger.config.node import NodeConfig
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital import rewinds
 from splitledger.hospital.aftermath import mend_history
+from splitledger.hospital.job_records import JobRecordFiles
 from splitledger.hospital.keeping import mend_with_mirror, mirror_of, records_of
 from splitledger.hospital.mirror import of_the_model
-from splitledger.hospital.papers import PaperFiles
 from splitledger.hospital.rewinds import ASIDE
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import REWINDS, REWOUND, STARTING_POINTS
@@ -52,7 +52,7 @@ async def rewind(config: NodeConfig, snapshot: int | None) -> list[Path]:
         rows += _starts_in(state)
         # The mirror goes first, or it would give the later checkpoint back.
         folders = await _set_mirror_aside(config)
-        folders += rewinds.set_history_aside(config) + rewinds.set_papers_aside(config)
+        folders += rewinds.set_history_aside(config) + rewinds.set_job_records_aside(config)
         folders.append(move_aside(written_in(state), state, ASIDE))
         rewinds.note(config, max([rewinds.noted(config), *counts]) + 1)
         async with records_of(config, Waits()) as records:
@@ -71,7 +71,7 @@ async def _set_mirror_aside(config: NodeConfig) -> list[Path]:
     if (mirror := mirror_of(config)) is None:
         return []
     try:
-        lost = of_the_model(await mirror.names(), PaperFiles(Path(config.credentials)))
+        lost = of_the_model(await mirror.names(), JobRecordFiles(Path(config.credentials)))
         folder = await mirror.set_aside(lost, ASIDE)
     except OSError as error:
         raise BadInputError(

@@ -13,8 +13,8 @@ from pathlib import Path
 
 from splitledger.config.node import NodeConfig
 from splitledger.hospital.history_file import progress_path
-from splitledger.hospital.paper_records import rewinds_among
-from splitledger.hospital.papers import OF_THE_MODEL
+from splitledger.hospital.job_record_rows import rewinds_among
+from splitledger.hospital.job_records import OF_THE_MODEL
 from splitledger.hospital.store import REWINDS
 from splitledger.identity.credentials import write_private
 from splitledger.protocol.ports import DamagedError
@@ -50,7 +50,7 @@ def set_history_aside(config: NodeConfig) -> list[Path]:
     return [move_aside(told, history.parent, ASIDE)] if told else []
 
 
-def set_papers_aside(config: NodeConfig) -> list[Path]:
+def set_job_records_aside(config: NodeConfig) -> list[Path]:
     own = Path(config.credentials)
     lost = [path for pattern in OF_THE_MODEL for path in files_in(own, pattern)]
     return [move_aside(lost, own, ASIDE)] if lost else []
@@ -64,7 +64,7 @@ def set_lost_time_aside(config: NodeConfig, in_mirror: Sequence[str]) -> None:
     with exclusive(state):
         is_old = _has_missed(state, rewinds)
         if noted(config) < rewinds:
-            set_papers_aside(config)
+            set_job_records_aside(config)
             note(config, rewinds)
         _bring_history_to(config, rewinds)
         if is_old:

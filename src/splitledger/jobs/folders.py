@@ -100,15 +100,14 @@ def policy_of(copy: QueueReplica) -> Policy:
 
 async def is_mirrored(copy: QueueReplica, job: Queued) -> bool:
     """Whether a hospital's mirror has all of a finished job. Raises if it cannot be reached."""
-    from splitledger.hospital.papers import (
-        PaperFiles,
-        key_records,
-    )  # which a server must not import
+    from splitledger.hospital import job_records  # which a server must not import
 
     if not (config := lay_out(copy, job)).mirror:
         return True
-    await asyncio.to_thread(key_records, Credentials(Path(config.credentials)))
-    return await has_finished_job(*mirror_of(copy, config), PaperFiles(Path(config.credentials)))
+    await asyncio.to_thread(job_records.key_records, Credentials(Path(config.credentials)))
+    return await has_finished_job(
+        *mirror_of(copy, config), job_records.JobRecordFiles(Path(config.credentials))
+    )
 
 
 def mirror_of(copy: QueueReplica, config: NodeConfig) -> tuple[MirrorFolder, Seals]:

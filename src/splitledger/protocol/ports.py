@@ -258,17 +258,17 @@ class MirrorFiles(Protocol):
         """Whether one lost disk would take both copies."""
 
 
-class Papers(Protocol):
+class JobRecords(Protocol):
     """What a hospital keeps beside its weights and could not make again, for its mirror to copy."""
 
     def stamps(self) -> dict[str, int]:
         """Of each that is there, by name. Its stamp changes whenever it is written."""
 
     def among(self, names: Sequence[str]) -> list[str]:
-        """Returns the names that are those of such papers, in the order to take them back in."""
+        """Returns the names that belong to job records, in the order to take them back in."""
 
     def of_the_model(self, names: Sequence[str]) -> list[str]:
-        """Returns the names of the papers that would be false for other weights."""
+        """Returns the names of the job records that would be false for other weights."""
 
     async def lacks(self, name: str) -> bool:
         """Whether the hospital has no copy that it can trust."""

@@ -20,7 +20,7 @@ from splitledger.config.versions import THIRD
 from splitledger.errors import BadInputError, is_passing
 from splitledger.hospital import origins
 from splitledger.hospital.gate import kit_of
-from splitledger.hospital.papers import CENSUS
+from splitledger.hospital.job_records import CENSUS
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.studies import Census
 from splitledger.learning.untrained import UNKNOWN, true_flags

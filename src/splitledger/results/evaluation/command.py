@@ -29,7 +29,7 @@ from splitledger.data.opening import findings_of
 from splitledger.errors import BadInputError, FatalError, PendingError
 from splitledger.hospital import metrics
 from splitledger.hospital.gate import has_declined
-from splitledger.hospital.papers import SHARED_EVALUATION
+from splitledger.hospital.job_records import SHARED_EVALUATION
 from splitledger.identity.credentials import write_private
 from splitledger.learning.network.building import network_of
 from splitledger.protocol.entries import MOST_FINDINGS, Evaluation

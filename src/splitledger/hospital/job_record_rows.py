@@ -1,4 +1,4 @@
-"""Offers a hospital's records to its mirror as papers, so that no table can be forgotten.
+"""Offers the rows of a hospital's database to its mirror, so that no table can be forgotten.
 
 Left out are the gradients, which are computed again, the disk's own notes, and the checkpoints that
 `mirror.py` copies itself. Every other record is written once. So if the state disk and the mirror
@@ -15,12 +15,12 @@ from splitledger.hospital.store import DOUBTED, REWINDS, STARTS, WAIVERS
 from splitledger.protocol.ports import DamagedError, Records
 
 RECORD = re.compile(r"record-([a-z]+)-([0-9]{1,18})")
-_NO_PAPERS = "owner", "gradients", "checkpoint", "snapshots", DOUBTED, WAIVERS
+_LEFT_OUT = "owner", "gradients", "checkpoint", "snapshots", DOUBTED, WAIVERS
 
 
 @dataclass(frozen=True)
-class PaperRecords:
-    """Implements `Papers`."""
+class JobRecordRows:
+    """Implements `JobRecords`."""
 
     _records: Records
 
@@ -29,7 +29,7 @@ class PaperRecords:
         return dict.fromkeys(self.among([f"record-{table}-{key}" for table, key in listed]), 0)
 
     def among(self, names: Sequence[str]) -> list[str]:
-        return [name for name in filter(RECORD.fullmatch, names) if _key(name)[0] not in _NO_PAPERS]
+        return [name for name in filter(RECORD.fullmatch, names) if _key(name)[0] not in _LEFT_OUT]
 
     def of_the_model(self, names: Sequence[str]) -> list[str]:
         return self.among(names)

@@ -1,10 +1,10 @@
-"""A job's *papers*: all that a hospital keeps of it beside its weights, and could not make again.
+"""*Job records*: all that a hospital keeps of a job beside its weights, and could not make again.
 
 Some are files among the job's credentials: the starting weights, the records and the census of the
-studies, the scores, and the evaluation that was shared. The others are records on the state disk:
-see `paper_records.py`. Both kinds are found by listing, and the mirror has them all.
+studies, the scores, and the evaluation that was shared. The others are rows on the state disk:
+see `job_record_rows.py`. Both kinds are found by listing, and the mirror has them all.
 
-The fingerprint is no paper, as a checkpoint can stand in for it, and a stale one must stay deleted.
+The fingerprint is left out, as a checkpoint can stand in for it, and a stale one must stay deleted.
 """
 
 import asyncio
@@ -60,8 +60,8 @@ def matching(patterns: Sequence[str], names: Sequence[str]) -> list[str]:
 
 
 @dataclass
-class PaperFiles:
-    """Implements `Papers`."""
+class JobRecordFiles:
+    """Implements `JobRecords`."""
 
     _credentials: Path
     _doubts_start: bool = False  # as an earlier release noted no digest of the starting weights
