@@ -36,14 +36,14 @@ def open_studies(job: Job, name: str, is_for_the_test: bool = False) -> Studies:
         findings=tuple(finding.name for finding in site.findings),
         training=functools.partial(site.read, "training", site.prevalence),
         held_out=functools.partial(site.read, "test" if is_for_the_test else "held out", enriched),
-        held_out_count=job.data.held_out or _held_out_count(job),
+        held_out_count=held_out_count(job),
     )
 
 
-def _held_out_count(job: Job) -> int:
+def held_out_count(job: Job) -> int:
     """Held-out studies cross the network too, so they are a small share of the job."""
     batches = job.total_steps // len(job.studies) // 20
-    return job.batch_size * max(2, min(64, batches))
+    return job.data.held_out or job.batch_size * max(2, min(64, batches))
 
 
 class _Site:

@@ -6,6 +6,7 @@ implement `protocol/models.py`: pure functions from bytes to bytes. The rest ser
     the network     network/ builds and checks it; stand_in.py is the default one
     an update       optimisers.py has the rules, and hyperparameters.py their learning rates
     pretrained      fine_tuning.py adapts the learning rates to weights that were loaded
+    each weight     update_rules.py gathers the rule that it follows in one update
     the task        tasks/ has the labels, the loss and the metrics; scores.py sums those up
     the data        studies.py says what is needed; privacy.py adds noise, augmentation.py variety
     bytes           tensors.py for weights and gradients, wire.py for what crosses the cut

@@ -11,9 +11,8 @@ from msgspec.structs import replace
 from splitledger.config.job import Job
 from splitledger.config.versions import SECOND
 from splitledger.errors import BadInputError
-from splitledger.learning import draws, hyperparameters, optimisers, privacy, settling, untrained
+from splitledger.learning import draws, optimisers, privacy, settling, untrained
 from splitledger.learning.augmentation import augmented
-from splitledger.learning.fine_tuning import FineTuning, last_layer_rules
 from splitledger.learning.losses import Loss
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.isolation import alone
@@ -25,6 +24,7 @@ from splitledger.learning.protection import Protection
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
 from splitledger.learning.tasks.missed import missed, perfect
 from splitledger.learning.tensors import Tensors, decode, encode, from_wire, require_finite, to_wire
+from splitledger.learning.update_rules import HospitalRules
 from splitledger.learning.wire import has_zeros_sent
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.models import (
@@ -75,7 +75,7 @@ class BottomAndHead:
         self._studies = studies
         self._network = network_of(job, len(studies.findings))
         self._bottom = self._network.bottom_of(job, secret)
-        self._fine_tuning = FineTuning(job, self._network, self._bottom)
+        self._rules = HospitalRules(job, self._network, self._bottom, self._network.schedule)
         self.task = self._network.task
         if job.privacy.label_epsilon is not None:
             self.task.protection(job.privacy.label_epsilon)  # which may refuse
@@ -162,12 +162,7 @@ class BottomAndHead:
         return encode(tensors)
 
     def rules(self, updates: int, done: float, progress: float) -> dict[str, Rule]:
-        network = self._network
-        rules = hyperparameters.hospital_rules(self._job, updates, done, progress, network.schedule)
-        of_offsets = hyperparameters.offset_rule(self._job, rules["head"], updates)
-        rules |= self._fine_tuning.rules(rules["bottom"])
-        rules |= last_layer_rules(self._job, network, rules["head"])
-        return rules | dict.fromkeys(network.offsets, of_offsets)
+        return self._rules.at(updates, done, progress)
 
     def update(self, state: Tensors, gradients: Tensors, rules: dict[str, Rule]) -> None:
         parts = [self._bottom, self._network.head]

@@ -41,7 +41,6 @@ from splitledger.errors import BadInputError
 from splitledger.learning import hyperparameters, optimisers, owners, pooling
 from splitledger.learning.adding import HALTED, KEPT, add_up, is_halted, pack_narrowly, served_of
 from splitledger.learning.chains.routing import giving_up
-from splitledger.learning.fine_tuning import FineTuning, last_layer_rules
 from splitledger.learning.layout import Allocate, Arrays, header_of, pack, private_memory, views
 from splitledger.learning.measuring import add_batch
 from splitledger.learning.network.building import BuiltNetwork, network_of
@@ -58,6 +57,7 @@ from splitledger.learning.tensors import (
     require_finite,
     to_wire,
 )
+from splitledger.learning.update_rules import RoundRules
 from splitledger.protocol.budget import SMALL_BYTES
 from splitledger.protocol.chunks import chunks_bytes
 from splitledger.protocol.models import (
@@ -107,10 +107,7 @@ class Trunk:
         self._centring = 0 if self._network.optimisers else hyperparameters.centring(job)
         self._frozen = self._network.trunk.frozen_statistics()
         self._anchored = self._matrices_to_anchor()
-        # Release 0.3.0 gave the trunk's rule to the pretrained weights of the one model's head too.
-        is_new = job.versions.arithmetic > SECOND.arithmetic
-        tuned = self._network.in_rounds[0] if is_new else self._network.trunk
-        self._fine_tuning = FineTuning(job, self._network, tuned)
+        self._rules = RoundRules(job, self._network, self._network.schedule)
         self.cut = self._network.cut
         self._left_out = _left_out_of_versions(job)
 
@@ -244,15 +241,8 @@ class Trunk:
     ) -> memoryview:
         """Applies a round to a writable state, and returns that unless its layout must change."""
         is_fixed = self._network.trunk.momenta.keys() > self._frozen and pooling.is_fixed(state)
-        rule = hyperparameters.trunk_rule(self._job, facts, self._network.schedule, is_fixed)
-        rules, weight = self._fine_tuning.rules(rule), 0.0
-        if self._job.network.one_model:
-            rules["head"] = hyperparameters.joined_head_rule(self._job, facts, rule)
-            rounds = self._job.total_steps / self._job.round_steps
-            of_offsets = hyperparameters.offset_rule(self._job, rules["head"], rounds)
-            rules |= dict.fromkeys(self._network.offsets, of_offsets)
-            rules |= last_layer_rules(self._job, self._network, rules["head"])
-            weight = pooling.weight_of(total)
+        rules = self._rules.at(facts, is_fixed)
+        weight = pooling.weight_of(total) if self._job.network.one_model else 0.0
         update = functools.partial(self._update, facts, weight, rules, self._anchors)
         if self._left_out and not self._left_out.isdisjoint(arrays := views(state)):
             state = pack({name: arrays[name] for name in arrays.keys() - self._left_out}, allocate)

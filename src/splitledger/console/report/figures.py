@@ -15,7 +15,7 @@ from splitledger.cluster.logbook import EVERY_NODE, Logbook
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
-from splitledger.console.report import epochs, scores, timing
+from splitledger.console.report import epochs, scores, settings, timing
 from splitledger.errors import FatalError
 from splitledger.learning.scores import describe
 from splitledger.protocol.entries import Closed, Refused, Saved
@@ -61,6 +61,7 @@ def write_report(folder: RunFolder) -> Report:
             | {"nodes": each.nodes, "time": each.time, "saved_steps": each.saved}
             for each in logbook.fired
         ],
+        "settings": settings.in_force(log.job),
     }
     scores.draw_curves(log.state.metric, notes, folder.curves)
     write_durably(folder.report, json.dumps(report, indent=2).encode() + b"\n")
