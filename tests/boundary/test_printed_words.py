@@ -77,6 +77,7 @@ def test_prune_spells_out_a_control_character_in_a_hospitals_name(monkeypatch, c
     status = Mock(snapshots=[snapshot], pruned=0, version=1, saved_by_hospital={})
     snapshot.awaited, status.spared = [CONCEALING], []
     status.unmirrored.return_value = [CONCEALING]
+    status.doubted_mirrors = [CONCEALING]
     operator = AsyncMock(newest=AsyncMock(return_value=status))
     monkeypatch.setattr("splitledger.learning.numerics.pin", Mock())
     monkeypatch.setattr(change, "RunFolder", lambda _: Mock(is_on_one_machine=False))
