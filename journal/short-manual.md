@@ -1,11 +1,13 @@
 # A short manual
 
-**The problem.** At beadade7 the manual had 86,625 words in 33 pages. Every fix had added its exception to a page, so a hospital's administrator met sentences such as
-"So while any node calls with one, only hospitals whose last certificate at every server is still valid can count as absent." 48 lines named an old release. The
-reference was written by hand, and a test compared only its names and defaults with the code.
+**The problem.** At beadade7 the manual had 86,625 words in 33 pages. Every fix had added its exception to a page, so a
+hospital's administrator met sentences such as "So while any node calls with one, only hospitals whose last certificate
+at every server is still valid can count as absent." 48 lines named an old release. The reference was written by hand,
+and a test compared only its names and defaults with the code.
 
-**The decision.** A page says what its reader must do or decide, and leaves a rare case to the message that explains it. The manual now has about 33,000 words. The pages kept their file names, because
-messages and [the list of promises](../tests/promises/PROMISES.md) name them. Only the page on upgrading names old releases, which a test checks.
+**The decision.** A page says what its reader must do or decide, and leaves a rare case to the message that explains it.
+The manual now has about 33,000 words. The pages kept their file names, because messages and [the list of
+promises](../tests/promises/PROMISES.md) name them. Only the page on upgrading names old releases, which a test checks.
 
 ## Where the rest went
 
@@ -24,8 +26,9 @@ messages and [the list of promises](../tests/promises/PROMISES.md) name them. On
 
 ## The reference
 
-[We once rejected a generated reference](documentation.md), because half of the defaults are rules, and because the page would need a build. Both objections went away with
-a docstring under each key, which can state a rule, and with pages that are generated into the repository. A test fails while a page is stale. Only the first option was built.
+[We once rejected a generated reference](documentation.md), because half of the defaults are rules, and because the page
+would need a build. Both objections went away with a docstring under each key, which can state a rule, and with pages
+that are generated into the repository. A test fails while a page is stale. Only the first option was built.
 
 | Where a key's description lives | Verdict |
 |---|---|

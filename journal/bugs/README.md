@@ -4,7 +4,7 @@ This folder has one file for each bug that was found in e50d3e7 or later. Each f
 it, how it was fixed, which test shows it, and what the fix cost. [Earlier bugs](../bugs.md) are in one list.
 
 The title or the first line of an open bug's file says that it is open, and [the page of known issues](../../docs/reference/known-issues.md)
-lists those bugs. [The checks of the promises](../promises.md) have a page of their own, and so do [the faults that release 0.3.0 knew of](known-at-0.3.md).
+lists those bugs. It has a bug under its limits if nothing could fix that bug. [The checks of the promises](../promises.md) have a page of their own, and so do [the faults that release 0.3.0 knew of](known-at-0.3.md).
 
 ## What the fixes cost in speed
 

@@ -1,4 +1,6 @@
-# Open: `evaluate MODEL` measures an export on the studies that trained it
+# `evaluate MODEL` measured an export on the studies that trained it
+
+[A later fix](an-export-was-tested-on-its-training-rows.md) built the last two cures below. Only unmarked studies without a record remain, as a limit.
 
 **Found by** a review of the known issues.
 
@@ -6,7 +8,7 @@
 
 **Cause.** The command has only the exported file, which says nothing of any study.
 
-**Why it is open.** We weighed three cures, and built none.
+**Why it stayed open.** We weighed three cures, and built none.
 
 - Digests of the trained pictures in the file would let whoever has the file and a scan prove that this patient was in the training set.
   The same holds for any test that works from the file alone, since that test is the proof.
@@ -15,4 +17,4 @@
 
 `evaluate KIT` and `evaluate DIR` have the hospital's record, and measure only held-out studies.
 
-**Test.** `test_an_export_is_not_measured_on_the_studies_that_trained_it` in `tests/evaluation/test_external.py` is expected to fail.
+**Test.** `test_an_export_is_not_measured_on_the_studies_that_trained_it` in `tests/evaluation/test_external.py`.

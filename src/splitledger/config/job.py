@@ -88,7 +88,7 @@ class Data(Section, frozen=True, kw_only=True):
 
     npz: str | None = None
     """A MedMNIST file of 8-bit grey pictures. Its training split is divided according to `studies`,
-    and every hospital is scored on its test split."""
+    and every hospital is scored on its test split, or with `keep_best` on its validation split."""
 
     # How many findings that file has. With one model the servers have the head, but not the file.
     npz_findings: Annotated[int, Meta(ge=1, le=10_000)] = 1
