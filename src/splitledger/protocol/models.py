@@ -9,13 +9,19 @@ Every call may block for as long as it computes, and calls may come from several
 
 import math
 import statistics
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple, Protocol
 
 import msgspec
 
 Buffer = bytes | bytearray | memoryview
 Allocate = Callable[[int], memoryview]  # writable memory of so many bytes
+
+# A payload's arithmetic hides behind the wire. Both of these run on the thread that moves it.
+# Each `next` computes a little more of a payload, and yields how many of its first bytes are final.
+Making = Iterator[int]
+# Is told how many of a payload's first bytes have come, and may compute with them.
+Arriving = Callable[[int], None]
 
 
 class NonFiniteError(Exception):
